@@ -16,6 +16,8 @@ if(QUORATE_SANITIZERS)
   add_link_options(-fsanitize=${QUORATE_SANITIZERS})
 endif()
 
+set_property(GLOBAL PROPERTY GLOBAL_DEPENDS_NO_CYCLES ON)
+
 find_package(PkgConfig REQUIRED)
 include(cmake/Modules.cmake)
 

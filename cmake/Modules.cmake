@@ -7,16 +7,20 @@ function(quorate_add_subdirectories parent)
   endforeach()
 endfunction()
 
-# Builds the current directory as the library quorate_<directory>, linked to the arguments.
+# Builds the current directory as the library quorate_<path below src>, such as quorate_sql_types,
+# linked to the arguments.
 # Its include path holds only a link to the directory itself, so including a header of a module
 # that is not a dependency fails to compile. main.cc, tests, benchmarks and fuzzers are excluded.
 function(quorate_add_module)
-  get_filename_component(name ${CMAKE_CURRENT_SOURCE_DIR} NAME)
+  file(RELATIVE_PATH project_path ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REGEX REPLACE "^[^/]+/(.*)" "\\1" include_prefix ${project_path})
+  string(REPLACE "/" "_" name ${include_prefix})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "(/main|_test|_benchmark|_fuzzer)\\.cc$")
   set(include_directory ${PROJECT_BINARY_DIR}/module_include/${name})
-  file(MAKE_DIRECTORY ${include_directory})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${name} SYMBOLIC)
+  get_filename_component(link_directory ${include_directory}/${include_prefix} DIRECTORY)
+  file(MAKE_DIRECTORY ${link_directory})
+  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${include_prefix} SYMBOLIC)
   if(sources)
     add_library(quorate_${name} STATIC ${sources})
     set(scope PUBLIC)

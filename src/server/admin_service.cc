@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/errors.h"
-#include "sql/catalog/bootstrap.h"
+#include "sql/ddl/bootstrap.h"
 #include "storage/expiry_history.h"
 #include "transaction/errors.h"
 #include "transaction/locks/session_locks.h"

@@ -1,7 +1,7 @@
 #include "server/nodes_view.h"
 
 #include "server/node_report.h"
-#include "sql/catalog/schema_service.h"
+#include "sql/system/virtual_table.h"
 
 namespace quorate {
 

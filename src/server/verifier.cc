@@ -6,7 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/errors.h"
-#include "sql/catalog/schema_service.h"
+#include "sql/ddl/node_schema_service.h"
 
 namespace quorate {
 namespace {
@@ -81,7 +81,7 @@ struct Verifier::Marker {
   }
 };
 
-Verifier::Verifier(Replica& replica, Storage& storage, sql::SchemaService& schema_service,
+Verifier::Verifier(Replica& replica, Storage& storage, sql::NodeSchemaService& schema_service,
                    std::string node_name, Duration interval,
                    std::function<void()> handle_divergence)
     : replica_(replica),

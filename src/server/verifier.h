@@ -13,7 +13,7 @@
 namespace quorate {
 
 namespace sql {
-class SchemaService;
+class NodeSchemaService;
 }
 
 struct VerifierStatistics {
@@ -31,7 +31,7 @@ class Verifier {
  public:
   // The sequencer starts a comparison every `interval`, unless that is zero. `handle_divergence`
   // is invoked if a quorum agrees on a checksum other than this node's.
-  Verifier(Replica& replica, Storage& storage, sql::SchemaService& schema_service,
+  Verifier(Replica& replica, Storage& storage, sql::NodeSchemaService& schema_service,
            std::string node_name, Duration interval, std::function<void()> handle_divergence);
   ~Verifier() { stop(); }
 
@@ -63,7 +63,7 @@ class Verifier {
 
   Replica& replica_;
   Storage& storage_;
-  sql::SchemaService& schema_service_;
+  sql::NodeSchemaService& schema_service_;
   const std::string node_name_;
   const Duration interval_;
   std::function<void()> handle_divergence_;

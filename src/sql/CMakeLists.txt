@@ -9,25 +9,5 @@ pkg_check_modules(IDN REQUIRED IMPORTED_TARGET libidn)
 # The shared library does not export the hooks by which a long search is abandoned.
 find_library(RE2_LIBRARY libre2.a REQUIRED)
 
-quorate_add_module(
-  quorate_runtime
-  quorate_transaction
-  ${PG_QUERY_LIBRARY}
-  absl::btree
-  absl::flat_hash_map
-  absl::flat_hash_set
-  absl::function_ref
-  absl::hash
-  absl::inlined_vector
-  absl::int128
-  absl::random_random
-  absl::strings
-  absl::time
-  Boost::headers
-  nlohmann_json::nlohmann_json
-  OpenSSL::Crypto
-  PkgConfig::IDN
-  ${RE2_LIBRARY}
-  spdlog::spdlog)
-set_source_files_properties(session/setting_definitions.cc PROPERTIES COMPILE_DEFINITIONS
-                            QUORATE_VERSION="${PROJECT_VERSION}")
+quorate_add_subdirectories(${CMAKE_CURRENT_SOURCE_DIR})
+add_library(quorate_sql ALIAS quorate_sql_session)

@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 
 #include "pgwire/command_dispatcher.h"
-#include "sql/catalog/bootstrap.h"
+#include "sql/ddl/bootstrap.h"
 #include "support/local_database.h"
 
 namespace quorate::pgwire {

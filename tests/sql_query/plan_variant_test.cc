@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/standalone_context.h"
+#include "sql/ddl/node_schema_service.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
 #include "test_database.h"

@@ -3,6 +3,7 @@
 #include <benchmark/benchmark.h>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/ddl/node_schema_service.h"
 #include "sql/executor/execution.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
@@ -56,7 +57,7 @@ struct Environment {
                            .evaluation = &evaluation,
                            .role_oid = administrator_role_oid,
                            .search_path = search_path};
-  SchemaService schema_service{database.get_transaction_manager()};
+  NodeSchemaService schema_service{database.get_transaction_manager()};
   SchemaSession schema_session{schema_service, context};
 };
 

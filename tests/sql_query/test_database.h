@@ -8,7 +8,7 @@
 
 #include <absl/strings/str_join.h>
 
-#include "sql/catalog/bootstrap.h"
+#include "sql/ddl/bootstrap.h"
 #include "sql/session/client_channel.h"
 #include "sql/session/engine.h"
 #include "sql/session/session.h"

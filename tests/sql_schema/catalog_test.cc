@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/schema_service.h"
+#include "sql/ddl/node_schema_service.h"
 #include "test_client.h"
 #include "transaction/transaction_manager.h"
 
@@ -113,7 +113,7 @@ TEST(AssumedRoleTest, WriteDoesNotCommitAfterTheMembershipIsRevoked) {
   EXPECT_EQ(writer.run_query("INSERT INTO t VALUES (1)"), "E(42501) Z(I)");
 }
 
-// A second SchemaService over the same storage stands for another node.
+// A second NodeSchemaService over the same storage stands for another node.
 class CatalogCacheTest : public testing::Test {
  protected:
   CatalogCacheTest() {
@@ -146,7 +146,7 @@ class CatalogCacheTest : public testing::Test {
 
   pgwire::TestDatabase node;
   TestClient client{node.engine};
-  SchemaService remote_service{node.database.get_transaction_manager()};
+  NodeSchemaService remote_service{node.database.get_transaction_manager()};
 };
 
 TEST_F(CatalogCacheTest, AppliesRecentChangesAndSharesTheRest) {

@@ -4,9 +4,9 @@
 
 #include <gmock/gmock.h>
 
-#include "sql/catalog/schema_service.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/copy_format.h"
+#include "sql/ddl/node_schema_service.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/utility.h"
 #include "sql/table/row_codec.h"
@@ -26,7 +26,7 @@ using testing::Not;
 // Runs schema changes without a connection, so that a test decides when their online scans start.
 class ManualSession final : private UtilityClient {
  public:
-  explicit ManualSession(SchemaService& service)
+  explicit ManualSession(NodeSchemaService& service)
       : transaction_(service.get_transaction_manager().begin()), standalone_(service, {}) {
     standalone_.context.transaction = &transaction_;
     standalone_.context.role_oid = administrator_role_oid;
@@ -155,7 +155,7 @@ TEST_F(SchemaTest, RolledBackCatalogLeavesNoTraceInTheNext) {
   // Each gives the OID of the later index, and some its name too, to another object.
   for (const char* aborted_change :
        {"CREATE TABLE public.c ()", "CREATE TABLE public.i ()", "CREATE INDEX i ON public.b (v)"}) {
-    SchemaService remote_service(node.database.get_transaction_manager());
+    NodeSchemaService remote_service(node.database.get_transaction_manager());
     ManualSession(remote_service).run_statement(aborted_change);
     run_sql(client, "CREATE INDEX i ON a (v)");
     for (int count = 0; count < 100; ++count) {
@@ -746,7 +746,7 @@ TEST_F(SchemaTest, WritersCheckAPendingPrimaryKeyAgainstCopiedRows) {
 
 TEST_F(SchemaTest, RewriteThatAnotherNodeCompletedIsNotReportedAsFailedAfterALaterOne) {
   run_sql(client, "CREATE TABLE t AS SELECT 1 AS n");
-  SchemaService& service = node.engine.get_schema_service();
+  NodeSchemaService& service = node.engine.get_schema_service();
   ManualSession session(service);
   session.run_statement("ALTER TABLE public.t ALTER n TYPE bigint USING n * 100");
   session.commit_statement();

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 
 namespace quorate::sql {
 

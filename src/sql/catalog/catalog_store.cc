@@ -2,7 +2,6 @@
 
 #include "common/codec.h"
 #include "runtime/fiber.h"
-#include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -52,9 +51,6 @@ void write_descriptor(Transaction& transaction, const StoredDescriptor& descript
 }
 
 void add_descriptor(Catalog& catalog, StoredDescriptor descriptor) {
-  if (auto* relation = std::get_if<Relation>(&descriptor); relation && relation->sequence) {
-    relation->row_producer = make_sequence_row_producer(*relation->sequence);
-  }
   std::visit(
       [&]<typename Descriptor>(Descriptor& alternative) {
         catalog.put_descriptor(std::make_shared<const Descriptor>(std::move(alternative)));

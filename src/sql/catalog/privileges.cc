@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {

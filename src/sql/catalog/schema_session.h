@@ -12,7 +12,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_service.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "transaction/options.h"
 
 namespace quorate::sql {

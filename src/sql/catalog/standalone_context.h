@@ -5,7 +5,7 @@
 
 #include "runtime/thread_allocations.h"
 #include "sql/catalog/schema_session.h"
-#include "sql/executor/node_memory.h"
+#include "sql/context/node_memory.h"
 #include "sql/functions/registry.h"
 
 namespace quorate::sql {
@@ -15,7 +15,7 @@ namespace quorate::sql {
 struct StandaloneContext {
   // `check_interrupts` is called periodically and may throw.
   StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)
-      : context{.functions = &get_functions(),
+      : context{.functions = &service.get_standalone_functions(),
                 .evaluation = &evaluation,
                 .role_oid = public_role_oid},
         session(service, context) {
@@ -35,15 +35,6 @@ struct StandaloneContext {
         memory->check_usage(upcoming_size);
       }
     };
-  }
-
-  [[nodiscard]] static const FunctionRegistry& get_functions() {
-    static const FunctionRegistry functions = [] {
-      FunctionRegistry registry = make_builtin_registry();
-      register_catalog_functions(registry);
-      return registry;
-    }();
-    return functions;
   }
 
   std::unique_ptr<RequestMemory> memory;

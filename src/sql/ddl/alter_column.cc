@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/dependent_definitions.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
@@ -10,6 +9,8 @@
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/planner/definition_text.h"
+#include "sql/planner/standalone_expression.h"
 #include "sql/table/column_defaults.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"

@@ -1,10 +1,10 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/planner/definition_text.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"

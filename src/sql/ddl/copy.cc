@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/copy_binary.h"
 #include "sql/ddl/copy_options.h"
 #include "sql/ddl/ddl_context.h"
 #include "sql/executor/execution.h"
+#include "sql/planner/definition_text.h"
+#include "sql/planner/standalone_expression.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/row_writer.h"
 #include "sql/types/text.h"

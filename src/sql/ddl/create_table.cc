@@ -1,11 +1,11 @@
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/executor/execution.h"
+#include "sql/planner/definition_text.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/sequences.h"
 

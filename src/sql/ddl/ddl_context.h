@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/catalog/catalog_editor.h"
+#include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
 

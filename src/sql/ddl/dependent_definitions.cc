@@ -5,7 +5,7 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/catalog/definition_rewriter.h"
+#include "sql/planner/definition_rewriter.h"
 
 namespace quorate::sql {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/catalog/bound_definition.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/planner/bound_definition.h"
 #include "sql/table/index_entry.h"
 
 namespace quorate::sql {

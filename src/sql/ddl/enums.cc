@@ -4,8 +4,8 @@
 #include "common/random.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/statements.h"
+#include "sql/expression/expression.h"
 #include "sql/parser/tokens.h"
-#include "sql/planner/expression.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/text.h"
 

@@ -10,7 +10,7 @@
 #include <span>
 #include <string>
 
-#include "sql/catalog/catalog_editor.h"
+#include "sql/ddl/catalog_editor.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {

@@ -12,7 +12,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
-#include "sql/planner/expression.h"
+#include "sql/expression/expression.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"

@@ -1,9 +1,9 @@
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/planner/definition_text.h"
 
 namespace quorate::sql {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
+#include "sql/planner/definition_text.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/sequences.h"
 

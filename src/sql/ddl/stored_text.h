@@ -5,8 +5,8 @@
 
 #include <string>
 
-#include "sql/catalog/syntax_tree.h"
 #include "sql/ddl/ddl_context.h"
+#include "sql/planner/syntax_tree.h"
 
 namespace quorate::sql {
 

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "sql/parser/parser.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/value.h"

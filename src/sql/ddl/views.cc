@@ -1,9 +1,9 @@
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/planner/definition_text.h"
 #include "sql/planner/plan.h"
 #include "sql/planner/plan_body.h"
 #include "transaction/transaction.h"

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "sql/executor/sorter.h"
-#include "sql/planner/plan_node.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 

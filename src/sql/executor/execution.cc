@@ -32,7 +32,7 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
                         ? "SELECT FOR UPDATE"
                         : get_command_name(body.command));
   }
-  instance_ = body.instance_pool.take_instance();
+  instance_.reset(static_cast<PlanInstance*>(body.instance_pool.take_instance().release()));
   if (instance_ == nullptr) {
     instance_ = std::make_unique<PlanInstance>(*plan_);
   }

@@ -5,7 +5,7 @@
 #include <span>
 #include <string>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "sql/planner/plan.h"
 #include "sql/types/value.h"
 

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/evaluator.h"
-#include "sql/planner/plan_node.h"
+#include "sql/expression/evaluator.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 

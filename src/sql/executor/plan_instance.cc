@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "sql/catalog/schema_session.h"
-#include "sql/executor/constant_folding.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
+#include "sql/expression/constant_folding.h"
 #include "sql/table/row_writer.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -69,12 +69,12 @@ OperatorPtr make_operator(const PlanNode& node, PlanInstance& instance) {
 }  // namespace
 
 PlanInstance::PlanInstance(const Plan& plan)
-    : work_tables(plan.body->work_table_count),
+    : ExecutionState(plan.body->cache_count),
+      work_tables(plan.body->work_table_count),
       body_(*plan.body),
       is_writing_(plan.is_writing),
       slots_(body_.slot_names.size()),
       parameters_(plan.parameter_types.size()),
-      cached_values_(body_.cache_count),
       buffered_rows_(*this, plan.columns.size()),
       output_values_(body_.outputs.size()) {
   frame = {.slots = slots_.data(), .parameters = parameters_.data(), .instance = this};
@@ -241,9 +241,8 @@ void PlanInstance::buffer_explanation() {
   }
 }
 
-const ValueSet& PlanInstance::get_element_set(std::uint32_t cache_index,
-                                              std::span<const Value> elements) {
-  return element_sets_.try_emplace(cache_index, elements.begin(), elements.end()).first->second;
+Value PlanInstance::evaluate_subquery(const Expression& expression) {
+  return get_subquery_runner(*expression.subquery).evaluate(expression.arguments);
 }
 
 void PlanInstance::reset() {
@@ -272,9 +271,7 @@ void PlanInstance::reset_operators() {
     }
   }
   clear_cached_values();
-  if (!element_sets_.empty()) {
-    element_sets_.clear();
-  }
+  clear_element_sets();
   buffered_rows_.clear();
 }
 

@@ -13,6 +13,7 @@
 #include "sql/executor/operator.h"
 #include "sql/executor/plan_authorization.h"
 #include "sql/executor/row_store.h"
+#include "sql/expression/execution_state.h"
 #include "sql/planner/plan_body.h"
 #include "sql/types/comparison.h"
 #include "transaction/transaction.h"
@@ -22,8 +23,6 @@ namespace quorate::sql {
 class CommonTableStore;
 class RowWriter;
 class SubqueryRunner;
-
-using ValueSet = absl::flat_hash_set<Value, ValueHash, ValueEqual>;
 
 // For EXPLAIN ANALYZE.
 struct NodeStatistics {
@@ -38,13 +37,15 @@ using PlanStatistics = absl::node_hash_map<const PlanNode*, NodeStatistics>;
 struct StatementRestart : std::exception {};
 
 // The operators and slots that run one plan, one execution at a time. Not thread-safe.
-class PlanInstance {
+class PlanInstance final : public ExecutionState {
  public:
   // `plan` must outlive the instance.
   explicit PlanInstance(const Plan& plan);
   PlanInstance(const PlanInstance&) = delete;
   PlanInstance& operator=(const PlanInstance&) = delete;
-  ~PlanInstance();
+  ~PlanInstance() override;
+
+  [[nodiscard]] Value evaluate_subquery(const Expression& expression) override;
 
   // These implement Execution.
   void start(std::span<const Value> parameters, StatementContext& context);
@@ -70,12 +71,6 @@ class PlanInstance {
   [[nodiscard]] CommonTableStore& get_common_table_store(const CommonTable& table) {
     return *common_table_stores_[table.index];
   }
-  [[nodiscard]] std::optional<Value>& get_cached_value(std::uint32_t cache_index) {
-    return cached_values_[cache_index];
-  }
-  void clear_cached_values() { std::ranges::fill(cached_values_, std::nullopt); }
-  [[nodiscard]] const ValueSet& get_element_set(std::uint32_t cache_index,
-                                                std::span<const Value> elements);
   // Its foreign keys are checked when all of the statement's writes are done.
   void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
   [[nodiscard]] RowWriter& get_first_row_writer() const { return *row_writers_.front(); }
@@ -113,8 +108,6 @@ class PlanInstance {
   State state_ = State::not_started;
   std::vector<Value> slots_;
   std::vector<Value> parameters_;
-  std::vector<std::optional<Value>> cached_values_;
-  absl::node_hash_map<std::uint32_t, ValueSet> element_sets_;
   PlanStatistics statistics_;
   std::vector<OperatorPtr> operators_;
   std::vector<std::unique_ptr<SubqueryRunner>> subquery_runners_;

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "sql/executor/memory_account.h"
+#include "sql/context/memory_account.h"
 #include "sql/types/value.h"
 
 namespace quorate::sql {

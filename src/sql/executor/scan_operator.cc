@@ -5,6 +5,7 @@
 #include "sql/executor/subquery_runner.h"
 #include "sql/planner/optimizer.h"
 #include "sql/table/index_cursor.h"
+#include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -350,7 +351,10 @@ class VirtualScanOperator final : public Operator {
       throw_unsupported("replaying a statement that reads a view of the client's node");
     }
     std::vector<Value> values(slots_.size());
-    scan_.table->relation->row_producer(instance.get_context(), [&](std::span<const Value> row) {
+    const Relation& relation = *scan_.table->relation;
+    const VirtualRowProducer produce_rows =
+        relation.sequence ? make_sequence_row_producer(*relation.sequence) : relation.row_producer;
+    produce_rows(instance.get_context(), [&](std::span<const Value> row) {
       std::ranges::transform(scan_.needed_columns, values.begin(),
                              [&](ColumnIndex column) { return row[column]; });
       rows_.append_row(values);

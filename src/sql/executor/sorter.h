@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/memory_account.h"
+#include "sql/context/memory_account.h"
 #include "sql/types/value.h"
 
 namespace quorate::sql {

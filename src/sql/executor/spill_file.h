@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 
 namespace quorate::sql {
 

@@ -1,8 +1,8 @@
 #include <algorithm>
 
-#include "sql/catalog/definition_text.h"
-#include "sql/executor/evaluator.h"
+#include "sql/expression/evaluator.h"
 #include "sql/planner/binder.h"
+#include "sql/planner/definition_text.h"
 #include "sql/types/comparison.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"

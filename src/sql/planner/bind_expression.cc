@@ -1,9 +1,9 @@
 #include <algorithm>
 #include <limits>
 
-#include "sql/catalog/syntax_tree.h"
-#include "sql/executor/constant_folding.h"
+#include "sql/expression/constant_folding.h"
 #include "sql/planner/binder.h"
+#include "sql/planner/syntax_tree.h"
 
 namespace quorate::sql {
 namespace {

@@ -1,8 +1,8 @@
 #include <algorithm>
 
-#include "sql/catalog/join_alias_repair.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
+#include "sql/planner/join_alias_repair.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {
@@ -211,9 +211,6 @@ RangeEntry Binder::make_table_entry(const Relation& relation, std::string_view a
 }
 
 Binder::FromItem Binder::make_table_scan(const Relation& relation, std::string_view alias) {
-  if (relation.kind == RelationKind::sequence && !relation.row_producer) {
-    throw_unsupported(fmt::format("selecting from sequence \"{}\"", relation.name));
-  }
   RangeEntry entry = make_table_entry(relation, alias);
   return {make_node(ScanNode{.table = entry.table}), {std::move(entry)}};
 }

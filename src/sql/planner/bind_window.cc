@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "sql/executor/ordered_set_aggregates.h"
+#include "sql/functions/ordered_set_aggregates.h"
 #include "sql/planner/binder.h"
 #include "sql/types/interval.h"
 

@@ -2,7 +2,7 @@
 
 // Which conditions and which order one index can supply. Nothing here depends on estimates.
 
-#include "sql/planner/plan_node.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 

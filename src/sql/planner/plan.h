@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
+#include "sql/expression/command_kind.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -24,8 +25,6 @@ struct ResultColumn {
 
   friend bool operator==(const ResultColumn&, const ResultColumn&) = default;
 };
-
-enum class CommandKind : std::uint8_t { select, insert, update, remove, merge, explain };
 
 struct PlanBody;
 

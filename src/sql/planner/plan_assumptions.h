@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "sql/planner/plan_node.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "sql/catalog/catalog_reads.h"
-#include "sql/executor/instance_pool.h"
+#include "sql/expression/instance_pool.h"
+#include "sql/expression/plan_node.h"
 #include "sql/planner/plan_assumptions.h"
-#include "sql/planner/plan_node.h"
 #include "sql/planner/plan_variants.h"
 
 namespace quorate::sql {

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "sql/planner/expression.h"
+#include "sql/expression/expression.h"
 
 namespace quorate::sql {
 

@@ -10,8 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "sql/expression/plan_node.h"
 #include "sql/parser/nodes.h"
-#include "sql/planner/plan_node.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {

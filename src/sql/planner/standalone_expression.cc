@@ -1,7 +1,7 @@
 #include "sql/planner/standalone_expression.h"
 
 #include "sql/catalog/privileges.h"
-#include "sql/executor/evaluator.h"
+#include "sql/expression/evaluator.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/binder.h"
 #include "sql/types/evaluation_scope.h"
@@ -119,14 +119,23 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
   return std::nullopt;
 }
 
-}  // namespace
-
-Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationContext& context) const {
-  const EvaluationScope scope(context);
-  // Only operators assign slots, and a standalone expression has none.
-  Frame frame{.slots = const_cast<Value*>(row.data()), .evaluation = &context};
-  return evaluate_expression(*root, frame);
+StandaloneExpression bind_table_text(std::string_view expression_text, StatementContext& context,
+                                     const Relation& table, std::optional<Type> target_type) {
+  StandaloneExpression expression = bind_standalone_expression(
+      expression_text, context, {.table = &table, .target_type = target_type});
+  expression.root = apply_default_settings(expression.root);
+  return expression;
 }
+
+StandaloneExpression bind_column_text(std::string_view expression_text, StatementContext& context,
+                                      const Relation& table, const Column& column) {
+  return column.generation == ColumnGeneration::stored
+             ? bind_table_text(expression_text, context, table, column.type)
+             : bind_standalone_expression(expression_text, context,
+                                          {.table = &table, .target_type = column.type});
+}
+
+}  // namespace
 
 StandaloneExpression bind_standalone_expression(const Node& expression, StatementContext& context,
                                                 const ExpressionOptions& options) {
@@ -147,24 +156,6 @@ StandaloneExpression bind_standalone_expression(std::string_view expression_text
   options_without_text.source_text = {};
   return bind_standalone_expression(*parse_expression(expression_text).node, context,
                                     options_without_text);
-}
-
-StandaloneExpression bind_table_expression(std::string_view expression_text,
-                                           StatementContext& context, const Relation& table,
-                                           std::optional<Type> target_type) {
-  StandaloneExpression expression = bind_standalone_expression(
-      expression_text, context, {.table = &table, .target_type = target_type});
-  expression.root = apply_default_settings(expression.root);
-  return expression;
-}
-
-StandaloneExpression bind_column_expression(std::string_view expression_text,
-                                            StatementContext& context, const Relation& table,
-                                            const Column& column) {
-  return column.generation == ColumnGeneration::stored
-             ? bind_table_expression(expression_text, context, table, column.type)
-             : bind_standalone_expression(expression_text, context,
-                                          {.table = &table, .target_type = column.type});
 }
 
 Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContext& context) {
@@ -213,6 +204,11 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
 
 std::string derive_column_name(const Node& expression) {
   return std::string(derive_name(&expression).name);
+}
+
+const StoredExpressionBinder& get_stored_expression_binder() {
+  static constexpr StoredExpressionBinder binder{bind_table_text, bind_column_text};
+  return binder;
 }
 
 }  // namespace quorate::sql

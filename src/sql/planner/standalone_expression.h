@@ -11,7 +11,8 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
+#include "sql/expression/stored_expression.h"
 #include "sql/types/cast.h"
 #include "sql/types/value.h"
 
@@ -19,10 +20,6 @@ struct PgQuery__Node;
 struct PgQuery__TypeName;
 
 namespace quorate::sql {
-
-struct Column;
-struct Expression;
-struct Relation;
 
 struct ExpressionOptions {
   // Its columns are in scope. Null forbids column references.
@@ -36,20 +33,6 @@ struct ExpressionOptions {
   std::string_view source_text;
 };
 
-// Immutable and thread-safe. It has no subqueries, aggregates or parameters, and refers to neither
-// the parse tree nor the table.
-struct StandaloneExpression {
-  Type type;
-  // The most volatile part.
-  Volatility volatility = Volatility::immutable;
-  // Zero-based, ascending.
-  std::vector<std::uint16_t> column_positions;
-  std::shared_ptr<const Expression> root;
-
-  // `row` holds the table's columns by position; only column_positions are read.
-  [[nodiscard]] Value evaluate(std::span<const Value> row, EvaluationContext& context) const;
-};
-
 // Both use only the catalog, functions, evaluation and search path of `context`. Throw SqlError.
 [[nodiscard]] StandaloneExpression bind_standalone_expression(const PgQuery__Node& expression,
                                                               StatementContext& context,
@@ -58,18 +41,7 @@ struct StandaloneExpression {
                                                               StatementContext& context,
                                                               const ExpressionOptions& options);
 
-// Binds the stored text of an index key, an index predicate or a CHECK constraint. Its value
-// depends on no setting of the session that evaluates it.
-[[nodiscard]] StandaloneExpression bind_table_expression(std::string_view expression_text,
-                                                         StatementContext& context,
-                                                         const Relation& table,
-                                                         std::optional<Type> target_type);
-// Binds text that computes `column` of a row of `table`. A generated column is bound as by
-// bind_table_expression(); a default or a type conversion follows the session's settings.
-[[nodiscard]] StandaloneExpression bind_column_expression(std::string_view expression_text,
-                                                          StatementContext& context,
-                                                          const Relation& table,
-                                                          const Column& column);
+[[nodiscard]] const StoredExpressionBinder& get_stored_expression_binder();
 
 // Resolves a built-in or enum type with its modifiers and array bounds. Throws 42704 or 0A000.
 // The caller handles serial types.

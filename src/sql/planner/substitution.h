@@ -2,7 +2,7 @@
 
 // Moves expressions below the node that computes their slots.
 
-#include "sql/planner/plan_node.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 

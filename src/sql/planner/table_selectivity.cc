@@ -4,8 +4,8 @@
 #include <cmath>
 
 #include "sql/catalog/privileges.h"
-#include "sql/executor/evaluator.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
+#include "sql/expression/evaluator.h"
 #include "sql/planner/predicates.h"
 #include "sql/types/comparison.h"
 

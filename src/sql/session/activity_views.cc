@@ -5,8 +5,9 @@
 #include <cmath>
 
 #include "sql/catalog/privileges.h"
-#include "sql/catalog/system/system_tables.h"
 #include "sql/session/view_values.h"
+#include "sql/system/system_tables.h"
+#include "sql/system/virtual_table.h"
 
 namespace quorate::sql {
 namespace {

@@ -8,6 +8,7 @@
 #include "sql/session/session_views.h"
 #include "sql/session/statement_environment.h"
 #include "sql/session/statement_replayer.h"
+#include "sql/system/catalog_functions.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -89,7 +90,7 @@ Engine::Engine(TransactionManager& transaction_manager, EngineOptions options)
 
 Engine::~Engine() = default;
 
-SchemaService& Engine::get_schema_service() {
+NodeSchemaService& Engine::get_schema_service() {
   return state_->schema_service;
 }
 

@@ -17,7 +17,7 @@ class TransactionManager;
 
 namespace quorate::sql {
 
-class SchemaService;
+class NodeSchemaService;
 
 struct EngineOptions {
   // Differs between the nodes of a cluster, and so do their sessions' process identifiers.
@@ -32,7 +32,7 @@ struct EngineOptions {
   std::function<std::int64_t()> measure_free_memory;
   // Where sorts spill. If empty, they fail at their memory limit instead.
   std::string temporary_directory;
-  // Such as quorate.nodes; see make_virtual_table() in sql/catalog/schema_service.h.
+  // Such as quorate.nodes; see make_virtual_table() in sql/system/virtual_table.h.
   std::vector<Relation> virtual_tables;
 };
 
@@ -61,7 +61,7 @@ class Engine {
   ~Engine();
 
   [[nodiscard]] EngineStatistics get_statistics() const;
-  [[nodiscard]] SchemaService& get_schema_service();
+  [[nodiscard]] NodeSchemaService& get_schema_service();
   [[nodiscard]] State& get_state() { return *state_; }
 
  private:

@@ -6,8 +6,8 @@
 #include <mutex>
 #include <thread>
 
-#include "sql/catalog/schema_service.h"
-#include "sql/executor/node_memory.h"
+#include "sql/context/node_memory.h"
+#include "sql/ddl/node_schema_service.h"
 #include "sql/functions/registry.h"
 #include "sql/session/engine.h"
 #include "sql/session/plan_cache.h"
@@ -51,7 +51,7 @@ struct Engine::State {
   const WallTime start_time;
   NodeMemory memory;
   SessionRegistry sessions{options.get_node_index};
-  SchemaService schema_service;
+  NodeSchemaService schema_service;
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
   std::unique_ptr<StatementReplayer> replayer;

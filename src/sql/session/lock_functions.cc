@@ -7,6 +7,7 @@
 #include "sql/functions/registry.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
+#include "sql/system/virtual_table.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {

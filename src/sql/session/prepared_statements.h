@@ -8,7 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "sql/executor/node_memory.h"
+#include "sql/context/node_memory.h"
 #include "sql/session/compiled_statement.h"
 
 namespace quorate::sql {

@@ -8,6 +8,7 @@
 #include "sql/session/error_mapping.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/view_values.h"
+#include "sql/system/virtual_table.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"
 #include "transaction/transaction_manager.h"

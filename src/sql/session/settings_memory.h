@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <memory>
 
-#include "sql/executor/node_memory.h"
+#include "sql/context/node_memory.h"
 #include "sql/session/settings.h"
 
 namespace quorate::sql {

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {

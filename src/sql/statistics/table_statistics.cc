@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "sql/planner/standalone_expression.h"
+#include "sql/expression/stored_expression.h"
 
 namespace quorate::sql {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/planner/standalone_expression.h"
+#include "sql/expression/stored_expression.h"
 
 namespace quorate::sql {
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "sql/table/row_codec.h"
 #include "transaction/transaction.h"
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 
 namespace quorate::sql {
 

@@ -6,7 +6,7 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/schema_session.h"
-#include "sql/planner/expression.h"
+#include "sql/expression/expression.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/comparison.h"

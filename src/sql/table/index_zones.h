@@ -6,7 +6,7 @@
 #include <string>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {

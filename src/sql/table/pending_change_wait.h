@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 
 namespace quorate::sql {
 

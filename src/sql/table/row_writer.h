@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {

@@ -9,9 +9,9 @@
 #include "common/random.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/definition_text.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/expression/stored_expression.h"
 #include "sql/functions/registry.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -407,6 +407,16 @@ SequenceAllocator::Block SequenceAllocator::reserve_block(const Relation& sequen
         encode(static_cast<std::int64_t>(block.next_value + (count - 1) * options.increment)));
   });
   return block;
+}
+
+bool is_identity_sequence(const Catalog& catalog, const Relation& sequence) {
+  const Relation* table = catalog.find_relation(sequence.sequence->owning_table_oid);
+  if (table == nullptr) {
+    return false;
+  }
+  const Column& column = table->columns[sequence.sequence->owning_column];
+  return column.is_identity() &&
+         column.default_expression.find(format_stored_regclass(sequence.oid)) != std::string::npos;
 }
 
 }  // namespace quorate::sql

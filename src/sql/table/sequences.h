@@ -10,7 +10,7 @@
 
 #include "common/time.h"
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -82,5 +82,8 @@ class SequenceAllocator {
   std::mutex mutex_;
   absl::node_hash_map<Oid, SequenceState> states_;
 };
+
+// An identity column can own further sequences, such as that of its former serial default.
+[[nodiscard]] bool is_identity_sequence(const Catalog& catalog, const Relation& sequence);
 
 }  // namespace quorate::sql

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "sql/catalog/descriptors.h"
-#include "sql/executor/statement_context.h"
+#include "sql/context/statement_context.h"
 
 namespace quorate::sql {
 

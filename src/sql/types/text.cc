@@ -8,8 +8,8 @@
 #include <boost/locale/utf.hpp>
 #include <fmt/format.h>
 #include <pg_query.h>
+#include <pg_query/pg_query.pb-c.h>
 
-#include "sql/parser/nodes.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 

@@ -1,0 +1,64 @@
+#include "sql/context/node_memory.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorate::sql {
+namespace {
+
+// Usage is rounded down to this, so an ordinary request never touches the shared counter.
+constexpr std::int64_t charge_step = std::int64_t{64} * 1024;
+constexpr Duration measurement_lifetime = std::chrono::milliseconds(5);
+
+}  // namespace
+
+NodeMemory::NodeMemory(std::size_t query_memory_size, FreeMemoryMeter measure_free_memory)
+    : rows{.capacity = query_memory_size},
+      plans{.capacity = query_memory_size / 4},
+      prepared_statements{.capacity = query_memory_size / 4},
+      settings{.capacity = query_memory_size / 4},
+      // Buffered writes are part of a request's usage, and have as much memory as queries.
+      request_share_(static_cast<std::int64_t>(2 * query_memory_size)),
+      measure_free_memory_(std::move(measure_free_memory)) {}
+
+bool NodeMemory::add_request_bytes(std::int64_t byte_count, std::int64_t upcoming_size) {
+  const std::int64_t total = request_byte_count_ += byte_count;
+  if (total <= request_share_ || !measure_free_memory_) {
+    return true;
+  }
+  const std::lock_guard lock(mutex_);
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (total > max_request_byte_count_ || current_time - measurement_time_ > measurement_lifetime) {
+    max_request_byte_count_ = total - upcoming_size + measure_free_memory_();
+    measurement_time_ = current_time;
+  }
+  return total <= max_request_byte_count_;
+}
+
+std::int64_t RequestMemory::get_usage() const {
+  return usage_offset_ + get_allocated_size_();
+}
+
+void RequestMemory::check_usage(std::size_t upcoming_size) {
+  const auto upcoming = static_cast<std::int64_t>(upcoming_size);
+  const std::int64_t byte_count =
+      (std::max<std::int64_t>(get_usage(), 0) + upcoming) / charge_step * charge_step;
+  const std::int64_t growth = byte_count - std::exchange(charged_byte_count_, byte_count);
+  if (growth < 0) {
+    node_memory_.remove_request_bytes(-growth);
+  } else if (growth > 0 && !node_memory_.add_request_bytes(growth, upcoming)) {
+    throw SqlError(SqlState::out_of_memory, "out of memory")
+        .with_detail(fmt::format("The transaction needs {} bytes, which would exceed the node's "
+                                 "memory_budget.",
+                                 byte_count));
+  }
+}
+
+void RequestMemory::reset_usage() {
+  usage_offset_ = -get_allocated_size_();
+  if (charged_byte_count_ != 0) {
+    node_memory_.remove_request_bytes(std::exchange(charged_byte_count_, 0));
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,235 @@
+#include "sql/ddl/catalog_editor.h"
+
+#include <algorithm>
+
+#include "common/random.h"
+#include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/table/index_zones.h"
+#include "sql/table/row_codec.h"
+#include "storage/expiry_history.h"
+
+namespace quorate::sql {
+namespace {
+
+void discard_prefix(Transaction& transaction, const std::string& prefix) {
+  transaction.discard_range({prefix, get_prefix_end(prefix)});
+}
+
+std::vector<StorageId> list_storage_ids(const Relation& relation) {
+  std::vector<StorageId> storage_ids;
+  for (const Index& index : relation.indexes) {
+    storage_ids.push_back(index.storage_id);
+    if (index.next_storage_id) {
+      storage_ids.push_back(index.next_storage_id);
+    }
+  }
+  return storage_ids;
+}
+
+// The copy stays valid while the same indexes are on the same storage: a change of the stored
+// rows assigns new storage. Otherwise it is abandoned, and the table keeps its row identifier.
+void cancel_invalid_reclustering(const Relation& old_table, Relation& new_table) {
+  if (old_table.has_next_storage() && list_storage_ids(old_table) != list_storage_ids(new_table)) {
+    for (Index& index : new_table.indexes) {
+      index.next_storage_id = {};
+    }
+  }
+}
+
+// A rewrite does not depend on them, and must not keep a failed foreign key from being removed.
+bool only_loses_referencing_tables(const Relation& old_table, Relation new_table) {
+  const std::vector<Oid> oids =
+      std::exchange(new_table.referencing_table_oids, old_table.referencing_table_oids);
+  return oids.size() < old_table.referencing_table_oids.size() &&
+         std::ranges::all_of(
+             oids,
+             [&](Oid oid) {
+               return std::ranges::count(old_table.referencing_table_oids, oid) != 0;
+             }) &&
+         encode(new_table) == encode(old_table);
+}
+
+void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
+                                  const Relation* replacement) {
+  for (const StorageId storage_id : list_storage_ids(relation)) {
+    if (replacement == nullptr ||
+        std::ranges::count(list_storage_ids(*replacement), storage_id) == 0) {
+      const std::string prefix = make_storage_prefix(storage_id);
+      discard_prefix(transaction, prefix);
+      for (const std::string& state_prefix :
+           {make_ttl_change_prefix(prefix), make_index_zone_prefix(storage_id)}) {
+        if (transaction
+                .scan_prefix(state_prefix, ScanDirection::forward,
+                             {ReadIntent::uncertified, Visibility::latest})
+                .next()) {
+          discard_prefix(transaction, state_prefix);
+        }
+      }
+    }
+  }
+  for (const Oid oid : relation.list_pending_oids()) {
+    if (replacement == nullptr || std::ranges::count(replacement->list_pending_oids(), oid) == 0) {
+      discard_prefix(transaction, make_progress_key(oid));
+    }
+  }
+  if (relation.sequence && (replacement == nullptr ||
+                            replacement->sequence->counter_id != relation.sequence->counter_id)) {
+    discard_prefix(transaction, make_sequence_counter_key(*relation.sequence));
+  }
+}
+
+void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
+                              const Relation* old_table) {
+  for (const Index& index : table.indexes) {
+    for (const StorageId storage_id : {index.storage_id, index.next_storage_id}) {
+      if (storage_id && index.has_expressions() &&
+          (old_table == nullptr ||
+           std::ranges::count(list_storage_ids(*old_table), storage_id) == 0)) {
+        pin_constant_zones(context, table, index, storage_id);
+      }
+    }
+  }
+}
+
+}  // namespace
+
+CatalogEditor::CatalogEditor(StatementContext& context)
+    : context_(context),
+      old_catalog_(*context.catalog, nullptr),
+      catalog_(old_catalog_.make_shared_copy()),
+      header_(catalog_->get_header()) {
+  context.transaction->require_certification();
+  // A statement that changes nothing, such as DROP ... IF EXISTS, also depends on the catalog.
+  context.transaction->certify_key(make_descriptor_key(catalog_header_oid));
+  header_.version = generate_random_id();
+  SchemaSession::from_context(context).replace_catalog(catalog_);
+}
+
+Oid CatalogEditor::allocate_oid() {
+  if (catalog_->get_descriptor_count() >= max_descriptor_count) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "the catalog has reached its limit of {} relations, schemas, types and roles",
+                    max_descriptor_count);
+  }
+  if (header_.next_oid > UINT32_MAX - 2) {
+    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
+  }
+  return std::exchange(header_.next_oid, header_.next_oid + 2);
+}
+
+StorageId CatalogEditor::allocate_storage_id() {
+  return std::exchange(header_.next_storage_id, header_.next_storage_id + 1);
+}
+
+void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
+  if (auto* relation = std::get_if<Relation>(&descriptor)) {
+    if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
+      throw_sql_error(SqlState::program_limit_exceeded,
+                      "table \"{}\" exceeds the limit of {} indexes and constraints",
+                      relation->name, max_table_element_count);
+    }
+    if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
+      if (old_relation->column_rewrite && relation->column_rewrite &&
+          !only_loses_referencing_tables(*old_relation, *relation)) {
+        throw SqlError(SqlState::lock_not_available,
+                       fmt::format("could not obtain lock on relation \"{}\"", relation->name))
+            .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
+                                     old_relation->column_rewrite->column.name));
+      }
+      cancel_invalid_reclustering(*old_relation, *relation);
+    }
+  }
+  if (const auto* role = std::get_if<Role>(&descriptor);
+      role != nullptr && role->needs_cluster_version_2() &&
+      context_.transaction->get_cluster_version() < ClusterVersion::v2) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state,
+                   "a role cannot have settings, a connection limit or default privileges until "
+                   "every node is upgraded");
+  }
+  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
+                    std::get_if<Relation>(&descriptor));
+
+  add_descriptor(*catalog_, std::move(descriptor));
+}
+
+void CatalogEditor::remove_descriptor(Oid oid) {
+  retire_descriptor(oid, nullptr);
+
+  catalog_->remove_descriptor(oid);
+}
+
+const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit) {
+  Relation relation = catalog_->get_relation(oid);
+  edit(relation);
+  put_descriptor(std::move(relation));
+  return catalog_->get_relation(oid);
+}
+
+void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
+  for (const StorageId storage_id : list_storage_ids(table)) {
+    context_.transaction->change_ttl(make_storage_prefix(storage_id), change);
+    // The rows come first. A new index also has entries for those of other transactions.
+    change.requires_live_writes = false;
+  }
+}
+
+void CatalogEditor::finish() {
+  if (changed_oids_.empty()) {
+    return;
+  }
+  check_memory_size();
+  catalog_->set_header(header_);
+  Transaction& transaction = *context_.transaction;
+  write_catalog_header(transaction, header_);
+  write_catalog_change(
+      transaction,
+      {old_catalog_.get_version(), header_.version, {changed_oids_.begin(), changed_oids_.end()}});
+  for (const Oid oid : changed_oids_) {
+    if (const std::optional<std::string> value = encode_descriptor(*catalog_, oid)) {
+      transaction.put(make_descriptor_key(oid), *value);
+    } else {
+      transaction.remove(make_descriptor_key(oid));
+    }
+    if (const Relation* relation = catalog_->find_relation(oid)) {
+      pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
+    }
+    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+    for (const CatalogName& name : catalog_->list_names(oid)) {
+      if (std::ranges::find(old_names, name) == old_names.end()) {
+        transaction.put(make_name_key(name), encode(header_.version));
+      }
+    }
+  }
+  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
+}
+
+void CatalogEditor::check_memory_size() const {
+  // TRUNCATE may lengthen an identifier, and must not be refused.
+  constexpr std::size_t max_ignored_growth = 64;
+  const std::size_t size = catalog_->get_memory_size();
+  if (context_.memory_pool != nullptr && size / 2 > context_.memory_pool->capacity &&
+      size > old_catalog_.get_memory_size() + max_ignored_growth) {
+    throw SqlError(SqlState::out_of_memory, "out of memory for the catalog")
+        .with_detail(fmt::format("It would take {} bytes, over a quarter of memory_budget.", size));
+  }
+}
+
+void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
+  changed_oids_.insert(oid);
+  catalog_->set_header(header_);
+  const auto retire_from = [&](const auto& descriptors) {
+    if (const auto* descriptor = descriptors.find_value(oid)) {
+      retired_descriptors_.push_back(*descriptor);
+    }
+  };
+  retire_from(catalog_->get_schemas());
+  retire_from(catalog_->get_relations());
+  retire_from(catalog_->get_enums());
+  retire_from(catalog_->get_roles());
+  if (const Relation* relation = catalog_->find_relation(oid)) {
+    discard_unreferenced_storage(*context_.transaction, *relation, replacement);
+  }
+}
+
+}  // namespace quorate::sql

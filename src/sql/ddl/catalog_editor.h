@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/context/statement_context.h"
+
+namespace quorate::sql {
+
+// Changes the catalog within context.transaction. Each change is visible in context.catalog at
+// once. A replaced or removed descriptor stays valid as long as the editor.
+class CatalogEditor {
+ public:
+  // Requires certification of the transaction. `context` has a SchemaSession.
+  explicit CatalogEditor(StatementContext& context);
+
+  [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+  // As it was when the editor was created.
+  [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
+  [[nodiscard]] const std::set<Oid>& get_changed_oids() const { return changed_oids_; }
+
+  // Returns an even OID and reserves the next one too, as enums require.
+  [[nodiscard]] Oid allocate_oid();
+  [[nodiscard]] StorageId allocate_storage_id();
+
+  // Both reclaim, at commit, the indexes and sequence counters that are no longer referenced.
+  void put_descriptor(StoredDescriptor descriptor);
+  void remove_descriptor(Oid oid);
+
+  // Applies `edit` to a copy of the relation, stores the copy and returns it.
+  const Relation& edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit);
+
+  // Applies `change` to the rows and index entries of the table, whose descriptor the caller edits.
+  void change_ttl(const Relation& table, TtlChange change);
+
+  // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
+  // last.
+  void finish();
+
+ private:
+  void check_memory_size() const;
+  void retire_descriptor(Oid oid, const Relation* replacement);
+
+  StatementContext& context_;
+  const Catalog old_catalog_;
+  std::shared_ptr<Catalog> catalog_;
+  CatalogHeader header_;
+  std::vector<std::shared_ptr<const void>> retired_descriptors_;
+  std::set<Oid> changed_oids_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,193 @@
+#pragma once
+
+// Typed expressions over slots, as the binder produces and the executor evaluates them.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/expression/slot_set.h"
+#include "sql/functions/function.h"
+#include "sql/types/cast.h"
+#include "sql/types/value.h"
+
+namespace quorate::sql {
+
+// Limits on the trees after views and WITH queries are expanded. Exceeding one is error 54001.
+inline constexpr std::uint32_t max_plan_depth = 4000;
+inline constexpr std::uint32_t max_expression_size = 10'000'000;
+
+struct Expression;
+struct PlanNode;
+using ExpressionPtr = std::shared_ptr<const Expression>;
+using ExpressionList = std::vector<ExpressionPtr>;
+using PlanNodePtr = std::shared_ptr<PlanNode>;
+
+enum class SubqueryKind : std::uint8_t { exists, scalar, array, any, all };
+
+struct Subquery {
+  // Of a scalar subquery's only column.
+  std::string column_name;
+  SubqueryKind kind = SubqueryKind::scalar;
+  PlanNodePtr root;
+  ExpressionList outputs;
+  // ANY and ALL: one operator per output. The left operands are the expression's arguments.
+  std::vector<ResolvedFunction> operators;
+  // `= ANY` whose operators all are plain equality.
+  bool is_hashable = false;
+  // The outer columns that it reads. Its result is reused while their values stay the same.
+  SlotSet free_slots;
+  bool is_volatile = false;
+  // Its position in PlanBody::subqueries.
+  std::uint32_t index = 0;
+};
+
+// Derives free_slots and is_volatile, and appends the subquery to `subqueries`.
+std::shared_ptr<Subquery> register_subquery(Subquery subquery,
+                                            std::vector<std::shared_ptr<Subquery>>& subqueries);
+
+enum class ExpressionKind : std::uint8_t {
+  constant,
+  parameter,  // $(index + 1)
+  slot,       // the slot `index`
+  function,
+  comparison,  // a function whose definition has a Comparison
+  cast,        // `index` is 1 for one that PostgreSQL lacks, so that it equals no grouping key
+  logical_and,
+  logical_or,
+  logical_not,
+  is_null,
+  is_not_null,  // not the negation of is_null for a record
+  is_distinct,  // `function` is the equality operator
+  case_when,    // condition, result, ..., default result
+  coalesce,
+  greatest,
+  least,
+  array_constructor,
+  row_constructor,
+  field_selection,  // the field `index` of a record
+  subscript,        // array, position
+  slice,            // array, lower bound, upper bound
+  element_update,   // array, position, new element
+  any_element,      // left operand, array; `function` is the operator
+  all_elements,
+  subquery,
+  // Evaluates the first argument once, then the second, in which let_value stands for the first.
+  let,
+  let_value,
+  // Evaluates its argument under the default ValueSettings, whatever those of the session are.
+  with_default_settings,
+};
+
+struct Expression {
+  static constexpr std::uint32_t no_cache_index = UINT32_MAX;
+
+  ExpressionKind kind = ExpressionKind::constant;
+  Type type;
+  ExpressionList arguments;
+  std::uint32_t index = 0;
+  Value value;
+  ResolvedFunction function;
+  Comparison comparison = Comparison::equal;
+  Cast cast;
+  RecordShape record_shape;
+  std::shared_ptr<Subquery> subquery;
+  // A byte offset in the source text, or -1.
+  int location = -1;
+  // Where an execution keeps the value of an invariant expression, or the hash set of any_element.
+  std::uint32_t cache_index = no_cache_index;
+
+  // Derived by make_expression().
+  SlotSet slots;
+  Volatility volatility = Volatility::immutable;
+  // The value is the same throughout one execution.
+  bool is_invariant = true;
+  // It applies only immutable operations to constants and parameters.
+  bool is_foldable = true;
+  std::uint32_t depth = 1;
+  std::uint32_t size = 1;
+
+  [[nodiscard]] bool is_volatile() const { return volatility == Volatility::volatile_call; }
+  [[nodiscard]] bool is_leaf() const { return kind <= ExpressionKind::slot; }
+  [[nodiscard]] bool is_slot() const { return kind == ExpressionKind::slot; }
+  [[nodiscard]] bool is_constant() const { return kind == ExpressionKind::constant; }
+  [[nodiscard]] bool is_identity_cast() const {
+    return kind == ExpressionKind::cast && cast.is_identity();
+  }
+};
+
+// Computes the derived fields.
+[[nodiscard]] std::shared_ptr<Expression> make_expression(Expression expression);
+[[nodiscard]] ExpressionPtr make_expression(ExpressionKind kind, Type type,
+                                            ExpressionList arguments);
+[[nodiscard]] ExpressionPtr make_constant(Value value, Type type, int location = -1);
+[[nodiscard]] ExpressionPtr make_slot_reference(Slot slot, Type type);
+// Changes the type only. Precondition: both types have the same representation.
+[[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
+// Replaces each cast that keeps the representation by its relabeled operand.
+[[nodiscard]] ExpressionPtr remove_identity_casts(const ExpressionPtr& expression);
+// Whether `value` is repeated at each use, instead of being evaluated once by a `let`.
+[[nodiscard]] bool is_inlinable(const Expression& value);
+// Returns `expression` as a query without grouping sets binds it.
+[[nodiscard]] ExpressionPtr normalize_casts(const ExpressionPtr& expression);
+
+// For whatever is stored or enforced on behalf of all sessions: index keys and predicates, CHECK
+// constraints and generated columns.
+[[nodiscard]] ExpressionPtr apply_default_settings(const ExpressionPtr& expression);
+
+// Structural equality that disregards relabeling.
+[[nodiscard]] bool are_expressions_equal(const Expression& left, const Expression& right);
+[[nodiscard]] bool are_expression_lists_equal(const ExpressionList& left,
+                                              const ExpressionList& right);
+[[nodiscard]] std::optional<std::size_t> find_expression(const ExpressionList& list,
+                                                         const Expression& expression);
+
+// Replaces, from the root down, each part for which `find_replacement` returns non-null. It does
+// not enter subqueries.
+[[nodiscard]] ExpressionPtr rewrite_expression(
+    const ExpressionPtr& expression,
+    absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> find_replacement);
+void visit_expression(const Expression& expression,
+                      absl::FunctionRef<void(const Expression&)> visitor);
+
+// Appends the terms of nested ANDs, except for the constant true.
+void append_conjuncts(ExpressionList& conjuncts, const ExpressionPtr& condition);
+[[nodiscard]] SlotSet collect_slots(const ExpressionList& expressions);
+
+// True for AT TIME ZONE with the name of a zone, which is the first argument.
+[[nodiscard]] bool is_named_zone_call(const Expression& expression);
+
+// True if `condition` cannot be true when all of `slots` are NULL.
+[[nodiscard]] bool is_null_rejecting(const Expression& condition, const SlotSet& slots);
+
+// The comparison with its operands exchanged.
+[[nodiscard]] Comparison commute_comparison(Comparison comparison);
+// `order` is a result of compare_values().
+[[nodiscard]] constexpr bool test_comparison(Comparison comparison, int order) {
+  switch (comparison) {
+    case Comparison::equal:
+      return order == 0;
+    case Comparison::not_equal:
+      return order != 0;
+    case Comparison::less:
+      return order < 0;
+    case Comparison::less_or_equal:
+      return order <= 0;
+    case Comparison::greater:
+      return order > 0;
+    case Comparison::greater_or_equal:
+      return order >= 0;
+  }
+  return false;
+}
+
+// Throws 54001.
+[[noreturn]] void throw_plan_too_complex(std::string_view exceeded_limit);
+// Throws 54001 if the stack is nearly exhausted. Call it in recursive functions with large frames.
+void check_stack_space();
+
+}  // namespace quorate::sql

@@ -1,0 +1,405 @@
+#pragma once
+
+// The tree of a plan. The binder builds it in the order of the SQL text; the optimizer rewrites it
+// with the same node types, filling in the fields marked "Physical". A node is not modified once it
+// has a parent.
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "locking/lock_mode.h"
+#include "sql/catalog/descriptors.h"
+#include "sql/expression/command_kind.h"
+#include "sql/expression/expression.h"
+#include "sql/types/key_encoding.h"
+
+namespace quorate::sql {
+
+class ScanLayout;
+struct WritePlan;
+
+struct Assignment {
+  Slot slot = 0;
+  ExpressionPtr expression;
+};
+
+struct SortKey {
+  ExpressionPtr expression;
+  KeyOrder order;
+};
+
+// An index's keys and predicate over the slots of one TableReference.
+struct BoundIndex {
+  const Index* index = nullptr;
+  ExpressionList keys;
+  ExpressionList predicate_conjuncts;
+};
+
+// One occurrence of a table in a statement. Column i is in slot first_slot + i.
+struct TableReference {
+  const Relation* relation = nullptr;
+  std::string alias;
+  Slot first_slot = 0;
+  std::vector<BoundIndex> indexes;
+
+  [[nodiscard]] SlotSet get_slots() const;
+};
+
+// FOR UPDATE or one of its relatives.
+struct RowLockClause {
+  LockMode mode = LockMode::row_share;
+  LockWaitPolicy policy = LockWaitPolicy::wait;
+};
+
+struct LockedTable {
+  std::shared_ptr<const TableReference> table;
+  RowLockClause clause;
+};
+
+// Yields one row without columns.
+struct SingleRowNode {};
+
+// The value of one leading index key.
+struct KeyValue {
+  // Null if the value is column `set_column` of the scan's key set.
+  ExpressionPtr expression;
+  std::uint32_t set_column = 0;
+  // Otherwise a NULL value matches no row.
+  bool matches_null = false;
+};
+
+struct KeyBound {
+  // Null if unbounded.
+  ExpressionPtr expression;
+  bool is_inclusive = true;
+};
+
+// An optional child scans another index of the table. Rows that it does not yield are mostly
+// skipped before they are fetched; a filter above must test its conditions again.
+struct ScanNode {
+  std::shared_ptr<const TableReference> table;
+  // Physical; null for a virtual table.
+  const BoundIndex* index = nullptr;
+  // The keys of a non-unique index continue with the clustered key.
+  std::vector<KeyValue> key_prefix;
+  // An array, or an ANY subquery. The scan seeks once per distinct element or row, in key order.
+  ExpressionPtr key_set;
+  // The ranges of the key set are merged in the order of the keys after key_prefix.
+  bool merges_ranges = false;
+  KeyBound lower_bound;
+  KeyBound upper_bound;
+  bool excludes_nulls = false;
+  bool is_backward = false;
+  // The conditions that the range enforces, for EXPLAIN.
+  ExpressionList index_conditions;
+  // Tested on an entry of a secondary index, before its row is fetched.
+  ExpressionList entry_conditions;
+  std::vector<ColumnIndex> needed_columns;
+  std::shared_ptr<const ScanLayout> layout;
+
+  // Each seek finds at most one row.
+  [[nodiscard]] bool has_unique_key() const;
+};
+
+struct ValuesNode {
+  std::vector<Slot> slots;
+  std::vector<ExpressionList> rows;
+};
+
+struct FilterNode {
+  ExpressionList conditions;
+  // The conditions do not read the child's rows, and are tested before it starts.
+  bool is_one_time = false;
+};
+
+struct ProjectNode {
+  std::vector<Assignment> assignments;
+  // The top of a volatile subquery in FROM that is neither correlated nor rescanned, so every
+  // reader sees one result.
+  bool runs_once = false;
+};
+
+// `right` is physical only; the binder exchanges the sides of a RIGHT JOIN.
+enum class JoinKind : std::uint8_t { inner, left, right, full };
+
+// Physical inner and left joins are nested loops without conditions: the right child applies them,
+// by an index or a LookupNode, to the current row of the left child.
+struct JoinNode {
+  JoinKind kind = JoinKind::inner;
+  ExpressionList conditions;
+  // Physical, for a right or full join, which hashes its right child: keys that must be equal.
+  ExpressionList left_keys;
+  ExpressionList right_keys;
+  // Physical: the slots of each side that later nodes read.
+  std::vector<Slot> left_slots;
+  std::vector<Slot> right_slots;
+};
+
+// Physical. Keeps the rows of its first child in a hash table across restarts, and yields those
+// whose build keys equal the current probe keys. Without keys it yields all of them.
+//
+// An optional second child yields the same rows directly. It is used until it has cost as much as
+// building the table, which needs no estimate of either the table size or the number of probes.
+struct LookupNode {
+  ExpressionList build_keys;
+  ExpressionList probe_keys;
+  // Conditions on the rows that enter the table, and on those that a probe finds.
+  ExpressionList build_conditions;
+  ExpressionList probe_conditions;
+  // The second child reads only the matching rows, through an index.
+  bool is_direct_selective = false;
+  // So many probes are expected that the table is built at once, after the first few.
+  bool expects_build = false;
+  // If the direct probes are expected to be cheaper: their cost. No table is built within twice
+  // that.
+  double expected_direct_cost = 0;
+  // The first child is sorted by build_keys, so ascending probes can be merged with it.
+  bool is_input_sorted = false;
+  std::vector<Slot> saved_slots;
+  // A change of one of these outdates the table, as does one of the first child's free slots.
+  SlotSet rebuild_slots;
+};
+
+struct AggregateCall {
+  Slot slot = 0;
+  ResolvedFunction function;
+  ExpressionList arguments;
+  ExpressionPtr filter;
+  bool is_distinct = false;
+  std::vector<SortKey> order_keys;
+};
+
+// GROUPING(...).
+struct GroupingCall {
+  Slot slot = 0;
+  std::vector<std::size_t> key_positions;
+};
+
+// Also DISTINCT, which has no calls. A key that is a plain column keeps its slot.
+struct AggregateNode {
+  std::vector<Assignment> keys;
+  // Input columns that are the same for all rows of a group, because the keys are a primary key.
+  std::vector<Slot> dependent_slots;
+  std::vector<AggregateCall> calls;
+  // Positions in `keys`. Empty unless GROUPING SETS, ROLLUP or CUBE is used.
+  std::vector<std::vector<std::size_t>> grouping_sets;
+  std::vector<GroupingCall> grouping_calls;
+  // Physical: equal keys are adjacent in the input.
+  bool is_input_grouped = false;
+};
+
+struct SortNode {
+  std::vector<SortKey> keys;
+  // Physical: the input is sorted by this many leading keys, and is read one batch at a time.
+  std::size_t presorted_key_count = 0;
+  // Physical: where the LimitNode above stores how many rows it reads.
+  std::optional<Slot> bound_slot;
+  std::vector<Slot> saved_slots;
+};
+
+// DISTINCT ON: the first of each run of rows with equal keys.
+struct UniqueNode {
+  ExpressionList keys;
+};
+
+struct LimitNode {
+  // Either may be null.
+  ExpressionPtr count;
+  ExpressionPtr offset;
+  // WITH TIES.
+  ExpressionList tie_keys;
+  Slot bound_slot = 0;
+};
+
+enum class SetOperationKind : std::uint8_t { append, intersect, except, recursive_union };
+
+struct SetOperationNode {
+  SetOperationKind kind = SetOperationKind::append;
+  // Always true for `append`.
+  bool keeps_duplicates = true;
+  std::vector<Slot> slots;
+  // Per child, one expression per slot.
+  std::vector<ExpressionList> inputs;
+  // Physical, for `append`: per child, the keys by which it is sorted and merged with the others.
+  std::vector<std::vector<SortKey>> merge_keys;
+  // For a recursive union: changes with each iteration, which invalidates cached results.
+  Slot iteration_slot = 0;
+  std::uint32_t work_table_index = 0;
+};
+
+// The rows that the previous iteration of a recursive union produced.
+struct WorkTableScanNode {
+  std::string name;
+  std::vector<Slot> slots;
+  Slot iteration_slot = 0;
+  std::uint32_t work_table_index = 0;
+};
+
+// A WITH query.
+struct CommonTable {
+  std::string name;
+  PlanNodePtr root;
+  ExpressionList outputs;
+  SlotSet free_slots;
+  bool is_writing = false;
+  // If it is also referenced only once, it is planned as a subquery.
+  bool is_inlinable = false;
+  std::uint32_t reference_count = 0;
+  // Its position in PlanBody::common_tables.
+  std::uint32_t index = 0;
+};
+
+struct CommonTableScanNode {
+  std::shared_ptr<CommonTable> table;
+  std::vector<Slot> slots;
+};
+
+enum class FrameUnit : std::uint8_t { rows, range, groups };
+enum class FrameBoundKind : std::uint8_t { unbounded, current_row, preceding, following };
+enum class FrameExclusion : std::uint8_t { none, current_row, group, ties };
+
+struct FrameBound {
+  FrameBoundKind kind = FrameBoundKind::unbounded;
+  ExpressionPtr offset;
+  // RANGE with an offset: the order key moved by the offset, and the key as the same type.
+  ExpressionPtr range_limit;
+  ExpressionPtr range_key;
+};
+
+struct WindowCall {
+  Slot slot = 0;
+  ResolvedFunction function;
+  ExpressionList arguments;
+  ExpressionPtr filter;
+  FrameUnit unit = FrameUnit::range;
+  FrameBound start;
+  FrameBound end;
+  FrameExclusion exclusion = FrameExclusion::none;
+};
+
+// The input is sorted by the partition keys, then the order keys.
+struct WindowNode {
+  ExpressionList partition_keys;
+  std::vector<SortKey> order_keys;
+  std::vector<WindowCall> calls;
+  std::vector<Slot> saved_slots;
+};
+
+struct SetFunctionCall {
+  // One column per slot, from first_slot on.
+  Slot first_slot = 0;
+  std::uint32_t column_count = 1;
+  // Without a definition, the call yields its only argument once.
+  ResolvedFunction function;
+  ExpressionList arguments;
+};
+
+// For each input row, runs the calls in lockstep until all have ended, padding with NULL.
+struct SetFunctionNode {
+  std::vector<SetFunctionCall> calls;
+  std::optional<Slot> ordinality_slot;
+};
+
+// FOR UPDATE and FOR SHARE.
+struct LockNode {
+  std::vector<LockedTable> tables;
+  // See LimitNode.
+  std::optional<Slot> bound_slot;
+};
+
+struct ModifyAction {
+  // `select` means DO NOTHING.
+  CommandKind command = CommandKind::insert;
+  // May be null.
+  ExpressionPtr condition;
+  // One per column. Null keeps the old value in an update, and is NULL in an insert.
+  ExpressionList values;
+};
+
+// Applies, to each input row, the first action whose condition holds, and yields the rows that it
+// changed. Only MERGE has several actions.
+struct ModifyNode {
+  CommandKind command = CommandKind::insert;
+  const Relation* table = nullptr;
+  std::shared_ptr<const WritePlan> write_plan;
+  // The first slots of the two rows. For an insert, the old row is the conflicting one.
+  Slot old_row_slot = 0;
+  Slot new_row_slot = 0;
+  std::vector<ModifyAction> actions;
+  std::vector<Assignment> generated_columns;
+  // ON CONFLICT. It reads the new row as EXCLUDED.
+  std::optional<ModifyAction> conflict_action;
+  std::vector<const Index*> conflict_arbiters;
+  // Those of the views that ON CONFLICT DO UPDATE writes through. The old row must satisfy them.
+  ExpressionList conflict_view_conditions;
+};
+
+using NodeDetails =
+    std::variant<SingleRowNode, ScanNode, ValuesNode, FilterNode, ProjectNode, JoinNode, LookupNode,
+                 AggregateNode, SortNode, UniqueNode, LimitNode, SetOperationNode,
+                 WorkTableScanNode, CommonTableScanNode, WindowNode, SetFunctionNode, LockNode,
+                 ModifyNode>;
+
+// Cost is measured in rows read sequentially.
+struct Estimate {
+  // Per start of the node.
+  double row_count = 1;
+  double cost = 0;
+  // Paid once, however often the node restarts.
+  double setup_cost = 0;
+  // The part of `cost` that precedes the first row.
+  double startup_cost = 0;
+
+  // The cost of one start that reads `fraction` of the rows.
+  [[nodiscard]] double get_partial_cost(double fraction) const {
+    return startup_cost + (cost - startup_cost) * fraction;
+  }
+  [[nodiscard]] double get_total_cost(double start_count = 1) const {
+    return setup_cost + cost * start_count;
+  }
+};
+
+struct PlanNode {
+  NodeDetails details;
+  std::vector<PlanNodePtr> children;
+  Estimate estimate;
+
+  // Derived by make_node(), for the whole subtree.
+  SlotSet produced_slots;
+  // Read but not produced: columns of outer queries and of the left side of a join.
+  SlotSet free_slots;
+  bool is_volatile = false;
+  // It certainly yields at most one row per start.
+  bool is_single_row = false;
+  std::uint32_t depth = 1;
+
+  template <typename Details>
+  [[nodiscard]] const Details* find_details() const {
+    return std::get_if<Details>(&details);
+  }
+};
+
+[[nodiscard]] PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children = {},
+                                    Estimate estimate = {});
+
+// Visits the node's own non-null expressions.
+void visit_node_expressions(NodeDetails& details, absl::FunctionRef<void(ExpressionPtr&)> visitor);
+void visit_node_expressions(const NodeDetails& details,
+                            absl::FunctionRef<void(const ExpressionPtr&)> visitor);
+// The slots that the node itself reads.
+[[nodiscard]] SlotSet collect_read_slots(const NodeDetails& details);
+
+[[nodiscard]] ExpressionList get_key_expressions(const std::vector<SortKey>& keys);
+
+template <typename... Visitors>
+struct Overloaded : Visitors... {
+  using Visitors::operator()...;
+};
+template <typename... Visitors>
+Overloaded(Visitors...) -> Overloaded<Visitors...>;
+
+}  // namespace quorate::sql

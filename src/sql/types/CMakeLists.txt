@@ -1,0 +1,14 @@
+quorate_add_module(
+  quorate_runtime
+  ${PG_QUERY_LIBRARY}
+  absl::btree
+  absl::flat_hash_map
+  absl::flat_hash_set
+  absl::function_ref
+  absl::hash
+  absl::inlined_vector
+  absl::int128
+  absl::strings
+  absl::time
+  Boost::headers
+  nlohmann_json::nlohmann_json)
