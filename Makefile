@@ -5,8 +5,8 @@ JOBS ?= $(shell nproc)
 PRESET ?= test
 # One cluster test keeps several processors busy.
 PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# The regression tests mostly wait.
-REGRESSION_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# For the tests that are marked mostly_idle.
+IDLE_TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
 PYTEST_ARGUMENTS ?=
 PYTEST = QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q $(PYTEST_ARGUMENTS)
 
@@ -31,8 +31,8 @@ test: configure
 	cmake --build build/$(PRESET) --parallel $(JOBS)
 	sync --file-system build
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress
-	$(PYTEST) -n $(PYTEST_JOBS) --ignore tests/regressions
-	$(PYTEST) -n $(REGRESSION_JOBS) tests/regressions
+	$(PYTEST) -n $(PYTEST_JOBS) -k 'not mostly_idle'
+	$(PYTEST) -n $(IDLE_TEST_JOBS) -k mostly_idle
 
 # Also needs ruff, which Debian 12 does not package.
 lint: configure

@@ -22,7 +22,7 @@ log drops the duplicates. Outcomes now go from the applier straight to the SQL l
 Merging the network and protocol threads [had been rejected](transport-cpu.md) because of the sequencer's load. So the socket now
 moves: the protocol thread serves it, except on the sequencer and above 64 MiB/s.
 
-`tests/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check` at `10bfd65`: 60,000 writes a second
+`tests/unit/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check` at `10bfd65`: 60,000 writes a second
 over TLS on an otherwise idle 32-core virtual machine, three alternating rounds. The first round had 0.7 to 2.2 processors
 of steal, and the last under 0.1. Stages are the means of an east node in the last round.
 

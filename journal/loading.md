@@ -8,7 +8,7 @@ from west, and each of those steps was a burst that every small commit queued be
 
 ## Method
 
-`tests/benchmarks/bulk_work.py` runs five nodes on the emulated network, beside `evening-sort` with one
+`tests/unit/benchmarks/bulk_work.py` runs five nodes on the emulated network, beside `evening-sort` with one
 million parcels and 2,000 connections. Rows have 200 bytes and one index with random keys. The runs below
 used an idle 32-core machine, the table-file engine, a budget of 4 GiB, and tmpfs, because five nodes would
 otherwise share one disk. Each is a single run of 1,000 to 1,200 MB. The p99 is that of the median second,

@@ -30,7 +30,7 @@ root, `make build` and `python3-psycopg`.
 
 ## The evening peak
 
-`tests/benchmarks/measure.py peak` at `34d8e15`: 60,000 writes a second for 300 s, 10 million parcels, 10,200
+`tests/unit/benchmarks/measure.py peak` at `34d8e15`: 60,000 writes a second for 300 s, 10 million parcels, 10,200
 connections. All three runs passed the data check, and no transaction failed. Counts are the first run's.
 
 | | Count | p50 ms | p99 ms | p99.9 ms | Aborts |
@@ -222,7 +222,7 @@ cut-off sites' clients included, and 1,946 failed with an unknown outcome. The l
 During one cut of the link, four seconds had a p99 of 0.7 to 1.9 s.
 
 Three earlier runs of 6 to 10 minutes at the peak went through site cuts and every fault below. The clients of
-`tests/faults` and `tests/promises` ran beside them and recorded 628,000 transactions. Their checkers
+`tests/cluster/faults` and `tests/cluster/promises` ran beside them and recorded 628,000 transactions. Their checkers
 found no violation of P1 to P5, and the benchmark's 82 million writes passed its data check. A cut-off
 node refused writes within 2.5 s. The table is the last run, `16ae9de` with 2 million parcels. Gaps are
 counted in intervals of 100 ms.
@@ -321,7 +321,7 @@ own queue is empty, which took more than 35 s.
 
 ## Other workloads
 
-`tests/benchmarks/workload_speed.py`: 36 pgbench clients, spread over the nodes, on loopback without
+`tests/unit/benchmarks/workload_speed.py`: 36 pgbench clients, spread over the nodes, on loopback without
 delay, with synced commits, `SERIALIZABLE` and 500,000 rows. Each figure is the median of three 2 s
 runs, and PostgreSQL 15 alternates with the single node.
 
@@ -356,6 +356,6 @@ On an 8-core AMD EPYC virtual machine, with small commits running beside the lar
 The third row is from this command. [The journal](large-transactions.md) describes the others.
 
 ```sh
-tests/benchmarks/measure.py large-transaction --large-mib 1000 --rate 2000 --parcels 100000 --duration 100 \
+tests/unit/benchmarks/measure.py large-transaction --large-mib 1000 --rate 2000 --parcels 100000 --duration 100 \
   --connections 1000 --memory-budget 1GiB
 ```

@@ -7,7 +7,7 @@ time. RE2 guarantees that, but chooses among possible matches by Perl's rules or
 PostgreSQL gives each subexpression a preference, longest or shortest, and divides the match from left
 to right. `regexp_match('ab', '(a|ab)(b?)')` was `{a,b}` instead of `{ab,""}`.
 
-I took this for a corner case. A generator of nested patterns (`tests/differential/patterns.py`) found
+I took this for a corner case. A generator of nested patterns (`tests/cluster/differential/patterns.py`) found
 2,061 differences in 40,000 statements, some as plain as `a+?.?`, and 5,160 refusals.
 
 ## Options

@@ -125,7 +125,7 @@ missing one.
 
 ## Checking against PostgreSQL
 
-- `tests/sql_query/cases` holds PostgreSQL's recorded answers.
+- `tests/unit/sql_query/cases` holds PostgreSQL's recorded answers.
 - `test_random_queries.py` generates plan shapes over small integer tables. Seeds 0 to 799, 159,999
   statements, gave no difference.
 - Once, about 4,000 statements of PostgreSQL's own regression scripts, and token-level mutations of

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_node_name_count.py`.
+**Test.** `tests/cluster/replication/test_node_name_count.py`.

@@ -9,4 +9,4 @@
   - 0.1 stored `'pg_tables'::regclass` as 12007, and 0.2 stored `'pg_stat_statements'::regclass` as 12007; 28 of the 31 numbers changed. No definition records its release, and a cluster that has run both can hold both numberings.
   - `CHECK (c > '10')` on a column that changed from `text` to `int` is stored exactly as that check on a column that changed from `bigint`. The former type is not kept.
 - **Workaround.** Create the definition again.
-- **Tests.** In `tests/regressions/test_stored_definitions.py`: `test_shifted_join_aliases_*`, `test_ambiguous_regclass_constant_of_earlier_release_is_refused`, and with one expected failure each, `test_regclass_default_of_earlier_release_names_same_relation` and `test_definition_changed_by_earlier_release_regains_its_meaning`.
+- **Tests.** In `tests/cluster/schema/test_stored_definitions.py`: `test_shifted_join_aliases_*`, `test_ambiguous_regclass_constant_of_earlier_release_is_refused`, and with one expected failure each, `test_regclass_default_of_earlier_release_names_same_relation` and `test_definition_changed_by_earlier_release_regains_its_meaning`.

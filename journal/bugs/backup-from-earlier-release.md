@@ -12,4 +12,4 @@ The first version of the fix checked only table files, and independent testing g
 
 **Cost.** Such a backup writes each file a second time. It needs room for the largest one, or from release 0.1.0 for a second copy of all.
 
-**Test.** `tests/regressions/test_backups_during_upgrade.py`.
+**Test.** `tests/cluster/upgrades/test_backups_during_upgrade.py`.

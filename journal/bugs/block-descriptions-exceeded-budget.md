@@ -9,4 +9,4 @@
   grow beyond 32 KiB. A session's only description is admitted, as is a small one beside a few large ones.
 - **Rejected:** Dropping descriptions, which stores wrong values.
 - **Cost:** While that pool is full, a block cannot describe a second very wide statement.
-- **Tests:** `tests/regressions/test_description_limits.py`.
+- **Tests:** `tests/cluster/clients/test_description_limits.py`.

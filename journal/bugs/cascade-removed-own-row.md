@@ -12,4 +12,4 @@
 
 **Cost.** One more read per written child in such statements.
 
-**Test.** `tests/regressions/test_cascade_order.py`, and the cases `insert_beside_deleted_parent` and `cascade_of_equal_key` of `test_postgresql_results.py`.
+**Test.** `tests/cluster/queries/test_cascade_order.py`, and the cases `insert_beside_deleted_parent` and `cascade_of_equal_key` of `test_postgresql_results.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_catch_up_links.py`.
+**Test.** `tests/cluster/replication/test_catch_up_links.py`.

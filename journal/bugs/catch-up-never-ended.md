@@ -10,4 +10,4 @@
 
 **Cost.** One more round trip after a real loss; a catch-up starts with replies of 256 KiB. Still open: at 5 Mbit/s nothing is sent twice, but the transport delivers only 2.3 Mbit/s.
 
-**Test.** `tests/regressions/test_catch_up_links.py`.
+**Test.** `tests/cluster/replication/test_catch_up_links.py`.

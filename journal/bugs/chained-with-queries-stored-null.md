@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_chained_with_queries.py`.
+**Test.** `tests/cluster/queries/test_chained_with_queries.py`.

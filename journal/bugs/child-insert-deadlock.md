@@ -10,4 +10,4 @@
     commit today; on PostgreSQL 15, one got 40P01. It also costs a round trip for each insert.
   - A commit that passes the holder of the parent would add a child under `FOR UPDATE`.
   - Failing the other block instead still fails one.
-- **Test:** `tests/regressions/test_foreign_key_deadlocks.py`, an expected failure.
+- **Test:** `tests/cluster/locks/test_foreign_key_deadlocks.py`, an expected failure.

@@ -9,4 +9,4 @@
 - **Fix:** A commit with many keys builds its write-set on a reader thread, once. A resubmission
   changes only the header.
 - **Cost:** Such a commit keeps a copy of its write-set, at most 4 MiB.
-- **Tests:** `tests/regressions/test_large_savepoint_rollback.py`.
+- **Tests:** `tests/cluster/transactions/test_large_savepoint_rollback.py`.

@@ -7,4 +7,4 @@
 - **Fix:** The buffer is written once before the loop. An input error truncates its value before it formats
   the message; those two copies had taken the peak to 520 MiB in one of 22 runs.
 - **Cost:** One more pass over the result, which is not interrupted.
-- **Tests:** `test_unread_*` in `tests/integration/test_resource_limits.py`.
+- **Tests:** `test_unread_*` in `tests/cluster/resources/test_resource_limits.py`.

@@ -5,4 +5,4 @@
 - **Causes:** (a) a request's memory was compared with the limits every 256 rows, and for a large result row. A `FETCH` of one narrow column did neither. (b) All reads filled their buffers before any statement could be refused.
 - **Fixes:** (a) the comparison follows every result row. (b) Each SQL thread has one disk read of over 1 MiB in flight, which lowered that peak to 73 MiB.
 - **Cost:** such a `FETCH` can get 53200, and a thread's disk reads of wide rows wait for each other. Speed was not measured.
-- **Tests:** `tests/regressions/test_wide_row_cursors.py`.
+- **Tests:** `tests/cluster/cursors/test_wide_row_cursors.py`.

@@ -7,4 +7,4 @@
   snapshot, so the copy was read outside the transaction, without certification.
 - **Fix:** The counter and the latest `setval` are certified, except against the commit that was copied.
 - **Cost:** Such a transaction gets 40001 if a node reserves values between its `ALTER SEQUENCE` and its commit.
-- **Tests:** `tests/regressions/test_concurrent_sequence_changes.py`.
+- **Tests:** `tests/cluster/schema/test_concurrent_sequence_changes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Two `fdatasync` calls per log write instead of one, on the path of every commit. A disk whose syncs take over 0.35 s now counts as stalled.
 
-**Test.** `tests/regressions/test_last_commit_copy.py`; the simulator's `log-damage` scenario, with a planted bug.
+**Test.** `tests/cluster/replication/test_last_commit_copy.py`; the simulator's `log-damage` scenario, with a planted bug.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a node needs an operator, as it did before.
 
-**Test.** `tests/regressions/test_damage_repair.py`.
+**Test.** `tests/cluster/storage/test_damage_repair.py`.

@@ -7,4 +7,4 @@
 - **Stored data.** The format is unchanged. Views that a released version broke by `ADD COLUMN` or `RENAME COLUMN` regain their meaning. [Other damage](ambiguous-definitions-of-earlier-releases.md) has its own entry.
 - **Wrong guess.** `(t).name` was first rewritten as a field of the table's row type. PostgreSQL reads it as `t.name`, under the alias list; the random comparison showed that.
 - **Cost.** A rename or drop binds the definitions that contain the name. `pg_get_viewdef` and `pg_depend` bind each view. Type changes that PostgreSQL refuses, such as `text` to an enum under `CHECK (c = 'a')`, are now refused too.
-- **Tests.** `tests/regressions/test_stored_definitions.py`, `tests/sql_query/test_random_migrations.py`.
+- **Tests.** `tests/cluster/schema/test_stored_definitions.py`, `tests/cluster/queries/test_random_migrations.py`.

@@ -7,4 +7,4 @@
   rollback, they count only from the earliest row that the block still writes. This replaces the stack
   of deadlines of `rolled-back-row-expired-commit.md`.
 - **Cost:** One pass over the written keys of such a block for each validation.
-- **Test:** `tests/regressions/test_undone_expiring_rows.py`.
+- **Test:** `tests/cluster/expiry/test_undone_expiring_rows.py`.

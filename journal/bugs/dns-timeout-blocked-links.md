@@ -10,4 +10,4 @@
 
 **Cost.** One short-lived thread per look-up. A process that starts while a name does not resolve has no address for it, and keeps trying.
 
-**Test.** `tests/regressions/test_name_resolution.py`.
+**Test.** `tests/cluster/replication/test_name_resolution.py`.

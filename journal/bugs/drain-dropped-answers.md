@@ -7,4 +7,4 @@
 - **Fix:** A drained connection waits for its Sync, sends 57P01, shuts down its output, and discards
   input until the client closes, or has acknowledged every answer and been silent for 100 ms.
 - **Cost:** A drain takes 100 ms longer, and up to `drain_timeout` for a client that does not read.
-- **Tests:** `tests/regressions/test_drain_answers.py`.
+- **Tests:** `tests/cluster/clients/test_drain_answers.py`.

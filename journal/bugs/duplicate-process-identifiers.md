@@ -10,4 +10,4 @@
 
 **Cost.** Cluster version 3. After a removal, the prefix no longer follows the file.
 
-**Test.** `tests/regressions/test_mixed_release_names.py`.
+**Test.** `tests/cluster/upgrades/test_mixed_release_names.py`.

@@ -7,4 +7,4 @@
   from that time. A node that has restarted or installed a snapshot since counts from then.
 - **The same mistake:** [The 60 s of a lagging member](elections-prolonged-lock-of-lagging-node.md).
 - **Cost:** None.
-- **Test:** `tests/regressions/test_lock_of_absent_node.py`.
+- **Test:** `tests/cluster/locks/test_lock_of_absent_node.py`.

@@ -8,4 +8,4 @@
   continues from that time. The count restarts if the peer applied entries during a gap of over 1 s in its
   heartbeats, because it may have been synced then. A sequencer that has restarted counts from its start.
 - **Cost:** None.
-- **Tests:** `tests/regressions/test_lock_of_lagging_node.py` and `PeerTest.LagRestartsIfThePeerMayHaveBeenSynced`.
+- **Tests:** `tests/cluster/locks/test_lock_of_lagging_node.py` and `PeerTest.LagRestartsIfThePeerMayHaveBeenSynced`.

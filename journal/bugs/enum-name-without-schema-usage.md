@@ -5,4 +5,4 @@
 - **Cause.** Type names were resolved without a check, because stored definitions are bound the same way.
 - **Fix.** A qualified type name that a client writes requires `USAGE`, also through a cached plan. Stored definitions do not. A later review found that `regtype` input and `to_regtype` still needed none; they now do.
 - **Cost.** Such roles need the grant, as in PostgreSQL.
-- **Test.** `tests/regressions/test_type_privileges.py`.
+- **Test.** `tests/cluster/security/test_type_privileges.py`.

@@ -6,4 +6,4 @@
 - **Fix:** the scanner breaks a silent connection after 5 s, rotates its hosts and prepares nothing. The proxy keeps each client host on one node.
 - **Rejected:** forwarding cancel requests through the log would let unauthenticated clients write to it, and could cancel a later statement.
 - **Cost:** the proxy balances client hosts instead of connections. A session on another site's node cannot be cancelled through it once a local node is back.
-- **Tests:** `tests/regressions/test_example_failover.py`.
+- **Tests:** `tests/cluster/clients/test_example_failover.py`.

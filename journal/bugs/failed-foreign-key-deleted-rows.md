@@ -11,4 +11,4 @@
   know of that wait, so a session that holds a lock gets 55P03 instead.
 - **Changed test:** `WritersCheckAPendingPrimaryKeyAgainstCopiedRows` expected the skip during the scan. It now
   expects 55P03 after `lock_timeout`, and the skip after the scan.
-- **Tests:** `tests/regressions/test_pending_change_effects.py`.
+- **Tests:** `tests/cluster/schema/test_pending_change_effects.py`.

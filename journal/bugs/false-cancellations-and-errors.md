@@ -12,4 +12,4 @@
   runs. The flag is cleared after every idle period. A moved row is exempt unless its transaction
   wrote it before or a validation is running. An oversized key ends only its statement.
 - **Cost:** None.
-- **Tests:** `tests/regressions/test_false_errors.py`.
+- **Tests:** `tests/cluster/queries/test_false_errors.py`.

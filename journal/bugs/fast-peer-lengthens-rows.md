@@ -17,4 +17,4 @@ The nodes see the same inputs in both executions, each of which has one wrong cl
 
 **The way out.** After correcting the clock, `RESET (ttl)` and `SET` count every row from that moment.
 
-**Tests.** `tests/regressions/test_wrong_clocks.py`: `test_fast_clock_of_the_only_peer_lengthens_no_row` is an expected failure. `test_dump_into_new_cluster_resets_a_timestamp_that_is_ahead` covers the recovery from a majority of fast clocks.
+**Tests.** `tests/cluster/expiry/test_wrong_clocks.py`: `test_fast_clock_of_the_only_peer_lengthens_no_row` is an expected failure. `test_dump_into_new_cluster_resets_a_timestamp_that_is_ahead` covers the recovery from a majority of fast clocks.

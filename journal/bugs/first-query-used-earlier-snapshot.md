@@ -10,4 +10,4 @@
 - **First attempts:** Blocks without locks got that 40001 too if they were linearizable, even `READ ONLY` ones.
   Other blocks kept their snapshot, and so missed acknowledged rows. Independent testing (a model) found both.
 - **Cost:** More barriers in a linearizable block that starts with these statements.
-- **Test:** `tests/regressions/test_first_query_snapshots.py`.
+- **Test:** `tests/cluster/transactions/test_first_query_snapshots.py`.

@@ -21,7 +21,7 @@
   be stale, and the commit then gets 40001, as in release 0.2.0. At `SERIALIZABLE`, so does a block that is [not `READ ONLY`](read-only-cursor-block-starved.md), if its
   cursor's rows changed between `DECLARE` and the lock.
 - **Tests:** `CursorTest.FreeLockDoesNotChangeTheRemainingRows`, `SnapshotAdvancesAfterTheCursorIsClosed`
-  and `tests/regressions/test_cursor_snapshots.py`.
+  and `tests/cluster/cursors/test_cursor_snapshots.py`.
 
 ## Failed attempt: pinned snapshots
 

@@ -9,4 +9,4 @@
   - PostgreSQL 15 keeps `n::oid::regclass` under `ROLLUP (n::oid)`, from an arbitrary row if `n` is not grouped. PostgreSQL 18.6 returns NULL, as Quorate does.
   - PostgreSQL 15 and 18.6 inline their SQL-language functions first. With `x` in every set, `date_part('day', x)` is therefore NULL under `ROLLUP (x::timestamp)`, `'a' || x` under `ROLLUP (x::text)`, and `round(x)` under `ROLLUP (round(x, 0))`. None of them mentions the omitted key. Copying that would replace correct values in released views by NULL.
 - **Cost.** One more step per such cast and row, in those queries.
-- **Tests.** `tests/sql_query/test_grouping_keys.py`, `tests/regressions/test_varchar_grouping_keys.py`.
+- **Tests.** `tests/cluster/queries/test_grouping_keys.py`, `tests/cluster/queries/test_varchar_grouping_keys.py`.

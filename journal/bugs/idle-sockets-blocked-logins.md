@@ -12,4 +12,4 @@
 
 **Cost.** A host that opens hundreds of new sockets every second can still delay logins.
 
-**Test.** `tests/regressions/test_unauthenticated_connections.py`.
+**Test.** `tests/cluster/security/test_unauthenticated_connections.py`.

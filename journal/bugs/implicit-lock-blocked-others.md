@@ -14,5 +14,5 @@
   is released.
 - **Cost:** A retry that scans a range may lose again while an explicit lock in it lasts. The
   table's complete report can reach 12 MiB.
-- **Tests:** `tests/regressions/test_implicit_lock_waits.py`, `LockTest.ReadOfARetry*`,
+- **Tests:** `tests/cluster/locks/test_implicit_lock_waits.py`, `LockTest.ReadOfARetry*`,
   `LockTest.TableLocksOver*` and `LockServiceTest.AdvisoryLockIsReleased*`.

@@ -7,4 +7,4 @@
 - **Failed attempt:** at first, only writers stored the rules, under one key. Independent testing showed that parallel loads then aborted each other, that a plan from before the first entry missed rows, and that a constant `AT TIME ZONE` was folded with the host's rules. Writers now use separate keys and certify those of other rules, and such a constant is not folded.
 - **Rejected:** refusing writes on a mismatch, which makes a routine package update an outage.
 - **Cost:** one read of 1 to 4 KB per such entry, a short scan too if the zone is a column, and one short scan per planned expression index. Released nodes ignore the stored rules.
-- **Tests:** `tests/regressions/test_index_key_stability.py`.
+- **Tests:** `tests/cluster/schema/test_index_key_stability.py`.

@@ -5,4 +5,4 @@
 - **Partly fixed: an alias that shifted between two columns which the view reads anyway** still matched the view's dependencies. The repair now also compares the result types with the view's columns.
 - **Open: the same with equal result types.** A correct view that was created after the drop has the same text, dependencies and types, on any release. Refusing the one would refuse the other.
 - **Open: each read searches for the repair again,** which took 0.6 to 1.5 s for 18 aliases and 3 dropped columns. No fix was attempted. Creating the view again ends it.
-- **Tests.** `tests/regressions/test_shifted_join_aliases.py`, with an expected failure for each open part.
+- **Tests.** `tests/cluster/upgrades/test_shifted_join_aliases.py`, with an expected failure for each open part.

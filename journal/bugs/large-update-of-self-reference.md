@@ -12,5 +12,5 @@
 - **Left:** With `CASCADE`, `SET NULL` or `SET DEFAULT`, it still queues one check per changed reference
   (`test_large_update_that_assigns_unchanged_key_with_cascade`, an expected failure).
 - **Cost:** Beyond those checks, the 23503 can have the parent's message where PostgreSQL has the child's.
-- **Tests:** `tests/regressions/test_large_reference_update.py`;
+- **Tests:** `tests/cluster/queries/test_large_reference_update.py`;
   `test_statement_fails_if_it_changes_parent_key_of_its_row` covers the statements that still count.

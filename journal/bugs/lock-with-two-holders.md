@@ -18,4 +18,4 @@
   of a session that holds an advisory lock.
   Below `SERIALIZABLE`, every grant would now make the next statement compare all reads, which is
   quadratic. Beyond 64 uncontended locks, only a query does that.
-- **Tests:** `LockTest`, `tests/regressions/test_lock_exclusion.py` and `test_lock_coverage.py`.
+- **Tests:** `LockTest`, `tests/cluster/locks/test_lock_exclusion.py` and `test_lock_coverage.py`.

@@ -21,5 +21,5 @@
   every lock in its spans. New children wait for `FOR UPDATE` on their parent, as in PostgreSQL.
   References beyond about 384 KiB merge into ranges, which are not held against locks.
   A child's commit can complete a deadlock that PostgreSQL's earlier lock would have avoided.
-- **Tests:** `tests/regressions/test_staged_commit_locks.py`, `test_lock_coverage.py`,
+- **Tests:** `tests/cluster/locks/test_staged_commit_locks.py`, `test_lock_coverage.py`,
   `LockTest.NewChild*` and `LockTest.StagedCommit*`.

@@ -6,4 +6,4 @@
 - **Fix.** A capture after each 1,000 repetitions keeps RE2 from merging them. `StepCounter` checks the time and memory limits in those loops.
 - **Second fix.** Hashes and the hexadecimal and base64 encoders, which were one pass, now check for interrupts as they go.
 - **Left.** One copy or scan of a value is not interrupted. A copy that yielded would be only partly resident while other statements are admitted by the resident size, which is [how concurrent calls exceeded the budget](concurrent-repeat-exceeded-budget.md). On a loaded machine, such calls on 120 MB ended up to 0.5 s late. The elapsed-time test of `translate` therefore stays an expected failure.
-- **Tests.** `Limits.LoopOverALargeValueChecksItsLimitsRepeatedly`, `Limits.LibraryPassOverALargeValueChecksForInterrupts`, `tests/regressions/test_function_call_timeouts.py`.
+- **Tests.** `Limits.LoopOverALargeValueChecksItsLimitsRepeatedly`, `Limits.LibraryPassOverALargeValueChecksForInterrupts`, `tests/cluster/resources/test_function_call_timeouts.py`.

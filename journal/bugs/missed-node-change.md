@@ -10,4 +10,4 @@
 
 **Cost.** Both ends must support cluster version 3. A node without a quorum admits a removed node's certificate even after a restart.
 
-**Test.** `tests/regressions/test_missed_node_changes.py`.
+**Test.** `tests/cluster/replication/test_missed_node_changes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_damage_repair.py`.
+**Test.** `tests/cluster/storage/test_damage_repair.py`.

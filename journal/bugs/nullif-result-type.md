@@ -12,4 +12,4 @@
   - During an upgrade, `ON CONFLICT` got 42P10 on the old nodes for a new index.
   - `CREATE OR REPLACE VIEW` with the view's original text got 42P16.
 - **Why it stays.** Every node binds the text of a definition, which does not name its release. A safe fix must first rewrite all stored definitions with a cast, and clients' statements would still stop matching them.
-- **Tests.** Expected failures: `test_script_matches_postgresql[nullif_*]` and `test_nullif_in_table_expression_keeps_left_type`. For the attempts' bugs: `test_script_matches_postgresql[*_with_nullif]`, `test_definitions_of_second_release_keep_their_results` and `tests/regressions/test_nullif_definitions_during_upgrade.py`.
+- **Tests.** Expected failures: `test_script_matches_postgresql[nullif_*]` and `test_nullif_in_table_expression_keeps_left_type`. For the attempts' bugs: `test_script_matches_postgresql[*_with_nullif]`, `test_definitions_of_second_release_keep_their_results` and `tests/cluster/upgrades/test_nullif_definitions_during_upgrade.py`.

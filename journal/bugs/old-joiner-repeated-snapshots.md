@@ -10,4 +10,4 @@
 
 **Cost.** None. That node still cannot catch up before its upgrade.
 
-**Test.** `tests/regressions/test_old_joiner.py`.
+**Test.** `tests/cluster/upgrades/test_old_joiner.py`.

@@ -6,4 +6,4 @@
 - **Cause:** A block [keeps its bound descriptions](block-lost-described-types.md), and those of up to
   256 KiB were not charged.
 - **Fix:** A description holds [a digest](large-description-was-dropped.md) in place of its text.
-- **Test:** `tests/regressions/test_block_description_memory.py`.
+- **Test:** `tests/cluster/clients/test_block_description_memory.py`.

@@ -5,4 +5,4 @@
 - **Cause:** each worker sends `BEGIN; TRUNCATE; COPY; COMMIT`, and every `TRUNCATE` was a schema change, of which any two conflict.
 - **Fix:** in a block, `TRUNCATE` of one small, empty and unreferenced table locks it and certifies that it is empty, without changing the catalog.
 - **Cost:** writers of that table wait for the block, as in PostgreSQL.
-- **Test:** `tests/regressions/test_parallel_restore.py`.
+- **Test:** `tests/cluster/clients/test_parallel_restore.py`.

@@ -14,4 +14,4 @@
   statements.
 - **Cost:** One round trip between sites for each prepared write. A driver that describes every
   statement, as asyncpg does without its cache, pays it for every write.
-- **Tests:** `StaleTypesTest` and `tests/regressions/test_lagging_parameter_types.py`.
+- **Tests:** `StaleTypesTest` and `tests/cluster/clients/test_lagging_parameter_types.py`.

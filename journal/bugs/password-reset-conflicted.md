@@ -12,4 +12,4 @@
 
 **Cost.** Schema changes wait for one reset.
 
-**Test.** `tests/regressions/test_operator_commands.py`. With 2,000 tables the first fix fails on a disk and on tmpfs.
+**Test.** `tests/cluster/operations/test_operator_commands.py`. With 2,000 tables the first fix fails on a disk and on tmpfs.

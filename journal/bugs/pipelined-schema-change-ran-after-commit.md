@@ -14,4 +14,4 @@
   sessions (a model) found. It now builds a provisional index, as in a block.
 - **Cost:** Any other such change locks its table, and must fit in the write-set limit. Send a Sync after it
   to keep it online.
-- **Tests:** `PipelineTest` and `tests/regressions/test_pipelined_schema_changes.py`.
+- **Tests:** `PipelineTest` and `tests/cluster/schema/test_pipelined_schema_changes.py`.

@@ -17,4 +17,4 @@
   `CursorTest.BoundQueryFollows*` shows.
 - **Cost:** A transaction that executes such a portal after a later write is not replayed.
 - **Tests:** `CursorTest.BoundQuerySeesTheWritesBeforeItsBind` and
-  `tests/regressions/test_portal_visibility.py`.
+  `tests/cluster/cursors/test_portal_visibility.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_mixed_release_names.py`.
+**Test.** `tests/cluster/upgrades/test_mixed_release_names.py`.

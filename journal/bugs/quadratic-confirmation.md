@@ -8,4 +8,4 @@
 - **Left:** A statement that reads a row of its own block still confirms everything, because that row
   may derive from any earlier read. So does an error.
 - **Cost:** A long block can learn of a stale earlier read only at `COMMIT`.
-- **Test:** `tests/regressions/test_confirmation_time.py`.
+- **Test:** `tests/cluster/transactions/test_confirmation_time.py`.

@@ -21,5 +21,5 @@
   the parameter types of its node's catalog.
 - **Cost:** One round trip for each such named statement, also inside a transaction. It waits for a
   new sequencer, or until the node has noticed the loss of its quorum.
-- **Tests:** `tests/regressions/test_outdated_descriptions.py` and
+- **Tests:** `tests/cluster/clients/test_outdated_descriptions.py` and
   `test_query_on_lagging_node_uses_new_parameter_type`.

@@ -1,6 +1,6 @@
 # Six rare results differed from PostgreSQL's
 
-Found by independent testing of sessions and clients (a model). Each has a case in `tests/regressions/test_postgresql_results.py`.
+Found by independent testing of sessions and clients (a model). Each has a case in `tests/cluster/queries/test_postgresql_results.py`.
 
 | Symptom | Cause | Fix |
 |---|---|---|

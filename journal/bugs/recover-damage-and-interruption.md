@@ -5,4 +5,4 @@
 - **Cause:** it opened both stores for writing before it asked, trusted the log's last position without reading the entries, and flushed the replayed rows together with the seed entry, which no log holds.
 - **Fix:** it first reads both stores without changing them. After the confirmation it replays the readable entries, flushes them, moves a damaged log to quarantine, and only then applies the seed entry.
 - **Cost:** the unflushed log is read twice.
-- **Tests:** `tests/regressions/test_offline_commands.py`, which also kills both commands at each of their syncs.
+- **Tests:** `tests/cluster/backup/test_offline_commands.py`, which also kills both commands at each of their syncs.

@@ -14,4 +14,4 @@
   acts as any node without a quorum.
 - **Cost:** A configured node without a quorum also stops its stale reads, until it is synced again, if a
   peer restarts with a data directory and a configuration file that both lack the node.
-- **Tests:** `tests/regressions/test_removed_node_reads.py`; `RefusalIsARemovalNoticeOnlyAfterAnAcceptance`.
+- **Tests:** `tests/cluster/replication/test_removed_node_reads.py`; `RefusalIsARemovalNoticeOnlyAfterAnAcceptance`.

@@ -10,4 +10,4 @@
 
 **Cost.** The old host must support cluster version 3 to be recognised.
 
-**Test.** `tests/regressions/test_missed_node_changes.py`.
+**Test.** `tests/cluster/replication/test_missed_node_changes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A duplicate that has just started disturbs the link until the dial returns.
 
-**Test.** `tests/regressions/test_missed_node_changes.py`.
+**Test.** `tests/cluster/replication/test_missed_node_changes.py`.

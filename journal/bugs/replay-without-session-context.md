@@ -11,4 +11,4 @@
 - **Cost:** A new first statement in the request, from cluster version 3. Below it, such a
   transaction is not replayed.
 - **Tests:** `BlockReplayTest.ReplayChecksConstraintsThatWereMadeImmediate` and
-  `tests/regressions/test_replay_context.py`.
+  `tests/cluster/transactions/test_replay_context.py`.

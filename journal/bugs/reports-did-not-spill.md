@@ -6,4 +6,4 @@
 - **Fix.** Once memory is short, growing states are suspended, and resume when their remaining rows come out of the stable sort. A percentile keeps only the rows that it selects. Peer groups use a `SpillableArray`. A sort merges at most 128 runs per pass.
 - **Wrong guess.** The first fix suspended no state among 8 groups or fewer, although only those with a sorter spill by themselves. Independent testing (a model) showed it with `string_agg`.
 - **Cost.** An extra merge pass needs a second temporary file of the same size.
-- **Test.** `tests/regressions/test_query_spilling.py`.
+- **Test.** `tests/cluster/resources/test_query_spilling.py`.

@@ -8,4 +8,4 @@
 - **Fix:** `setval` forbids the restart. A statement with `setval` and `SKIP LOCKED` gets its current
   snapshot first, or else an empty queue would give 40001 at every retry.
 - **Cost:** One barrier for such a statement.
-- **Test:** `tests/regressions/test_restarted_setval.py`.
+- **Test:** `tests/cluster/transactions/test_restarted_setval.py`.

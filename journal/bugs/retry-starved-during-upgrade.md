@@ -6,4 +6,4 @@
   an upgraded node neither ordered nor obeyed.
 - **Fix:** At cluster version 1, an upgraded node orders and obeys that release's reservation markers.
 - **Cost:** Until the version rises, a commit can wait up to 3 s for one reservation, as in release 0.1.0.
-- **Test:** `tests/regressions/test_retries_during_upgrade.py`.
+- **Test:** `tests/cluster/upgrades/test_retries_during_upgrade.py`.

@@ -12,5 +12,5 @@
 - **Cost:** One round trip between sites for each login. The waits overlap: 4,000 simultaneous logins
   on a follower took 1.35 to 1.59 s, against 1.60 to 1.70 s before (three runs each, over loopback
   without TLS, with a cheap verifier, on a loaded machine). Emulated links were not measured.
-- **Tests:** `tests/regressions/test_revoked_logins.py`, and
+- **Tests:** `tests/cluster/security/test_revoked_logins.py`, and
   `test_login_without_quorum_obeys_allow_stale_reads`.

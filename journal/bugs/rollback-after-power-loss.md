@@ -18,4 +18,4 @@ A cluster that has never reached version 3 records no history, so [a snapshot ca
 
 **Cost.** A third sync on the path of a commit that only a bare quorum holds: with a node down, and usually between distant sites. Clusters of one or two nodes never need it. No format version changes. A node of the first build of 0.3.0 that has missed over 500 epochs may take an omitted epoch for a divergence until it is upgraded.
 
-**Tests.** `tests/regressions/test_rollback_after_power_loss.py`, in which `test_rollback_of_origin_is_detected` is an expected failure; `tests/group/epoch_history_test.cc`; the simulator's check of every acknowledged commit, with the planted bug `stable_position_is_not_synced`.
+**Tests.** `tests/cluster/replication/test_rollback_after_power_loss.py`, in which `test_rollback_of_origin_is_detected` is an expected failure; `tests/unit/group/epoch_history_test.cc`; the simulator's check of every acknowledged commit, with the planted bug `stable_position_is_not_synced`.

@@ -10,4 +10,4 @@
 
 **Cost.** One unsynced write per applied group of batches. After a power loss, the record may still lag by 2 s.
 
-**Test.** `tests/regressions/test_last_commit_copy.py`, `tests/group/epoch_history_test.cc`.
+**Test.** `tests/cluster/replication/test_last_commit_copy.py`, `tests/unit/group/epoch_history_test.cc`.

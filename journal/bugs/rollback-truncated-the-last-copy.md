@@ -10,4 +10,4 @@
 
 **Cost.** Cluster version 3; up to about 600 bytes per view. The record lags by up to 2 s, but is written at once when a member leaves. No node can prevent the rolled-back quorum from forming.
 
-**Test.** `tests/regressions/test_last_commit_copy.py`, `tests/group/epoch_history_test.cc`.
+**Test.** `tests/cluster/replication/test_last_commit_copy.py`, `tests/unit/group/epoch_history_test.cc`.

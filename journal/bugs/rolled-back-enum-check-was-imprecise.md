@@ -5,4 +5,4 @@
 - **Cause.** [The check](parameter-of-rolled-back-enum.md) identified enums and schemas by OID, which a rollback frees. It also read the plan's body, which a session drops to save memory.
 - **Fix.** Each uncommitted enum has a random ID. A statement records that ID and the qualified name, and the session remembers the rolled-back IDs.
 - **Cost.** A session keeps one ID for each enum that it has rolled back.
-- **Tests.** `tests/regressions/test_prepared_parameter_types.py`.
+- **Tests.** `tests/cluster/clients/test_prepared_parameter_types.py`.

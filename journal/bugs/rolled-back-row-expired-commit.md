@@ -5,4 +5,4 @@
 - **Cause:** A written deadline was certified like a read, and reads stay certified.
 - **Fix:** Written deadlines are kept apart from those of reads. See `deleted-row-expired-commit.md`.
 - **Cost:** None.
-- **Tests:** `tests/regressions/test_undone_expiring_rows.py` and `TtlTest.RollbackKeepsTheDeadlineOfAnEarlierRow`.
+- **Tests:** `tests/cluster/expiry/test_undone_expiring_rows.py` and `TtlTest.RollbackKeepsTheDeadlineOfAnEarlierRow`.

@@ -10,4 +10,4 @@
 
 **Cost.** One clock reading per written key.
 
-**Test.** `tests/regressions/test_answered_requests.py`.
+**Test.** `tests/cluster/clients/test_answered_requests.py`.

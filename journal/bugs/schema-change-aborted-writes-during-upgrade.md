@@ -10,4 +10,4 @@
   `CREATE SCHEMA`.
 - **Cost:** At cluster version 1, one more round trip and a pass over the catalog's names for each
   commit that overlaps a schema change.
-- **Tests:** `tests/regressions/test_retries_during_upgrade.py`.
+- **Tests:** `tests/cluster/upgrades/test_retries_during_upgrade.py`.

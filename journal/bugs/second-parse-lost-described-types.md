@@ -12,4 +12,4 @@
   PostgreSQL's locks.
 - **Cost:** Such a query gets 0A000 if its result types have changed, which asyncpg retries outside a
   block.
-- **Tests:** `tests/regressions/test_unnamed_descriptions.py`.
+- **Tests:** `tests/cluster/clients/test_unnamed_descriptions.py`.

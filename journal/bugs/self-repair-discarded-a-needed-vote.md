@@ -10,4 +10,4 @@
 
 **Cost.** Cluster version 3 extends the metadata and the heartbeat; until the version rises, a storage that cannot be opened still costs the vote. One more metadata write per view. The only weighted node of a cluster does not replace a damaged block by itself.
 
-**Test.** `tests/regressions/test_self_repair_quorum.py`; the simulator's `storage-loss` scenario, with two planted bugs.
+**Test.** `tests/cluster/replication/test_self_repair_quorum.py`; the simulator's `storage-loss` scenario, with two planted bugs.

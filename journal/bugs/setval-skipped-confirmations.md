@@ -14,5 +14,5 @@
   certify loses.
 - **Cost:** Such a commit compares snapshots first. In a block, the statement takes one more round
   trip.
-- **Tests:** `tests/regressions/test_setval_confirmation.py`, `RerunTest.SetvalThatAStale*` and
+- **Tests:** `tests/cluster/transactions/test_setval_confirmation.py`, `RerunTest.SetvalThatAStale*` and
   `RerunTest.OwnSetval*`.

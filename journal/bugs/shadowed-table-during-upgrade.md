@@ -10,4 +10,4 @@
 
 **Cost.** See `schema-change-aborted-writes-during-upgrade.md`.
 
-**Test.** `tests/regressions/test_mixed_release_names.py`.
+**Test.** `tests/cluster/upgrades/test_mixed_release_names.py`.

@@ -6,4 +6,4 @@
   recorded for statistics, which is not the target of an `EXECUTE`, and is not set in a rerun.
 - **Fix:** `pg_sleep` uses the common check, and the code that runs a write enables it.
 - **Cost:** None.
-- **Tests:** `tests/regressions/test_refusal_during_scan.py`. No test has a rerun.
+- **Tests:** `tests/cluster/replication/test_refusal_during_scan.py`. No test has a rerun.

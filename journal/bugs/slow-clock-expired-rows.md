@@ -14,4 +14,4 @@ A log timestamp that is ahead shows in `/status`, a metric and an alert, and a r
 
 **Cost.** With two clocks and no third, the faster one lengthens rows' lives. While clocks disagree by over 1 s, each group of batches has one more entry (cluster version 3).
 
-**Test.** `tests/regressions/test_wrong_clocks.py`.
+**Test.** `tests/cluster/expiry/test_wrong_clocks.py`.

@@ -12,4 +12,4 @@
 
 **Cost.** As in release 0.2.0, a sequencer whose syncs take under 0.7 s does not count as stalled.
 
-**Test.** `tests/regressions/test_slow_disks.py`.
+**Test.** `tests/cluster/storage/test_slow_disks.py`.

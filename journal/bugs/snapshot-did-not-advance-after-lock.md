@@ -15,4 +15,4 @@
   tried up to 64 times, and its failure leaves the later reads to certification.
 - **Cost:** None.
 - **Tests:** `CursorTest.SnapshotAdvances*`, `CursorTest.RestartedWrite*` and
-  `tests/regressions/test_false_errors.py`.
+  `tests/cluster/queries/test_false_errors.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Values had no depth limit. The parser's depth estimate took the label for a `CASE` and lost the chain inside it. The depth of a scan of a `WITH` query left out that query's output expressions.
 - **Fix.** Each structure is bounded where it is built, so that every recursion over it is, destructors included: records and arrays at 1,000 levels, and plans at the documented 4,000. The estimate adds set operations and joins to the enclosing brackets. `join` as the name of a function or type also reset the estimate, and no longer does.
 - **Cost.** Deeper values and plans that happened to fit the stack now fail with 54001.
-- **Test.** `tests/regressions/test_stack_depth.py`.
+- **Test.** `tests/cluster/resources/test_stack_depth.py`.

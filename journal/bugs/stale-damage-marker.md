@@ -10,4 +10,4 @@
 
 **Cost.** None: a later read of another damaged block writes a new marker.
 
-**Test.** `tests/regressions/test_damage_repair.py`.
+**Test.** `tests/cluster/storage/test_damage_repair.py`.

@@ -7,4 +7,4 @@
 - **Left.** Until the pass, a live row keeps its wrong entry. Its stored key gives a false 23505, and its correct key admits a duplicate, as it did in release 0.1 for a session with other settings. The pass logs such a duplicate. Nodes of earlier releases still refuse the key of a deleted row.
 - **Rejected.** Overwriting the entry of a live row whose key differs: a node of release 0.1 that deletes that row under its former settings would remove the new row's entry, and so admit a duplicate. Finding a row by its correct key would take a scan of the table for each write.
 - **Cost.** Two more reads for each duplicate key in such an index.
-- **Tests.** `tests/regressions/test_index_key_stability.py`. `test_live_row_has_correct_entry_during_upgrade` is expected to fail.
+- **Tests.** `tests/cluster/schema/test_index_key_stability.py`. `test_live_row_has_correct_entry_during_upgrade` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_host_suspend.py`.
+**Test.** `tests/cluster/replication/test_host_suspend.py`.

@@ -10,13 +10,13 @@
 
 **Cost.** None. A storage that is lost before that start still costs the vote, because nothing else records the configuration.
 
-**Test.** `tests/regressions/test_storage_loss_during_upgrade.py`.
+**Test.** `tests/cluster/upgrades/test_storage_loss_during_upgrade.py`.
 
 ## An attempt at the remainder, undone
 
 Commit 97f134b kept an intact log without a recorded view: a voter needs none, and a candidate took one from a snapshot. It passed the simulator and 20 randomized runs by independent testing (a model), but had two faults.
 
-- A node without a view knows no `cluster_id`. Release 0.2.0 continues a backup's epochs, so a restored cluster can reach the epoch of a log from before the restore. The node then took that log for a prefix of the new one. In runs with equal epochs it stayed `catching_up`, and by reading it would later have applied the other cluster's entries. That is worse than a lost vote. `tests/regressions/test_foreign_log.py` fails on that commit when the epochs coincide.
+- A node without a view knows no `cluster_id`. Release 0.2.0 continues a backup's epochs, so a restored cluster can reach the epoch of a log from before the restore. The node then took that log for a prefix of the new one. In runs with equal epochs it stayed `catching_up`, and by reading it would later have applied the other cluster's entries. That is worse than a lost vote. `tests/cluster/replication/test_foreign_log.py` fails on that commit when the epochs coincide.
 - A crash within 200 ms of the rise to cluster version 3 still cost the vote, because the metadata got the version before the view.
 
 ## A second attempt, undone

@@ -6,4 +6,4 @@
 - **Fix:** Rows of a table that the transaction holds in `EXCLUSIVE` mode or stronger need no request.
 - **Left:** A weaker table lock, and `SKIP LOCKED`, still lock each row, under the documented limit.
 - **Cost:** `pg_locks` does not list those rows.
-- **Tests:** `tests/regressions/test_table_lock_waiters.py` and `LockTest.RowsAreLockedAgain*`.
+- **Tests:** `tests/cluster/locks/test_table_lock_waiters.py` and `LockTest.RowsAreLockedAgain*`.

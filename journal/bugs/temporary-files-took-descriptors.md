@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_file_descriptors.py`.
+**Test.** `tests/cluster/resources/test_file_descriptors.py`.

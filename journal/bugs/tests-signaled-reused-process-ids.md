@@ -6,4 +6,4 @@
   Its teardown and its watchdog then sent SIGKILL. On a busy machine the IDs wrap about once a minute.
 - **Fix:** The process's arguments must include the cluster's configuration file, as for `quorate dev`.
 - **Cost:** None.
-- **Test:** `tests/regressions/test_reused_process_ids.py`.
+- **Test:** `tests/cluster/clients/test_reused_process_ids.py`.

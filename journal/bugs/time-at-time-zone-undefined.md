@@ -4,4 +4,4 @@
 - **Symptom.** 42883 instead of 0A000.
 - **Cause.** The function has other overloads, and this one returns the unsupported `timetz`.
 - **Fix.** That call gets 0A000.
-- **Test.** `tests/regressions/test_unsupported_expressions.py`.
+- **Test.** `tests/cluster/queries/test_unsupported_expressions.py`.

@@ -12,6 +12,6 @@
   and `RELEASE` restores the savepoint's. The isolation level can change until the first query.
   `DISCARD ALL` must be a transaction's first statement, and commits at once.
 - **Cost:** None.
-- **Tests:** `tests/regressions/test_session_modes.py`, `test_session_rules.py` and
+- **Tests:** `tests/cluster/clients/test_session_modes.py`, `test_session_rules.py` and
   `test_postgresql_results.py`; `ReadCommittedTest.IsolationLevelCanBeRaisedAfterLockTable` and
   `PipelineTest.DiscardAll*`.

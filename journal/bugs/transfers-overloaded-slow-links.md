@@ -10,4 +10,4 @@
 
 **Failed attempt.** The window could fall to four shards after heavy loss with a long queue, or after repeated route failures, and its blocks then carried parity only when resent. The catch-up reached 3.8 Mbit/s. But independent testing showed that a fast link with jitter or short cuts gives the same signals: the window stayed small, and commits failed at 1 MB/s. That was worse, so it was undone. A fix needs a measurement of the link's delivery rate.
 
-**Tests.** `CongestionTest.TransferPassesABufferSmallerThanItsWindow`, and `VaryingDelayIsNotMistakenForASlowLink` for the failed attempt. The case `5_mbit` of `tests/regressions/test_catch_up_links.py` is an expected failure.
+**Tests.** `CongestionTest.TransferPassesABufferSmallerThanItsWindow`, and `VaryingDelayIsNotMistakenForASlowLink` for the failed attempt. The case `5_mbit` of `tests/cluster/replication/test_catch_up_links.py` is an expected failure.

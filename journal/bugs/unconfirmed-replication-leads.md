@@ -4,7 +4,7 @@ Each came from independent testing or from a review of this journal (models).
 
 Shown by an expected failure:
 
-- A node with a damaged block supplies no snapshot, so after `recover` from such a node the cluster does not form. Sending the block would copy the damage to every node, and omitting it would drop rows silently. The manual's way out, through a cluster of one node, is tested. `tests/regressions/test_damaged_only_copy.py`.
+- A node with a damaged block supplies no snapshot, so after `recover` from such a node the cluster does not form. Sending the block would copy the damage to every node, and omitting it would drop rows silently. The manual's way out, through a cluster of one node, is tested. `tests/cluster/storage/test_damaged_only_copy.py`.
 
 Tried without a result:
 

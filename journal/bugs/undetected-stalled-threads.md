@@ -6,4 +6,4 @@
 - **Fix:** the apply thread and each SQL thread run a heartbeat timer. After 20 checks without one (10 s), `/ready` fails, the accepting thread sends new connections to a loop that only refuses them or passes on cancel requests, and the thread's stack is logged. The next heartbeat ends that, and the process never exits for it. Counting checks instead of time ignores a pause of the whole process.
 - **Rejected:** posting a probe from the watchdog, which would block on a stalled loop's mutex. Closing the listener, which would also stop cancel requests.
 - **Cost:** three idle threads. A statement that does not yield for 10 s makes its node refuse new connections until it ends. The packaged program is stripped, so its frames are offsets for `addr2line`.
-- **Tests:** `tests/regressions/test_stalled_threads.py`.
+- **Tests:** `tests/cluster/operations/test_stalled_threads.py`.

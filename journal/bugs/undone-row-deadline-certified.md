@@ -8,4 +8,4 @@
 
 **Fix.** None yet. The earliest deadline should come from the final writes. The earlier fix stays, because it replaced an acknowledged row that nobody could see with a retryable error.
 
-**Test.** `tests/regressions/test_undone_expiring_rows.py`, an expected failure.
+**Test.** `tests/cluster/expiry/test_undone_expiring_rows.py`, an expected failure.

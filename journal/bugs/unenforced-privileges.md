@@ -5,4 +5,4 @@
 - **Cause.** Membership was checked once, for the role at the commit. The other checks were missing.
 - **Fix.** Each write checks the membership when it is authorized, and its commit certifies that look-up. The conflicting row must satisfy the views' conditions (55000). `USAGE` is checked wherever a client names a relation, also in a cached plan, but not for the names inside stored definitions. A transaction depends on the schemas that its search path skipped.
 - **Cost.** A former member gets 42501 at the statement instead of at the commit.
-- **Test.** `tests/regressions/test_privilege_checks.py`.
+- **Test.** `tests/cluster/security/test_privilege_checks.py`.

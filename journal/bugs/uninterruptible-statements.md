@@ -8,4 +8,4 @@
 - **Failed attempt.** The first fix chose the automaton by RE2's worst case. Independent testing (a model) showed ordinary patterns over 10 kB texts running 1,000 times slower, and a long alternation refused as too complex.
 - **Cost.** Such a search takes longer. RE2 is linked statically, because its shared library hides the hooks. A non-ASCII password over 2,048 bytes is refused.
 - **Left.** [Single long calls](long-function-call-ignored-timeout.md) were fixed later.
-- **Tests.** `tests/regressions/test_statement_interruption.py`, `tests/regressions/test_memory_budget.py`.
+- **Tests.** `tests/cluster/resources/test_statement_interruption.py`, `tests/cluster/resources/test_memory_budget.py`.

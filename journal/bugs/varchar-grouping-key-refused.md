@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/regressions/test_varchar_grouping_keys.py`.
+**Test.** `tests/cluster/queries/test_varchar_grouping_keys.py`.

@@ -5,4 +5,4 @@
 - **Cause.** A write bound only the view's select list and `WHERE`, and looked for such calls there.
 - **Fix.** A separate binder binds the select list, `ORDER BY` and `WINDOW` for that check. Its plan is discarded, so a write neither evaluates a sort key nor needs its privileges. `information_schema` uses the same check.
 - **Cost.** Planning a write binds these clauses once more for each view.
-- **Test.** `tests/regressions/test_view_updatability.py`.
+- **Test.** `tests/cluster/schema/test_view_updatability.py`.

@@ -11,4 +11,4 @@
   - `VALUES` after a comma in a correlated subquery ran once for each joined row, or once in all after `ANALYZE`. Quorate runs it once for each outer row, which PostgreSQL did for a sorted subquery in its place.
   - An input that is joined to an estimated single row ran for each outer row, where Quorate runs it once.
   - No rule on the syntax matches both of the last two, and Quorate's planner has other estimates. An `EXISTS` with any equality counts as hashed.
-- **Test.** `tests/sql_query/test_volatile_subqueries.py`. `tests/regressions/test_volatile_join_inputs.py` keeps expected failures for what differs from PostgreSQL's default plan.
+- **Test.** `tests/cluster/queries/test_volatile_subqueries.py`. `tests/cluster/queries/test_volatile_join_inputs.py` keeps expected failures for what differs from PostgreSQL's default plan.

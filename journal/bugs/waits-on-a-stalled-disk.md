@@ -10,4 +10,4 @@
 
 **Cost.** One thread switch per 64 KiB that a query spills.
 
-**Test.** `tests/regressions/test_answered_requests.py`.
+**Test.** `tests/cluster/clients/test_answered_requests.py`.

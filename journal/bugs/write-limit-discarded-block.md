@@ -7,4 +7,4 @@
 - **Fix:** The limits on size, memory and disk space end only the statement. They leave the write buffer valid.
 - **Regression:** [Refused rows stayed in memory](refused-rows-stayed-in-memory.md).
 - **Cost:** A failed block with a savepoint keeps the memory and temporary files of its writes until it ends.
-- **Test:** `tests/regressions/test_savepoints_after_limits.py`.
+- **Test:** `tests/cluster/transactions/test_savepoints_after_limits.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** While the quorum depends on a node that needs over 2 s to catch up, reads are refused too, and locks are lost.
 
-**Test.** `tests/regressions/test_answered_requests.py`.
+**Test.** `tests/cluster/clients/test_answered_requests.py`.

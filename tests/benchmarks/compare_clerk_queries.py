@@ -1,6 +1,6 @@
 """Measures clerks' and dashboards' queries over skewed data on one Quorate node and on PostgreSQL.
 
-PYTHONPATH=tests/integration python3 tests/benchmarks/compare_clerk_queries.py
+PYTHONPATH=tests/library python3 tests/unit/benchmarks/compare_clerk_queries.py
 
 Each query is sent unprepared, with literals and with parameters. The times are the servers' CPU
 times, planning included, and the results must be equal.

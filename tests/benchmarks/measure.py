@@ -20,7 +20,7 @@ import time
 from pathlib import Path
 
 os.environ.setdefault("QUORATE_BINARY_DIRECTORY", "build/release")
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "library"))
 
 from cluster import (  # noqa: E402
     BINARY_DIRECTORY,

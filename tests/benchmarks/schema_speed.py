@@ -20,7 +20,7 @@ from pathlib import Path
 import psycopg
 
 os.environ.setdefault("QUORATE_BINARY_DIRECTORY", "build/release")
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "integration"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "library"))
 
 from cluster import ADMIN_PASSWORD, Cluster  # noqa: E402
 from postgres_server import run_postgres  # noqa: E402

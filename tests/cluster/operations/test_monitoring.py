@@ -72,7 +72,7 @@ def test_metrics_count_commits(shared_cluster):
 
 def test_alert_rules_use_exported_metrics(shared_cluster):
     subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
-    rule_tests = REPOSITORY_DIRECTORY / "tests/integration/data/alerts_test.yml"
+    rule_tests = REPOSITORY_DIRECTORY / "tests/cluster/operations/data/alerts_test.yml"
     subprocess.run(["promtool", "test", "rules", rule_tests], check=True)
     exported_names = {name.split("{")[0] for name in shared_cluster.nodes[0].get_metrics()}
     assert set(re.findall(r"\b(?:quorate|process)_\w+", ALERTS_PATH.read_text())) <= exported_names

@@ -1,4 +1,4 @@
-// Behaviour for which PostgreSQL is no oracle; tests/integration/test_protocol.py has the rest.
+// Behaviour for which PostgreSQL is no oracle; tests/cluster/clients/test_protocol.py has the rest.
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 """Compares Quorate with PostgreSQL 15 on seeded random statements. It starts both servers.
 
-PYTHONPATH=tests/integration python3 tests/differential/differential.py --seed-count 450 --jobs 4
+PYTHONPATH=tests/library python3 tests/cluster/differential/differential.py --seed-count 450
 """
 
 import argparse

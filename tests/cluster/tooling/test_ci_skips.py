@@ -19,15 +19,18 @@ pytest.main(["-q", "--tb=no", "-p", "no:cacheprovider", "--basetemp", *sys.argv[
 @pytest.mark.parametrize(
     "paths",
     [
-        ["tests/faults/test_disk_faults.py", "tests/faults/test_network_faults.py"],
-        ["tests/promises/test_promises.py", "tests/promises/test_promise_upgrade.py"],
-        ["tests/emulator", "tests/regressions/test_old_joiner.py"],
+        ["tests/cluster/faults/test_disk_faults.py", "tests/cluster/faults/test_network_faults.py"],
+        [
+            "tests/cluster/promises/test_promises.py",
+            "tests/cluster/promises/test_promise_upgrade.py",
+        ],
+        ["tests/cluster/tooling/test_emulator.py", "tests/cluster/upgrades/test_old_joiner.py"],
     ],
     ids=["faults", "promises", "emulator_and_release"],
 )
 @pytest.mark.parametrize("ci_value", ["true", ""], ids=["ci", "control"])
 def test_skipped_fault_test_fails_only_in_ci(tmp_path, paths, ci_value):
-    environment = os.environ | {"CI": ci_value, "PYTHONPATH": "tests/integration"}
+    environment = os.environ | {"CI": ci_value, "PYTHONPATH": "tests/library"}
     command = [sys.executable, "-c", SCRIPT, tmp_path, *paths]
     output = subprocess.check_output(command, cwd=REPOSITORY_DIRECTORY, env=environment, text=True)
     summary = output.splitlines()[-1]

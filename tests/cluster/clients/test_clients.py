@@ -23,7 +23,7 @@ from postgres_server import (
     run_postgres,
 )
 
-CLIENT_DIRECTORY = Path(__file__).parent / "clients"
+CLIENT_DIRECTORY = Path(__file__).parent / "programs"
 TYPED_COLUMNS = "id int, weight numeric, seen timestamptz, code uuid, label bytea, stops int8[]"
 TYPED_VALUES = (
     decimal.Decimal("-12.050"),

@@ -4,13 +4,13 @@
 
 #include <gtest/gtest.h>
 
-#include "group/test_cluster.h"
 #include "log/log.h"
 #include "manual_runtime.h"
 #include "replication/commit_tracer.h"
 #include "replication/origin.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
+#include "unit/group/test_cluster.h"
 
 namespace quorate::simulation {
 namespace {

@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
-include_directories(..)
+include_directories(${PROJECT_SOURCE_DIR}/tests)
 
 quorate_add_tests(quorate_transport quorate_emulator)
 

@@ -1,4 +1,4 @@
-// Contracts that tests/differential cannot see: resolution metadata, limits and refusals.
+// Contracts that tests/cluster/differential cannot see: resolution metadata, limits and refusals.
 
 #include <string>
 #include <vector>

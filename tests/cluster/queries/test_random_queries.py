@@ -1,6 +1,6 @@
 """Compares random queries and writes with PostgreSQL.
 
-For a long run: /usr/bin/python3 tests/sql_query/test_random_queries.py --help
+For a long run: /usr/bin/python3 tests/cluster/queries/test_random_queries.py --help
 """
 
 import argparse

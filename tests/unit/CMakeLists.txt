@@ -1,0 +1,1 @@
+quorate_add_subdirectories(${CMAKE_CURRENT_SOURCE_DIR})
