@@ -149,6 +149,12 @@ class Decoder {
     remaining_.remove_prefix(byte_count);
     return bytes;
   }
+  // Returns a decoder for the contents of the next string.
+  Decoder read_nested() {
+    Decoder nested(read_raw(read_varint()));
+    nested.owner_ = owner_;
+    return nested;
+  }
   [[nodiscard]] std::string_view get_remaining() const { return remaining_; }
   [[nodiscard]] bool is_at_end() const { return remaining_.empty(); }
   void require_end() const {

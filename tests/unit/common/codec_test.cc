@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "common/batch.h"
+#include "common/tagged_fields.h"
 
 namespace quorate {
 namespace {
@@ -45,6 +46,46 @@ TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
 TEST(Codec, RejectsOutOfRangeIntegers) {
   EXPECT_THROW((void)decode<std::uint8_t>(encode(256U)), DecodeError);
   EXPECT_THROW((void)decode<bool>(encode(2U)), DecodeError);
+}
+
+struct OlderMessage {
+  std::uint32_t count = 0;
+  std::string name;
+
+  void serialize(auto& archive) {
+    archive(count);
+    serialize_trailing_tagged_fields(archive, tag_field<2>(name));
+  }
+};
+
+struct NewerMessage {
+  std::uint32_t count = 0;
+  std::optional<bool> flag;
+  std::string name;
+
+  void serialize(auto& archive) {
+    archive(count);
+    serialize_trailing_tagged_fields(archive, tag_field<1>(flag), tag_field<2>(name));
+  }
+};
+
+TEST(TaggedFields, OmittedFieldsLeaveTheEncodingUnchanged) {
+  EXPECT_EQ(encode(NewerMessage{.count = 7}), encode(7U));
+  EXPECT_EQ(decode<NewerMessage>(encode(7U)).count, 7U);
+}
+
+TEST(TaggedFields, SkipsUnknownTagsAndInitializesAbsentFields) {
+  const std::string bytes = encode(NewerMessage{7, false, "east"});
+  EXPECT_EQ(decode<NewerMessage>(bytes).flag, false);
+  EXPECT_EQ(decode<OlderMessage>(bytes).name, "east");
+  EXPECT_EQ(decode<NewerMessage>(encode(OlderMessage{7, "east"})).flag, std::nullopt);
+}
+
+TEST(TaggedFields, RejectsTruncatedLists) {
+  const std::string bytes = encode(NewerMessage{7, true, "east"});
+  for (std::size_t size = 2; size < bytes.size(); ++size) {
+    EXPECT_THROW((void)decode<NewerMessage>(bytes.substr(0, size)), DecodeError) << size;
+  }
 }
 
 TEST(Batch, DetectsEveryCorruptedByte) {
