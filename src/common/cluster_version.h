@@ -9,10 +9,11 @@ namespace quorate {
 // decode, or would apply differently, must not be ordered before that entry.
 enum class ClusterVersion : std::uint32_t {
   v1 = 1,  // Release 0.1.
-  v2 = 2,
-  v3 = 3,
+  v2 = 2,  // Release 0.2.
+  v3 = 3,  // Release 0.3.
+  v4 = 4,  // Release 0.4.
 };
 
-inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v3;
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v4;
 
 }  // namespace quorate

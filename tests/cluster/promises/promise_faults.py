@@ -21,7 +21,7 @@ from promise_ttl_changes import use_changing_ttl
 from promise_workloads import read_counters
 from volume import Volume
 
-LATEST_CLUSTER_VERSION = 3
+LATEST_CLUSTER_VERSION = 4
 
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:

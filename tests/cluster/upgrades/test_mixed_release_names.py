@@ -69,6 +69,6 @@ def test_process_identifiers_stay_unique_across_an_upgrade(start_cluster):
         restart_until_synced(cluster, node)
     first_connection = cluster.open_connection(0)
     restart_until_synced(cluster, 2)
-    assert poll_until(lambda: cluster.get_status(2).get("cluster_version") == 3, 30)
+    assert poll_until(lambda: cluster.get_status(2).get("cluster_version") == 4, 30)
     connections = [first_connection, cluster.open_connection(2)]
     assert len({connection.info.backend_pid // 10_000_000 for connection in connections}) == 2

@@ -138,7 +138,7 @@ def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
     time.sleep(max(0, write_time + 25 - time.monotonic()))
     signal_until_exit(cluster, 0)
     start_node(cluster, 0)
-    assert poll_until(lambda: cluster.get_status(1).get("cluster_version") == 3, 60)
+    assert poll_until(lambda: cluster.get_status(1).get("cluster_version") == 4, 60)
     signal_until_exit(cluster, 2, signal.SIGKILL)
     log_paths = [get_log_path(cluster, node) for node in (0, 1)]
     assert poll_until(
