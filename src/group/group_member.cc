@@ -261,14 +261,16 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
   // An unstable view may still be truncated, by a sequencer of the earlier release too.
   if (const ClusterVersion version = get_log().get_stable_view().cluster_version;
       status.supported_cluster_version < version) {
-    // A node's first heartbeats may precede its knowledge that this node decodes the extension.
-    if (heartbeat.counter % heartbeats_per_cluster_mismatch_notice == 0) {
+    if (heartbeat.counter % heartbeats_per_cluster_mismatch_notice == 1) {
       context_.add_notice("ignoring node {}: its release does not support cluster_version={}",
                           get_node_name(sender), fmt::underlying(version));
     }
     return;
   }
   detect_rollback(heartbeat.destination_record, sender);
+  if (!heartbeat.epoch_history) {
+    return;
+  }
   if (detect_divergence(sender, heartbeat)) {
     context_.nodes.get_peers().at(sender).record_supported_version(heartbeat);
     return;
@@ -312,9 +314,6 @@ void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
 }
 
 bool GroupMember::detect_divergence(NodeId sender, const Heartbeat& heartbeat) {
-  if (!heartbeat.epoch_history) {
-    return false;
-  }
   std::optional<SequenceNumber> divergence =
       find_divergence({get_log().get_stable_view().epoch_history, get_stable_sequence_number()},
                       {*heartbeat.epoch_history, heartbeat.status.stable_sequence_number});
@@ -328,10 +327,7 @@ bool GroupMember::detect_divergence(NodeId sender, const Heartbeat& heartbeat) {
   return divergence.has_value();
 }
 
-std::optional<EpochHistory> GroupMember::select_epoch_history_for(const Peer& peer) const {
-  if (peer.get_supported_version() < ClusterVersion::v3) {
-    return std::nullopt;
-  }
+EpochHistory GroupMember::select_epoch_history_for(const Peer& peer) const {
   const EpochHistory& history = get_log().get_stable_view().epoch_history;
   const MemberStatus& status = peer.get_status();
   const bool shares_log = peer.is_reachable() && is_verified() && status.is_verified &&
@@ -424,18 +420,16 @@ void GroupMember::send_heartbeats() {
   for (const auto& [node, peer] : get_peers()) {
     context_.effects.messages.push_back(
         {{node},
-         Heartbeat{
-             .counter = heartbeat_counter_,
-             .send_time = current_time,
-             .wall_time = wall_time_,
-             .echo = peer.make_echo(current_time),
-             .status = context_.nodes.get_own_status(),
-             .destination_record = peer.get_record(),
-             .epoch_end = log_.find_epoch_end_for(peer),
-             .stream_start = membership_.get_stream_start(node),
-             .has_extension = peer.has_sent_extension() ||
-                              get_log().get_stable_view().cluster_version > ClusterVersion::v1,
-             .epoch_history = select_epoch_history_for(peer)}});
+         Heartbeat{.counter = heartbeat_counter_,
+                   .send_time = current_time,
+                   .wall_time = wall_time_,
+                   .echo = peer.make_echo(current_time),
+                   .status = context_.nodes.get_own_status(),
+                   .destination_record = peer.get_record(),
+                   .epoch_end = log_.find_epoch_end_for(peer),
+                   .stream_start = membership_.get_stream_start(node),
+                   .epoch_history = select_epoch_history_for(peer),
+                   .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4}});
   }
 }
 

@@ -149,7 +149,7 @@ class GroupMember {
   // True if the sender has committed other entries than this node. No node may then follow the
   // other, or its log would lose what may be the last copy of a commit.
   [[nodiscard]] bool detect_divergence(NodeId sender, const Heartbeat& heartbeat);
-  [[nodiscard]] std::optional<EpochHistory> select_epoch_history_for(const Peer& peer) const;
+  [[nodiscard]] EpochHistory select_epoch_history_for(const Peer& peer) const;
   void handle_peer_role(NodeId sender, const Peer& peer);
   void update_own_status();
   void send_heartbeats();

@@ -191,6 +191,8 @@ void Membership::raise_cluster_version(View& view) const {
     version = std::min(version, observation ? observation->status->supported_cluster_version
                                             : view.cluster_version);
   }
+  // A log of release 0.1.0 or 0.2.0 can be opened, but no process of those can be a member.
+  version = std::max(version, ClusterVersion::v3);
   if (version > view.cluster_version) {
     view.cluster_version = version;
     add_reason(view, fmt::format("cluster version raised to {}", fmt::underlying(version)));
@@ -200,22 +202,19 @@ void Membership::raise_cluster_version(View& view) const {
 Batch Membership::encode_next_view(View view) const {
   ++view.view_id;
   view.sequence_number = context_.get_last_position().sequence_number + 1;
-  if (view.cluster_version >= ClusterVersion::v3) {
-    std::vector<SequenceNumber> absent_sequence_numbers;
-    const std::map<NodeId, Peer>& peers = context_.nodes.get_peers();
-    for (const ViewNode& node : view.nodes) {
-      if (!node.member_boot) {
-        const auto peer = peers.find(node.id);
-        absent_sequence_numbers.push_back(peer != peers.end()
-                                              ? peer->second.get_record().held_sequence_number
-                                              : SequenceNumber{});
-      }
+  std::vector<SequenceNumber> absent_sequence_numbers;
+  const std::map<NodeId, Peer>& peers = context_.nodes.get_peers();
+  for (const ViewNode& node : view.nodes) {
+    if (!node.member_boot) {
+      const auto peer = peers.find(node.id);
+      absent_sequence_numbers.push_back(
+          peer != peers.end() ? peer->second.get_record().held_sequence_number : SequenceNumber{});
     }
-    record_epoch(view.epoch_history,
-                 {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
-                 absent_sequence_numbers);
-    assign_node_indexes(view, file_nodes_);
   }
+  record_epoch(view.epoch_history,
+               {{context_.get_promised_epoch(), view.sequence_number}, context_.identity.boot},
+               absent_sequence_numbers);
+  assign_node_indexes(view, file_nodes_);
   return encode_view_batch(view, context_.get_promised_epoch(),
                            context_.disk.get_log().get_timestamp());
 }

@@ -11,6 +11,7 @@
 #include "common/cluster_version.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
+#include "common/tagged_fields.h"
 #include "common/time.h"
 #include "group/epoch_history.h"
 #include "group/node_load.h"
@@ -51,9 +52,9 @@ struct ServiceStatus {
   // Its storage is too slow or stalled, so it should not be the sequencer.
   bool is_lagging = false;
   bool is_leaving = false;
-  // In the heartbeat's extension.
+  // Heartbeat::serialize encodes the remaining fields.
   NodeLoad load;
-  // In the extension of cluster version 3. A checkpoint of a damaged storage would be rejected.
+  // A checkpoint of a damaged storage would be rejected.
   bool is_storage_damaged = false;
   // It awaits a checkpoint, or applies the entries that it has logged meanwhile.
   bool is_replacing_storage = false;
@@ -99,8 +100,10 @@ struct MemberStatus {
   // Set by a sequencer that has stopped ordering so that this node can open the next epoch.
   NodeId successor;
 
-  // In the heartbeat's extension.
-  ClusterVersion supported_cluster_version = ClusterVersion::v1;
+  // Heartbeat::serialize encodes the remaining fields.
+  ClusterVersion supported_cluster_version = ClusterVersion::v3;
+  // The process is known to have forgotten no promise or acknowledgement that still matters.
+  bool is_confirmed = false;
 
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
@@ -139,23 +142,26 @@ struct Heartbeat {
   std::optional<EpochEnd> epoch_end;
   // From a sequencer: the first entry that it sent live to the destination; zero if it sends none.
   SequenceNumber stream_start;
-  // False for a destination that may run release 0.1, which cannot decode the extension's fields.
-  // They then arrive with their default values.
-  bool has_extension = false;
   // Of the sender's stable view; only the last epoch if the destination is known to share the log.
-  // Absent, with the other fields of cluster version 3, for a destination that may not support it.
+  // Release 0.3.0 omits it until it has received a heartbeat from the destination.
   std::optional<EpochHistory> epoch_history;
+  // False unless the destination is known to support cluster version 4. The tagged fields then
+  // arrive with their default values.
+  bool has_tagged_fields = false;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
             stream_start);
-    has_extension = archive.has_trailing_fields(has_extension);
-    if (has_extension) {
+    if (archive.has_trailing_fields(true)) {
       archive(status.supported_cluster_version, status.service.load);
-      if (archive.has_trailing_fields(epoch_history.has_value())) {
-        archive(epoch_history, status.service.is_storage_damaged,
-                status.service.is_replacing_storage);
-      }
+    }
+    if (archive.has_trailing_fields(true)) {
+      archive(epoch_history, status.service.is_storage_damaged,
+              status.service.is_replacing_storage);
+    }
+    has_tagged_fields = archive.has_trailing_fields(has_tagged_fields);
+    if (has_tagged_fields) {
+      serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed));
     }
   }
 };

@@ -64,7 +64,6 @@ void Peer::record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime cur
 }
 
 void Peer::record_supported_version(const Heartbeat& heartbeat) {
-  has_sent_extension_ = heartbeat.has_extension;
   heard_supported_version_ = heartbeat.status.supported_cluster_version;
 }
 

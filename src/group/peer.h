@@ -16,7 +16,7 @@ class Peer {
   // and is newer than the last one that did.
   bool handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
                         MonotonicTime current_time);
-  // For a heartbeat that is otherwise ignored, so that the peer still receives the extensions.
+  // For a heartbeat that is otherwise ignored, so that the peer still receives the tagged fields.
   void record_supported_version(const Heartbeat& heartbeat);
   // Records the accepted status. The record of an earlier incarnation stays until a stable view
   // names the new one: until then, that disk could return from a snapshot and still vote.
@@ -28,7 +28,6 @@ class Peer {
   [[nodiscard]] HeartbeatEcho make_echo(MonotonicTime current_time) const;
 
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
-  [[nodiscard]] bool has_sent_extension() const { return has_sent_extension_; }
   // From the latest heartbeat, accepted or not.
   [[nodiscard]] ClusterVersion get_supported_version() const { return heard_supported_version_; }
   // Zero until a heartbeat is accepted.
@@ -59,8 +58,7 @@ class Peer {
   BootId heard_boot_;
   MonotonicTime heard_send_time_;
   MonotonicTime heard_receive_time_;
-  bool has_sent_extension_ = false;
-  ClusterVersion heard_supported_version_ = ClusterVersion::v1;
+  ClusterVersion heard_supported_version_ = ClusterVersion::v3;
 
   BootId boot_;
   std::uint64_t counter_ = 0;

@@ -8,8 +8,6 @@ namespace quorate {
 
 // The first message version that has FetchNotice.
 inline constexpr std::uint32_t fetch_notice_message_version = 2;
-// The first whose heartbeats can have an extension.
-inline constexpr std::uint32_t heartbeat_extension_message_version = 3;
 
 [[nodiscard]] SharedBytes encode_message(BootId sender_boot, PeerMessage message);
 // Throws DecodeError.

@@ -272,11 +272,6 @@ void Replica::Implementation::perform_group_effects() {
     log_writer_.start_write(*std::move(effects.log_write));
   }
   for (OutboundGroupMessage& outbound : effects.messages) {
-    if (auto* heartbeat = std::get_if<Heartbeat>(&outbound.message)) {
-      heartbeat->has_extension |=
-          environment_.network.get_message_version(outbound.destinations.front()) >=
-          heartbeat_extension_message_version;
-    }
     sender_.send_message(outbound.destinations, std::move(outbound.message));
   }
   for (const std::string& notice : effects.notices) {

@@ -171,15 +171,11 @@ class Simulation {
             [&](std::size_t index) { return nodes_[index]->is_synced(); });
       });
     };
-    // Earlier versions record no epoch history.
-    const bool can_detect_divergence =
-        model_.get_decided_view().cluster_version >= ClusterVersion::v3;
     fault_injector_.back_up_all_disks();
     absl::AnyInvocable<void()> restore_history = model_.save_history();
     wait_until_synced();
     const NodeSet kept_nodes = NodeSet().set(0);
-    if (!scenario_.keeps_one_disk || !can_detect_divergence ||
-        !operator_.is_voting_quorum(~kept_nodes)) {
+    if (!scenario_.keeps_one_disk || !operator_.is_voting_quorum(~kept_nodes)) {
       fault_injector_.restore_all_disks(scheduler_.get_random().draw_percent(50));
       restore_history();
       wait_until_synced();

@@ -24,11 +24,11 @@ TEST(ClusterVersionTest, RisesOnlyOnceEveryConfiguredNodeSupportsIt) {
   TestCluster cluster = make_three_site_cluster();
   cluster.set_earlier_release(4, true);
   cluster.initialize_cluster(2);
-  expect_version_on_all_nodes(cluster, ClusterVersion::v1);
+  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
 
   const Duration delay = std::exchange(cluster.get_link_delay(4, 2), 1h);
   cluster.advance_time(2s);
-  expect_version_on_all_nodes(cluster, ClusterVersion::v1);
+  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
 
   cluster.set_earlier_release(4, false);
   cluster.get_link_delay(4, 2) = delay;

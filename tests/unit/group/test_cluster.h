@@ -74,7 +74,7 @@ class TestCluster {
   void set_silence_timeout(std::size_t index, Duration timeout) {
     nodes_[index].silence_timeout = timeout;
   }
-  // Release 0.1 exchanges heartbeats without the extension.
+  // The node sends the heartbeats of release 0.3.0.
   void set_earlier_release(std::size_t index, bool is_earlier) {
     is_earlier_release_[get_id(index)] = is_earlier;
   }
@@ -173,9 +173,10 @@ class TestCluster {
         if (destination == withheld_node_ && std::holds_alternative<LiveBatch>(message)) {
           continue;
         }
-        if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
-          heartbeat->has_extension =
-              !is_earlier_release_[member.get_identity().node] && !is_earlier_release_[destination];
+        if (auto* heartbeat = std::get_if<Heartbeat>(&message);
+            heartbeat != nullptr && is_earlier_release_[member.get_identity().node]) {
+          heartbeat->has_tagged_fields = false;
+          heartbeat->status.supported_cluster_version = ClusterVersion::v3;
         }
         arrivals_[destination].emplace(
             now_ + queue_delay + node.link_delays.at(destination),
