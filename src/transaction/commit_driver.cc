@@ -50,7 +50,6 @@ class CommitDriver {
   }
 
   CommitResult run_protocol() {
-    locks_.get_implicit_locks().wait_for_reservation();
     if (!staging_) {
       permit_ = services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
     }

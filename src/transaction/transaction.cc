@@ -148,18 +148,6 @@ void record_undone_write(Transaction::State& state) {
   state.query_reads.record_undone_write();
 }
 
-bool conflicts_with_change(const ReadSet& reads, std::string_view key) {
-  bool has_conflict = false;
-  reads.visit_recorded_reads(
-      [&](const CertifiedRead& read) { has_conflict |= read.conflicts_with({.key = key}); });
-  return has_conflict;
-}
-
-// `snapshot` must outlive the result.
-Transaction make_reader(TransactionServices& services, const Snapshot& snapshot) {
-  return {services, std::shared_ptr<const Snapshot>(std::shared_ptr<void>(), &snapshot), {}};
-}
-
 }  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -280,28 +268,6 @@ void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
 
 void Transaction::certify_key(std::string_view key) {
   state_->reads.add({.key = key});
-  if (state_->substitute_read && state_->substitute_read->key == key) [[unlikely]] {
-    state_->substitute_read->has_conflict = nullptr;
-  }
-}
-
-void Transaction::certify_substitute_key(std::string_view key, ChangedKeyLister list_changed_keys) {
-  State& state = *state_;
-  if (!state.substitute_read) {
-    state.substitute_read = {.key = std::string(key)};
-    if (!conflicts_with_change(state.reads, key)) {
-      state.substitute_read->has_conflict = [&state, list_keys = std::move(list_changed_keys)](
-                                                const Snapshot& original, const Snapshot& later) {
-        Transaction original_reader = make_reader(state.services, original);
-        Transaction later_reader = make_reader(state.services, later);
-        return std::ranges::any_of(list_keys(original_reader, later_reader),
-                                   [&state](const std::string& changed_key) {
-                                     return conflicts_with_change(state.reads, changed_key);
-                                   });
-      };
-    }
-  }
-  state.reads.add({.key = key});
 }
 
 void Transaction::certify_range(KeyRange range) {

@@ -93,11 +93,6 @@ class Transaction {
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
-  // Certifies `key` in place of certified keys that some writers of `key` fail to write. A change
-  // of `key` conflicts only if `list_changed_keys` returns one of those. Always pass the same key.
-  using ChangedKeyLister =
-      std::function<std::vector<std::string>(Transaction& original, Transaction& later)>;
-  void certify_substitute_key(std::string_view key, ChangedKeyLister list_changed_keys);
   // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
   void uncertify_key(std::string_view key);
   // The caller has committed `entry` separately. The single keys that it has put do not conflict

@@ -75,8 +75,7 @@ void TransactionManager::set_write_memory_limit(std::size_t byte_count,
 }
 
 bool TransactionManager::handle_marker(std::string_view payload) {
-  return services_->lock_client.handle_marker(payload) ||
-         services_->reservations.handle_marker(payload);
+  return services_->lock_client.handle_marker(payload);
 }
 
 void TransactionManager::handle_state_change(NodeState node_state) {

@@ -9,7 +9,6 @@
 #include "transaction/commit_channel.h"
 #include "transaction/conflict_history.h"
 #include "transaction/hot_key_table.h"
-#include "transaction/locks/legacy_reservations.h"
 #include "transaction/statistics.h"
 #include "transaction/workspace/write_memory.h"
 
@@ -21,7 +20,6 @@ struct TransactionServices {
   Storage& storage;
   HotKeyTable hot_keys;
   LockClient lock_client{generate_random_id(), make_lock_submit_function(*channel)};
-  LegacyReservations reservations{*channel};
   SharedConflictHistories conflict_histories;
   WriteMemoryPool write_memory;
   std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();

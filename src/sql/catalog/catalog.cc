@@ -264,16 +264,6 @@ std::vector<CatalogName> Catalog::list_names(Oid oid) const {
   return names;
 }
 
-std::vector<std::string> Catalog::list_added_name_keys(const Catalog& original) const {
-  std::vector<std::string> keys;
-  for (const auto& [name, oid] : read_all_contents().oids_by_name) {
-    if (original.read_all_contents().oids_by_name.find_value(name) == nullptr) {
-      keys.push_back(make_name_key(name));
-    }
-  }
-  return keys;
-}
-
 Catalog::Contents& Catalog::get_mutable_contents() {
   if (contents_.use_count() > 1) {
     contents_ = std::make_shared<Contents>(*contents_);

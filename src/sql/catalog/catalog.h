@@ -108,8 +108,6 @@ class Catalog {
 
   // The names of the object and of its indexes. Empty if it does not exist.
   [[nodiscard]] std::vector<CatalogName> list_names(Oid oid) const;
-  // The keys of the names that no object has in `original`.
-  [[nodiscard]] std::vector<std::string> list_added_name_keys(const Catalog& original) const;
   // Approximate.
   [[nodiscard]] std::size_t get_memory_size() const;
   void set_header(const CatalogHeader& header);

@@ -26,8 +26,4 @@ std::string make_name_key(const CatalogName& name) {
   return key;
 }
 
-bool is_name_key(std::string_view key) {
-  return key.starts_with(name_key_prefix);
-}
-
 }  // namespace quorate::sql

@@ -36,6 +36,5 @@ inline constexpr Oid catalog_header_oid = 0;
 // Written when an object takes `name`, so that a transaction can certify that none has it. Names
 // share 65,536 keys, which bounds both the rows and the bytes that each write-set carries.
 [[nodiscard]] std::string make_name_key(const CatalogName& name);
-[[nodiscard]] bool is_name_key(std::string_view key);
 
 }  // namespace quorate::sql

@@ -29,15 +29,6 @@ void SchemaSession::refresh_catalog() {
 void SchemaSession::record_read(std::string_view key) {
   if (context_.transaction != nullptr) {
     context_.transaction->certify_key(key);
-    // Release 0.1 writes no name keys.
-    if (is_name_key(key) && context_.transaction->get_cluster_version() == ClusterVersion::v1) {
-      context_.transaction->certify_substitute_key(
-          make_descriptor_key(catalog_header_oid),
-          [&service = service_](Transaction& original, Transaction& later) {
-            const std::shared_ptr<const Catalog> original_catalog = service.get_catalog(original);
-            return service.get_catalog(later)->list_added_name_keys(*original_catalog);
-          });
-    }
   }
 }
 

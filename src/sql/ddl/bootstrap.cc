@@ -13,9 +13,7 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
     return false;
   }
   write_catalog_header(transaction, CatalogHeader{.version = generate_random_id()});
-  if (transaction.get_cluster_version() > ClusterVersion::v1) {
-    skip_upgrade_repair(transaction);
-  }
+  skip_upgrade_repair(transaction);
   write_descriptor(
       transaction,
       Schema{.oid = public_schema_oid,

@@ -140,13 +140,6 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
       cancel_invalid_reclustering(*old_relation, *relation);
     }
   }
-  if (const auto* role = std::get_if<Role>(&descriptor);
-      role != nullptr && role->needs_cluster_version_2() &&
-      context_.transaction->get_cluster_version() < ClusterVersion::v2) {
-    throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   "a role cannot have settings, a connection limit or default privileges until "
-                   "every node is upgraded");
-  }
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
                     std::get_if<Relation>(&descriptor));
 

@@ -72,7 +72,6 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   // An expression could name a type that only this block has.
   // A rollback to a savepoint would restore a catalog that lacks the provisional index.
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
-         transaction.get_cluster_version() >= ClusterVersion::v2 &&
          (!index.has_expressions() || transaction.get_catalog_version()) &&
          table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
          measure_table(ddl.context, table, min_table_size) > min_table_size;

@@ -145,9 +145,6 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
     ddl.editor.put_descriptor(std::move(new_table));
     return;
   }
-  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v2) {
-    throw_unsupported("changing row expiry before every node has been upgraded");
-  }
   const bool had_ttl = table.expiry && table.expiry->is_enabled();
   if (expiry && had_ttl && expiry->column == table.expiry->column) {
     ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration,

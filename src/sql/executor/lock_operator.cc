@@ -39,11 +39,6 @@ class LockOperator final : public Operator {
   }
 
   void open() override {
-    for (const auto& [table, clause] : lock_.tables) {
-      if (clause.policy != LockWaitPolicy::wait) {
-        get_transaction().get_locks().require_support("NOWAIT and SKIP LOCKED are");
-      }
-    }
     clear_input();
     returned_row_count_ = 0;
     unbounded_batch_size_ = 1;

@@ -8,7 +8,6 @@
 #include "common/codec.h"
 #include "runtime/fiber.h"
 #include "sql/functions/volatile_results.h"
-#include "sql/session/legacy_forwarding.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
 #include "transaction/transaction.h"
@@ -96,28 +95,6 @@ std::optional<std::string> ReplayLog::encode_commands(const CommandList& command
   if (is_disabled_) {
     return std::nullopt;
   }
-  std::optional<std::string> legacy_request = encode_legacy_request();
-  is_request_legacy_ = legacy_request.has_value();
-  return is_request_legacy_ ? std::move(legacy_request) : encode_statements(commands);
-}
-
-std::optional<std::string> ReplayLog::encode_legacy_request() {
-  const StatementContext& context = environment_.get_context();
-  if (context.transaction->get_cluster_version() != ClusterVersion::v1 || context.is_in_block ||
-      !has_all_queries_) {
-    return std::nullopt;
-  }
-  CommandList commands;
-  std::vector<const Plan*> plans;
-  for (const Entry& entry : entries_) {
-    commands.push_back(entry.command);
-    plans.push_back(entry.statement->plan.get());
-  }
-  const std::optional<std::string> encoded = encode_statements(commands);
-  return encoded ? convert_to_legacy_request(*encoded, plans) : std::nullopt;
-}
-
-std::optional<std::string> ReplayLog::encode_statements(const CommandList& commands) {
   std::string encoded;
   encoded.reserve(initial_request_capacity);
   Encoder encoder(encoded);
@@ -160,15 +137,6 @@ std::optional<std::string> ReplayLog::encode_statements(const CommandList& comma
 }
 
 void ReplayLog::replace_output(std::string_view replay_result) {
-  std::optional<std::string> converted;
-  if (is_request_legacy_) {
-    converted = convert_from_legacy_result(replay_result,
-                                           environment_.get_evaluation().variables.sequences);
-    if (!converted) {
-      throw ConflictError({}, {}, {});
-    }
-    replay_result = *converted;
-  }
   const auto first_entry = std::ranges::find_if(entries_, &Entry::awaits_result);
   if (first_entry == entries_.end()) {
     return;

@@ -68,9 +68,6 @@ class ReplayLog final : public CommandEncoder {
     bool awaits_result = false;
   };
 
-  [[nodiscard]] std::optional<std::string> encode_statements(const CommandList& commands);
-  // See legacy_forwarding.h.
-  [[nodiscard]] std::optional<std::string> encode_legacy_request();
   void send_result(const Entry& entry, const ReplayedResult& result);
 
   StatementEnvironment& environment_;
@@ -81,7 +78,6 @@ class ReplayLog final : public CommandEncoder {
   bool is_disabled_ = false;
   bool has_all_queries_ = true;
   bool has_immediate_constraints_ = false;
-  bool is_request_legacy_ = false;
 };
 
 }  // namespace quorate::sql

@@ -88,14 +88,12 @@ std::string get_salt_key(Engine::State& engine, Transaction& snapshot) {
     if (snapshot.get(salt_secret_key, key)) {
       return key;
     }
-    if (snapshot.get_cluster_version() >= ClusterVersion::v3) {
-      Transaction transaction = engine.transaction_manager.begin();
-      if (transaction.get(salt_secret_key, key, {ReadIntent::certified})) {
-        return key;
-      }
-      transaction.put(salt_secret_key, own_key);
-      transaction.commit();
+    Transaction transaction = engine.transaction_manager.begin();
+    if (transaction.get(salt_secret_key, key, {ReadIntent::certified})) {
+      return key;
     }
+    transaction.put(salt_secret_key, own_key);
+    transaction.commit();
   } catch (const TransactionError& error) {
     spdlog::debug("cannot store the key for SCRAM salts: error={:?}",
                   std::string_view(error.what()));

@@ -10,7 +10,6 @@
 #include "sql/functions/volatile_results.h"
 #include "sql/session/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
-#include "transaction/commit/replay_request.h"
 #include "transaction/limits.h"
 
 namespace quorate::sql {
@@ -83,20 +82,6 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
 // differs from the origin's never commits.
 std::optional<std::string> StatementReplayer::execute_commands(
     Transaction& transaction, std::string_view commands, absl::FunctionRef<void()> check_budget) {
-  if (commands.starts_with(legacy_request_prefix)) {
-    return execute_legacy_request(
-        commands, [&](std::string_view converted, PlanCheck accepts_plan) {
-          return run_statements(transaction, converted, check_budget, accepts_plan);
-        });
-  }
-  return run_statements(transaction, commands, check_budget,
-                        [](const Plan&, bool) { return true; });
-}
-
-std::optional<std::string> StatementReplayer::run_statements(Transaction& transaction,
-                                                             std::string_view commands,
-                                                             absl::FunctionRef<void()> check_budget,
-                                                             PlanCheck accepts_plan) {
   std::unique_ptr<StatementEnvironment> environment = take_environment();
   const absl::Cleanup release_environment = [&] {
     environment->get_schema().finish_rollback();
@@ -131,8 +116,7 @@ std::optional<std::string> StatementReplayer::run_statements(Transaction& transa
     const bool is_formattable =
         has_origins_catalog || statement.received_result ||
         std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
-    if (!is_formattable || !accepts_plan(*compiled->plan, has_origins_catalog) ||
-        !run_statement(*environment, statement, compiled->plan, results)) {
+    if (!is_formattable || !run_statement(*environment, statement, compiled->plan, results)) {
       return std::nullopt;
     }
   }

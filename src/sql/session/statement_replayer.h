@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/session/legacy_forwarding.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/replay/replay_executor.h"
 
@@ -23,9 +22,6 @@ class StatementReplayer final : public ReplayExecutor {
                                               absl::FunctionRef<void()> check_budget) override;
 
  private:
-  std::optional<std::string> run_statements(Transaction& transaction, std::string_view commands,
-                                            absl::FunctionRef<void()> check_budget,
-                                            PlanCheck accepts_plan);
   [[nodiscard]] std::unique_ptr<StatementEnvironment> take_environment();
   [[nodiscard]] const std::shared_ptr<const Settings>& decode_settings(std::string_view encoded);
 

@@ -28,7 +28,6 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
 inline void lock_committed_table(const StatementContext& context, const Relation& table,
                                  LockMode mode, LockWaitPolicy policy) {
   Transaction& transaction = *context.transaction;
-  transaction.get_locks().require_support("LOCK TABLE is");
   std::shared_ptr<const Catalog> committed_catalog;
   if (!transaction.get_catalog_version()) {
     SchemaService& service = SchemaSession::from_context(context).get_service();

@@ -165,9 +165,6 @@ bool CommitProtocol::select_commands(bool includes_uncontended) {
 }
 
 std::string CommitProtocol::encode_replay_request() const {
-  if (encoded_commands_.starts_with(legacy_request_prefix)) {
-    return encoded_commands_;
-  }
   ReplayRequest request{.timeout = std::min(options_.replay_timeout, max_replay_delay),
                         .retained = make_retained_write_set(workspace_, replayed_commands_,
                                                             retained_sequence_number_),
@@ -234,10 +231,6 @@ void CommitProtocol::handle_fragment_outcome(OutcomeKind kind) {
 void CommitProtocol::handle_commit_outcome(Outcome outcome) {
   may_have_committed_ =
       outcome.kind == OutcomeKind::committed || outcome.kind == OutcomeKind::unknown;
-  if (outcome.kind == OutcomeKind::conflict &&
-      workspace_.is_substitute_key(outcome.verdict.conflicting_key)) {
-    outcome.kind = OutcomeKind::snapshot_too_old;
-  }
   if (outcome.kind == OutcomeKind::snapshot_too_old) {
     phase_ = Phase::revalidating;
   } else if (outcome.kind != OutcomeKind::conflict) {

@@ -78,9 +78,6 @@ bool LogValidator::intersects(KeyInterval interval) const {
 bool LogValidator::validate_commits(const OrderedTail& tail) {
   for (const OrderedCommit& commit : tail.commits) {
     if (const auto key = find_conflict(commit.mutations.get_view())) {
-      if (workspace_.is_substitute_key(*key)) {
-        return false;
-      }
       throw ConflictError(std::string(*key), commit.sequence_number,
                           workspace_.snapshot->get_sequence_number());
     }

@@ -38,9 +38,6 @@ bool has_conflict(std::string_view read_set, const MutationList& mutations) {
 }  // namespace
 
 ReplayRequest ReplayRequest::from_bytes(std::string_view bytes) {
-  if (bytes.starts_with(legacy_request_prefix)) {
-    return {.timeout = Duration::max(), .commands = bytes};
-  }
   ReplayRequest request;
   Decoder decoder(bytes);
   decoder(request);

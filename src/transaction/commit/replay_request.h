@@ -15,9 +15,6 @@
 
 namespace quorate {
 
-// Commands that start with this are a whole request of release 0.1.0, which retains nothing.
-inline constexpr std::string_view legacy_request_prefix{"\0\2", 2};
-
 struct ReplayRequest {
   static constexpr std::uint8_t current_format_version = 3;
 

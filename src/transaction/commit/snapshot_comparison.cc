@@ -56,10 +56,6 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
                            : std::ranges::count(ignored_removals_, read.key) == 0 &&
                                  read_row(original_, read.key, nullptr).is_present();
   const Mutation change{version.is_present() ? MutationKind::put : MutationKind::remove, read.key};
-  if (is_changed && workspace_ != nullptr && workspace_->is_substitute_key(read.key) &&
-      !workspace_->substitute_read->has_conflict(original_, later_)) {
-    return std::nullopt;
-  }
   if (is_changed && read.conflicts_with(change)) {
     return make_conflict(read.key, version);
   }

@@ -22,8 +22,7 @@ class SnapshotComparison final : public CommitHistory {
       : original_(*workspace.snapshot),
         later_(later),
         ignored_entries_(workspace.own_entries),
-        ignored_removals_(workspace.own_removed_keys),
-        workspace_(&workspace) {}
+        ignored_removals_(workspace.own_removed_keys) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
 
@@ -44,7 +43,6 @@ class SnapshotComparison final : public CommitHistory {
   const Snapshot& later_;
   std::span<const SequenceNumber> ignored_entries_;
   std::span<const std::string> ignored_removals_;
-  const Workspace* workspace_ = nullptr;
   std::uint64_t compared_count_ = 0;
 };
 

@@ -43,12 +43,6 @@ std::vector<KeyInterval> cover_rows(std::vector<KeyInterval> intervals) {
   return KeyIntervalSet(std::move(intervals), max_cover_size).get_intervals();
 }
 
-ImplicitLocks::~ImplicitLocks() {
-  if (reservation_id_ != 0) {
-    transaction_.services.reservations.release_keys(reservation_id_);
-  }
-}
-
 void ImplicitLocks::begin_attempt(AttemptKind kind) {
   kind_ = kind;
   start_time_ = SystemClock().get_monotonic_time();
@@ -118,9 +112,6 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
       history_->owner_number == requester_.get_owner().number &&
       std::ranges::all_of(history_->intervals, &KeyInterval::is_single_key);
   const int doubling_count = is_own_row_retry ? std::clamp(history_->abort_count - 1, 0, 7) : 0;
-  if (!requester_.can_lock()) {
-    reserve_history(lifetime);
-  }
   try {
     lock_intervals(history_->intervals, lifetime,
                    std::min(lifetime * (1 << doubling_count), max_lifetime));
@@ -144,28 +135,9 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
   }
 }
 
-// As in release 0.1, only for a client that has lost often.
-void ImplicitLocks::reserve_history(Duration lifetime) {
-  KeyIntervalSet keys(cover_rows(history_->intervals));
-  if (kind_ == AttemptKind::client_retriable && history_->abort_count >= min_covering_abort_count &&
-      history_->attempt_duration <= max_reservation_timeout && !keys.is_empty()) {
-    reservation_id_ = generate_random_id();
-    transaction_.services.reservations.reserve_keys(reservation_id_, std::move(keys), lifetime,
-                                                    transaction_.client);
-  }
-}
-
-void ImplicitLocks::wait_for_reservation() {
-  // Two owners that waited for each other would both time out.
-  if (reservation_id_ == 0 && !requester_.can_lock()) {
-    transaction_.services.reservations.wait_for_written_keys(transaction_.writes,
-                                                             transaction_.client);
-  }
-}
-
 void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
                                    Duration blocker_timeout) {
-  if (intervals.empty() || !requester_.can_lock()) {
+  if (intervals.empty()) {
     return;
   }
   ++transaction_.services.counters.implicit_lock_count;
@@ -197,14 +169,13 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
     return;
   }
   std::string blocked_key(key);
-  const bool has_staged_keys = is_staged && can_extend_claim();
   bool is_write_blocked = is_staged || writes.find(key, writes.get_position()) != nullptr;
-  if (has_staged_keys) {
+  if (is_staged) {
     const WriteConflicts conflicts = find_commit_conflicts(get_write_cover());
     is_write_blocked = conflicts.blocked_key.has_value();
     blocked_key = conflicts.blocked_key.value_or(blocked_key);
   }
-  if (!is_write_blocked || (is_staged && !has_staged_keys)) {
+  if (!is_write_blocked) {
     std::vector<KeyInterval> references = list_references();
     if (std::ranges::count(references, KeyInterval::from_read({.key = key})) != 0) {
       request_turn(key, LockMode::row_share, unless_probe([&] { return references; }));
@@ -213,14 +184,12 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   }
   // A replay may remove a key that the first execution has not written.
   const BufferedWrite* write = writes.find(blocked_key, writes.get_position());
-  const MutationKind kind = is_staged && !has_staged_keys ? MutationKind::put
-                            : write != nullptr            ? write->mutation.kind
-                                                          : MutationKind::remove;
+  const MutationKind kind = write != nullptr ? write->mutation.kind : MutationKind::remove;
   const LockMode mode = get_write_lock_mode(kind);
   const auto list_writes = [this] { return get_write_cover().get_intervals(); };
   const bool is_turn_exact = !is_staged && std::ranges::all_of(get_write_cover().get_intervals(),
                                                                &KeyInterval::is_single_key);
-  if (is_turn_exact || (is_staged && !has_staged_keys)) {
+  if (is_turn_exact) {
     request_turn(blocked_key, mode, unless_probe(list_writes));
     return;
   }
@@ -230,10 +199,6 @@ void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) 
   if (is_write_blocked || !is_staged) {
     request_turn(blocked_key, mode, std::nullopt);
   }
-}
-
-bool ImplicitLocks::can_extend_claim() const {
-  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v3;
 }
 
 void ImplicitLocks::reserve_write_cover() {
@@ -252,7 +217,7 @@ void ImplicitLocks::reserve_write_cover() {
 
 std::optional<StagedKeys> ImplicitLocks::make_staged_keys(bool is_staged) {
   if (!has_large_references()) {
-    if (!is_staged || !can_extend_claim()) {
+    if (!is_staged) {
       return std::nullopt;
     }
     if (!was_blocked_) {
@@ -265,7 +230,7 @@ std::optional<StagedKeys> ImplicitLocks::make_staged_keys(bool is_staged) {
 }
 
 bool ImplicitLocks::has_large_references() const {
-  return referenced_rows_.is_large() && can_extend_claim();
+  return referenced_rows_.is_large();
 }
 
 KeyIntervalSet ImplicitLocks::compute_commit_cover() {
@@ -284,7 +249,7 @@ WriteConflicts ImplicitLocks::find_commit_conflicts(const KeyIntervalSet& cover)
 
 std::vector<std::string> ImplicitLocks::list_referenced_rows() const {
   const std::set<std::string>& keys = referenced_rows_.get_uncertified_keys();
-  if (keys.empty() || referenced_rows_.is_large() || !can_extend_claim()) {
+  if (keys.empty() || referenced_rows_.is_large()) {
     return {};
   }
   return {keys.begin(), keys.end()};

@@ -26,7 +26,6 @@ class ImplicitLocks {
       : transaction_(transaction), requester_(requester) {}
   ImplicitLocks(const ImplicitLocks&) = delete;
   ImplicitLocks& operator=(const ImplicitLocks&) = delete;
-  ~ImplicitLocks();
 
   // Before the first read. May wait, and advance the snapshot.
   void begin_attempt(AttemptKind kind);
@@ -43,16 +42,14 @@ class ImplicitLocks {
   // Call before a cursor over `range` starts. Its session's retry must lock now, because the
   // snapshot may not advance by the time of its first read.
   void observe_cursor(KeyRange range);
-  // Call before the commit. At cluster version 1, waits for the reservation of another retry.
-  void wait_for_reservation();
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
   // The commit waits for FOR UPDATE on these rows.
   [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
-  // For the claim. Empty below cluster version 3.
+  // For the claim.
   [[nodiscard]] std::vector<std::string> list_referenced_rows() const;
   // For the claim of a commit whose writes or references the sequencer does not receive key by key.
-  // Nullopt for any other, and below cluster version 3.
+  // Nullopt for any other.
   [[nodiscard]] std::optional<StagedKeys> make_staged_keys(bool is_staged);
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
@@ -87,11 +84,8 @@ class ImplicitLocks {
   // Makes later requests within the commit cover queue behind this commit, without waiting for the
   // earlier ones, which may be on rows that it does not write.
   void reserve_write_cover();
-  [[nodiscard]] bool can_extend_claim() const;
   void adopt_matching_history(KeyRange range);
   void lock_history(AdvancePoint point);
-  // At cluster version 1.
-  void reserve_history(Duration lifetime);
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
   [[nodiscard]] Duration get_attempt_duration() const;
   [[nodiscard]] Duration get_turn_lifetime() const;
@@ -104,8 +98,6 @@ class ImplicitLocks {
   bool has_unrecorded_rows_ = false;
   bool was_blocked_ = false;
   MonotonicTime start_time_;
-  // Zero without a LegacyReservation.
-  std::uint64_t reservation_id_ = 0;
   std::unique_ptr<ConflictHistory> history_;
   std::unique_ptr<LockHandle> retry_lock_;
   std::unique_ptr<LockHandle> write_turn_;

@@ -23,14 +23,10 @@ LockId LockRequester::get_owner() {
   return owner;
 }
 
-bool LockRequester::can_lock() const {
+std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquisition) {
   if (transaction_.is_replay) {
     throw std::runtime_error("a replay cannot take a lock");
   }
-  return transaction_.services.channel->get_cluster_version() >= ClusterVersion::v2;
-}
-
-std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquisition) {
   TransactionClient* client = transaction_.client;
   acquisition.request.owner_number = get_owner().number;
   acquisition.request.process_id = client != nullptr ? client->get_process_id() : 0;

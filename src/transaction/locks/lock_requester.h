@@ -18,8 +18,6 @@ class LockRequester {
   [[nodiscard]] SessionLocks* find_session() const { return session_; }
   [[nodiscard]] SessionLocks& get_session();
   [[nodiscard]] LockId get_owner();
-  // False until every node of the cluster knows locks.
-  [[nodiscard]] bool can_lock() const;
   [[nodiscard]] std::unique_ptr<LockHandle> submit_request(LockAcquisition acquisition);
   // As LockHandle::wait_for_decision(), and adds to get_wait_duration().
   LockState wait_for_decision(LockHandle& handle,

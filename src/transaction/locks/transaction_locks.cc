@@ -29,17 +29,7 @@ bool TransactionLocks::has_explicit_locks() const {
   return !locks_.empty() || (session != nullptr && session->has_advisory_locks());
 }
 
-void TransactionLocks::require_support(std::string_view subject) const {
-  if (!requester_.can_lock()) {
-    throw LockError("0A000",
-                    fmt::format("{} not supported until every node has been upgraded", subject));
-  }
-}
-
 void TransactionLocks::throw_if_lock_lost() {
-  if (has_skipped_row_lock_ && requester_.can_lock()) {
-    throw_if_lock_failed(LockState::lost);
-  }
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
     for (const auto& [number, lock] : locks_) {
@@ -160,10 +150,6 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
   if (lock.keys.empty()) {
     return true;
   }
-  if (!requester_.can_lock()) {
-    has_skipped_row_lock_ = true;
-    return true;
-  }
   const bool expects_changes =
       policy == LockWaitPolicy::no_wait || restart_count_ > 0 ||
       std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
@@ -223,11 +209,6 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
 
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
-  if (!requester_.can_lock()) {
-    transaction_.certifies_queries = true;
-    transaction_.reads.add({ReadKind::range, range.begin, range.end});
-    return;
-  }
   std::unique_ptr<LockHandle> handle =
       acquire_lock({{.mode = mode,
                      .intervals = {{std::string(range.begin), std::string(range.end)},
@@ -247,7 +228,6 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
 
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                                          LockWaitPolicy policy) {
-  require_support("advisory locks are");
   auto& session_locks = requester_.get_session().advisory_locks_;
   if (scope == AdvisoryScope::transaction ? !use_held_lock(key, mode)
                                           : !session_locks.contains({key, mode})) {

@@ -34,23 +34,21 @@ class TransactionLocks {
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
-  // Throws 0A000 below the cluster version that has locks. `subject` ends with "is" or "are".
-  void require_support(std::string_view subject) const;
   // Throws ConflictError if this node knows that a lock of the transaction has ended.
   void throw_if_lock_lost();
 
   // Locks rows of one table that the statement has read. Returns false if one has changed
-  // meanwhile: call restart_statement(). Locks nothing without require_support().
+  // meanwhile: call restart_statement().
   [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,
                                LockWaitPolicy policy);
   // Each group_size keys are one candidate. Locks at most max_group_count of those that are free
-  // and unchanged, and returns their ascending indexes. Call require_support() first.
+  // and unchanged, and returns their ascending indexes.
   [[nodiscard]] std::vector<std::size_t> lock_free_rows(std::span<const std::string> keys,
                                                         std::size_t group_size,
                                                         std::size_t max_group_count, LockMode mode);
   // Whether this node knows of another session's request that prevents the lock.
   [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
-  // Advances the snapshot after the grant. Only certifies the range without require_support().
+  // Advances the snapshot after the grant.
   // The request includes `identity_key`, which no row has, and which is the same for every range
   // that has stored these rows.
   void lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
@@ -153,8 +151,6 @@ class TransactionLocks {
   std::uint64_t checked_loss_count_ = 0;
   std::uint64_t cursor_advance_count_ = 0;
   int restart_count_ = 0;
-  // It has returned rows as locked before the cluster had locks.
-  bool has_skipped_row_lock_ = false;
 };
 
 }  // namespace quorate

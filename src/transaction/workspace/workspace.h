@@ -33,19 +33,7 @@ struct Workspace {
       absl::FunctionRef<bool(CommandId)> is_included) const;
   // The same for the last command, the accesses outside any command, and all that those relate to.
   [[nodiscard]] std::string encode_last_command_dependencies() const;
-  // Whether `key` is certified only as `substitute_read`.
-  [[nodiscard]] bool is_substitute_key(std::string_view key) const {
-    return substitute_read && substitute_read->has_conflict && key == substitute_read->key &&
-           !writes.contains_key(key);
-  }
 
-  // See Transaction::certify_substitute_key().
-  struct SubstituteRead {
-    std::string key;
-    // Empty once the key is also certified for itself.
-    std::function<bool(const Snapshot& original, const Snapshot& later)> has_conflict;
-  };
-  std::optional<SubstituteRead> substitute_read;
   std::shared_ptr<const Snapshot> snapshot;
   // Entries that this transaction has committed separately. The single keys that
   // they have put count as unchanged, which only a comparison of snapshots can tell.

@@ -53,25 +53,6 @@ TEST_F(LockTest, CommitThatOnlyConfirmsAnAdvisoryLockCertifiesNoRead) {
   EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
 }
 
-TEST_F(LockTest, ClusterOfVersionOneRefusesLocksThatItCannotEnforce) {
-  node.database.set_cluster_version(ClusterVersion::v1);
-  for (const std::string& statement : {lock_parent + " NOWAIT", lock_parent + " SKIP LOCKED",
-                                       std::string("LOCK parents; SELECT")}) {
-    EXPECT_THAT(client.run_query(statement), HasSubstr("E(0A000)"));
-  }
-  EXPECT_THAT(client.run_query("BEGIN; LOCK parents IN ACCESS SHARE MODE;" + lock_parent),
-              Not(HasSubstr("E(")));
-  node.database.set_cluster_version(ClusterVersion::v2);
-  EXPECT_THAT(client.run_query("SELECT 1"), HasSubstr("E(40001)"));
-}
-
-TEST_F(LockTest, BlockThatLockedNothingAtVersionOneDoesNotCommitLater) {
-  node.database.set_cluster_version(ClusterVersion::v1);
-  client.run_query("BEGIN;" + lock_parent);
-  node.database.set_cluster_version(ClusterVersion::v2);
-  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
-}
-
 TEST_F(LockTest, ReadOfARetryStopsWaitingForAnExplicitLock) {
   for (int index = 0; index < 2; ++index) {
     client.run_query("BEGIN; UPDATE parents SET n = n + 1 WHERE id = 1");
@@ -136,15 +117,6 @@ TEST_F(LockTest, ChildOfAUniqueColumnWaitsForItsParent) {
   client.run_query("BEGIN;" + lock_parent);
   EXPECT_EQ(other.run_query("INSERT INTO notes VALUES (1)"), "E(55P03) Z(I)");
   EXPECT_EQ(other.run_query("INSERT INTO notes VALUES (2)"), "C(INSERT 0 1) Z(I)");
-}
-
-TEST_F(LockTest, StagedUpdatePassesKeyShareAtClusterVersionTwo) {
-  node.database.set_cluster_version(ClusterVersion::v2);
-  client.run_query(
-      "CREATE TABLE wide (id int PRIMARY KEY, note text);"
-      "INSERT INTO wide SELECT generate_series(1, 15000)");
-  client.run_query("BEGIN; SELECT FROM wide WHERE id = 7 FOR KEY SHARE");
-  EXPECT_EQ(other.run_query("UPDATE wide SET note = repeat('x', 200)"), "C(UPDATE 15000) Z(I)");
 }
 
 TEST_F(LockTest, ChildrenOfAUniqueColumnDoNotConflictWithUpdatesOfOtherColumns) {

@@ -51,19 +51,6 @@ TEST_F(RerunTest, ReturnsTheResultsOfTheSequencersRun) {
   EXPECT_EQ(read_counter(), "T D(11) C(SELECT 1) Z(I)");
 }
 
-TEST_F(RerunTest, ClusterOfVersionOneForwardsTheWholeTransaction) {
-  node.database.set_cluster_version(ClusterVersion::v1);
-  client.exchange(make_statement(increment) +
-                  make_statement("INSERT INTO counters VALUES ($1, 0)", {"3"}) +
-                  make_statement("SELECT n FROM counters WHERE id = 4"));
-  commit_winner("UPDATE counters SET n = 10");
-  EXPECT_EQ(client.exchange(sync_message),
-            "1 2 D(11) C(UPDATE 1) 1 2 C(INSERT 0 1) 1 2 C(SELECT 0) Z(I)");
-  EXPECT_EQ(get_sequencer_rerun_count(), 1);
-  EXPECT_EQ(winner.run_query("SELECT count(*), sum(n) FROM counters"),
-            "T D(3,21) C(SELECT 1) Z(I)");
-}
-
 TEST_F(RerunTest, KeepsTheRowLimit) {
   client.exchange(make_statement("UPDATE counters SET n = n + 1 RETURNING n", {}, 1));
   commit_winner("UPDATE counters SET n = 10");
@@ -336,13 +323,6 @@ TEST_F(RerunTest, RerunAfterCopyRunsTheOriginalQuery) {
         client.exchange(query + make_message('d', std::string(data_size, 'x')) + make_message('c')),
         "G C(COPY 1) N(25P01) C(COMMIT) T D(5) C(SELECT 1) Z(I)");
   }
-}
-
-TEST_F(RerunTest, ClusterOfVersionOneKeepsTheWritesOfACopy) {
-  node.database.set_cluster_version(ClusterVersion::v1);
-  run_losing_query("COPY (INSERT INTO events (name) VALUES ('a') RETURNING id) TO STDOUT");
-  EXPECT_EQ(winner.run_query("SELECT name FROM events"), "T D(a) C(SELECT 1) Z(I)");
-  EXPECT_EQ(read_counter(), "T D(3) C(SELECT 1) Z(I)");
 }
 
 TEST_F(RerunTest, SetvalThatAStaleSnapshotSkipsRunsAgain) {
