@@ -3,14 +3,10 @@
 #include <algorithm>
 #include <vector>
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
-
 #include "sql/parser/nodes.h"
 #include "sql/parser/parser.h"
-#include "sql/parser/tree_arena.h"
+#include "sql/parser/tokens.h"
 #include "sql/types/sql_error.h"
-#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -40,9 +36,6 @@ struct Group {
 class DepthEstimator {
  public:
   void add_token(PgQuery__Token token) {
-    if (token == PG_QUERY__TOKEN__SQL_COMMENT || token == PG_QUERY__TOKEN__C_COMMENT) {
-      return;
-    }
     if (++token_count_ > max_token_count) {
       throw_sql_error(SqlState::program_limit_exceeded, "query text has more than {} tokens",
                       max_token_count);
@@ -161,41 +154,6 @@ class DepthEstimator {
   std::size_t token_count_ = 0;
 };
 
-// The scanner returns all tokens at once, at 100 bytes each, so long text is scanned in chunks.
-// Passes the complete tokens at the start of `chunk` to `estimator`, and returns their size in
-// bytes.
-std::size_t scan_chunk(std::string chunk, bool is_last, DepthEstimator& estimator) {
-  const PgQueryScanResult result = pg_query_scan(chunk.c_str());
-  const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
-  if (result.error != nullptr) {
-    // The chunk may end inside a string or a comment, which the error points to.
-    const std::size_t valid_size =
-        find_character_offset(chunk, std::max(result.error->cursorpos, 1) - 1);
-    if (valid_size == 0 || valid_size >= chunk.size()) {
-      return 0;
-    }
-    chunk.resize(valid_size);
-    return scan_chunk(std::move(chunk), false, estimator);
-  }
-  TreeArena arena;
-  const auto& message = arena.unpack_message<PgQuery__ScanResult>(
-      pg_query__scan_result__descriptor, {result.pbuf.data, result.pbuf.len});
-  std::span tokens(message.tokens, message.n_tokens);
-  // The last tokens may be the pieces of one that the chunk cuts, as in "1e+" or "U&".
-  constexpr std::size_t uncertain_token_count = 3;
-  std::size_t scanned_size = chunk.size();
-  if (!is_last) {
-    const std::size_t certain_count =
-        tokens.size() - std::min(tokens.size(), uncertain_token_count);
-    scanned_size = certain_count > 0 ? tokens[certain_count]->start : 0;
-    tokens = tokens.first(certain_count);
-  }
-  for (const PgQuery__ScanToken* token : tokens) {
-    estimator.add_token(token->token);
-  }
-  return scanned_size;
-}
-
 }  // namespace
 
 void check_nesting_depth(std::string_view text) {
@@ -203,18 +161,12 @@ void check_nesting_depth(std::string_view text) {
   if (text.size() <= max_nesting_depth) {
     return;
   }
-  constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;
   DepthEstimator estimator;
-  for (std::size_t chunk_size = chunk_size_step; !text.empty();) {
-    const bool is_last = chunk_size >= text.size();
-    const std::size_t scanned_size =
-        scan_chunk(std::string(text.substr(0, chunk_size)), is_last, estimator);
-    if (scanned_size == 0 && is_last) {
-      break;
+  visit_tokens(text, [&](const Token& token) {
+    if (!token.is_comment()) {
+      estimator.add_token(token.kind);
     }
-    text.remove_prefix(scanned_size);
-    chunk_size = scanned_size > 0 ? chunk_size_step : chunk_size + chunk_size_step;
-  }
+  });
   estimator.finish_statement();
 }
 

@@ -11,6 +11,7 @@
 #include "runtime/offload.h"
 #include "runtime/thread_allocations.h"
 #include "runtime/worker_thread.h"
+#include "sql/parser/grammar_differences.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
 #include "sql/parser/tree_arena.h"
@@ -47,22 +48,34 @@ std::size_t estimate_parsing_size(std::string_view text) {
 }
 
 // libpg_query does not report SQLSTATEs. The grammar's other errors have these texts.
-SqlState classify_parse_error(std::string_view message) {
-  if (message.find("not implemented") != std::string_view::npos ||
-      message.find("not yet implemented") != std::string_view::npos ||
-      message.find("supported") != std::string_view::npos) {
-    return message.starts_with("syntax error") || message.starts_with("LIMIT #,#")
-               ? SqlState::syntax_error
-               : SqlState::feature_not_supported;
+SqlState classify_parse_error(const PgQueryError& error) {
+  const std::string_view message = error.message;
+  // Only the scanner's, for an E'' literal.
+  if (message == "invalid Unicode escape" && std::string_view(error.funcname) == "core_yylex") {
+    return SqlState::invalid_escape_sequence;
   }
-  if (message.starts_with("frame ")) {
-    return SqlState::windowing_error;
-  }
-  if (message.starts_with("precision for type float")) {
-    return SqlState::invalid_parameter_value;
-  }
-  if (message.starts_with("invalid byte sequence")) {
-    return SqlState::character_not_in_repertoire;
+  static constexpr std::pair<std::string_view, SqlState> sqlstates_by_phrase[] = {
+      {"LIMIT #,#", SqlState::syntax_error},
+      {"implemented", SqlState::feature_not_supported},
+      {"supported", SqlState::feature_not_supported},
+      {"constraints cannot be marked", SqlState::feature_not_supported},
+      {"cannot include schema elements", SqlState::feature_not_supported},
+      {"no longer required", SqlState::feature_not_supported},
+      {"aggregate", SqlState::feature_not_supported},
+      {"database cannot be changed", SqlState::feature_not_supported},
+      {"frame ", SqlState::windowing_error},
+      {"precision for type float", SqlState::invalid_parameter_value},
+      {"column number must be", SqlState::invalid_parameter_value},
+      {"invalid byte sequence", SqlState::character_not_in_repertoire},
+      {"provided more than once", SqlState::duplicate_object},
+      {"role name", SqlState::reserved_name},
+  };
+  // The client's own text is quoted.
+  const std::string_view fixed_text = message.substr(0, message.find('"'));
+  for (const auto& [phrase, sqlstate] : sqlstates_by_phrase) {
+    if (fixed_text.find(phrase) != std::string_view::npos) {
+      return sqlstate;
+    }
   }
   return SqlState::syntax_error;
 }
@@ -73,11 +86,16 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   tree->text = text;
   check_nesting_depth(tree->text);
 
-  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(tree->text.c_str());
+  const std::string parsed_text = replace_comments(text);
+  const PgQueryProtobufParseResult result = pg_query_parse_protobuf(parsed_text.c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_protobuf_parse_result(result); };
   if (result.error != nullptr) {
-    throw SqlError(classify_parse_error(result.error->message), result.error->message)
-        .with_position(result.error->cursorpos);
+    // The library counts characters, and a replaced comment has one for each of its bytes.
+    const int position = result.error->cursorpos;
+    const int location =
+        position > 0 ? static_cast<int>(find_character_offset(parsed_text, position - 1)) : -1;
+    throw SqlError(classify_parse_error(*result.error), result.error->message)
+        .with_position(get_error_position(text, location));
   }
   const auto& root = tree->arena.unpack_message<PgQuery__ParseResult>(
       pg_query__parse_result__descriptor, {result.parse_tree.data, result.parse_tree.len});
@@ -89,6 +107,9 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
     const std::size_t size = statement->stmt_len > 0 ? statement->stmt_len : std::string::npos;
     statements.push_back(
         {tree, statement->stmt, source_text, source_text.substr(statement->stmt_location, size)});
+    if (statements.back().text.find('$') != std::string_view::npos) {
+      reject_misplaced_parameters(*statement->stmt, source_text);
+    }
   }
   return statements;
 }

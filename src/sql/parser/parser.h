@@ -32,13 +32,14 @@ struct ParsedStatement {
   std::string_view text;
 };
 
-// Parses zero or more statements. Throws SqlError. Suspends the fiber for text above 64 KiB.
+// Parses zero or more statements. Throws SqlError. Suspends the fiber for text above 16 KiB.
 std::vector<ParsedStatement> parse_statements(std::string_view text);
 
 // Parses the text of one expression, such as a stored default. `node` is the expression.
 ParsedStatement parse_expression(std::string_view text);
 
-// Return SQL text that parses to the same tree, for storing expressions and views in the catalog.
+// The library omits some required parentheses, as in (a OR b) IS NULL, so the text that these
+// return may parse to another tree.
 std::string deparse_expression(const PgQuery__Node& expression);
 std::string deparse_statement(const PgQuery__Node& statement);
 

@@ -1,22 +1,72 @@
 #include "sql/parser/tokens.h"
 
+#include <algorithm>
+
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
 
 #include "sql/parser/tree_arena.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
+namespace {
 
-std::vector<PgQuery__Token> list_tokens(std::string_view statement_text) {
-  const PgQueryScanResult result = pg_query_scan(std::string(statement_text).c_str());
+// The scanner returns all tokens at once, at 100 bytes each, so long text is scanned in chunks.
+// Passes the complete tokens at the start of `chunk` to `visitor`, and returns their size in
+// bytes.
+std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visitor) {
+  const PgQueryScanResult result = pg_query_scan(std::string(chunk).c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
+  if (result.error != nullptr) {
+    // The chunk may end inside a string or a comment, which the error points to.
+    const std::size_t valid_size =
+        find_character_offset(chunk, std::max(result.error->cursorpos, 1) - 1);
+    if (valid_size == 0 || valid_size >= chunk.size()) {
+      return 0;
+    }
+    return scan_chunk(chunk.substr(0, valid_size), false, visitor);
+  }
   TreeArena arena;
   const auto& message = arena.unpack_message<PgQuery__ScanResult>(
       pg_query__scan_result__descriptor, {result.pbuf.data, result.pbuf.len});
-  std::vector<PgQuery__Token> tokens;
-  for (const PgQuery__ScanToken* token : std::span(message.tokens, message.n_tokens)) {
-    tokens.push_back(token->token);
+  std::span tokens(message.tokens, message.n_tokens);
+  // The last tokens may be the pieces of one that the chunk cuts, as in "1e+" or "U&".
+  constexpr std::size_t uncertain_token_count = 3;
+  std::size_t scanned_size = chunk.size();
+  if (!is_last) {
+    const std::size_t certain_count =
+        tokens.size() - std::min(tokens.size(), uncertain_token_count);
+    scanned_size = certain_count > 0 ? tokens[certain_count]->start : 0;
+    tokens = tokens.first(certain_count);
   }
+  for (const PgQuery__ScanToken* token : tokens) {
+    visitor({token->token, chunk.substr(token->start, token->end - token->start)});
+  }
+  return scanned_size;
+}
+
+}  // namespace
+
+void visit_tokens(std::string_view text, TokenVisitor visitor) {
+  constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;
+  for (std::size_t chunk_size = chunk_size_step; !text.empty();) {
+    const bool is_last = chunk_size >= text.size();
+    const std::size_t scanned_size = scan_chunk(text.substr(0, chunk_size), is_last, visitor);
+    if (scanned_size == 0 && is_last) {
+      break;
+    }
+    text.remove_prefix(scanned_size);
+    chunk_size = scanned_size > 0 ? chunk_size_step : chunk_size + chunk_size_step;
+  }
+}
+
+std::vector<PgQuery__Token> list_tokens(std::string_view statement_text) {
+  std::vector<PgQuery__Token> tokens;
+  visit_tokens(statement_text, [&](const Token& token) {
+    if (!token.is_comment()) {
+      tokens.push_back(token.kind);
+    }
+  });
   return tokens;
 }
 

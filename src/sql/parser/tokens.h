@@ -7,7 +7,22 @@
 
 namespace quorate::sql {
 
-// For what the parse tree does not record. Precondition: `statement_text` has been parsed.
+struct Token {
+  PgQuery__Token kind;
+  // Points into the scanned text.
+  std::string_view text;
+
+  [[nodiscard]] bool is_comment() const {
+    return kind == PG_QUERY__TOKEN__SQL_COMMENT || kind == PG_QUERY__TOKEN__C_COMMENT;
+  }
+};
+using TokenVisitor = absl::FunctionRef<void(const Token&)>;
+
+// Includes comments. Stops shortly before a lexical error, which is left for the parser to report.
+void visit_tokens(std::string_view text, TokenVisitor visitor);
+
+// For what the parse tree does not record. Omits comments.
+// Precondition: `statement_text` has been parsed.
 [[nodiscard]] std::vector<PgQuery__Token> list_tokens(std::string_view statement_text);
 
 }  // namespace quorate::sql
