@@ -20,12 +20,14 @@ using sql::SqlState;
 constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
 constexpr Duration handshake_check_interval = std::chrono::seconds(1);
 constexpr Duration max_contended_handshake_duration = std::chrono::seconds(10);
+constexpr Duration liveness_check_interval = std::chrono::seconds(4);
+constexpr Duration unresponsive_client_timeout = std::chrono::seconds(20);
 
 }  // namespace
 
 Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin)
     : loop_(loop),
-      stream_(descriptor, loop.get_context().options.get_tls_context, loop.get_tls_executor()),
+      stream_(descriptor, loop.get_context().options.get_tls_context, loop.get_login_queue()),
       reader_(stream_, [this](std::size_t size) { session_->check_memory(size); }),
       channel_(stream_, reader_),
       handshake_(std::make_unique<Handshake>(loop.get_context().engine, stream_, reader_, channel_,
@@ -59,6 +61,22 @@ void Connection::schedule_handshake_check(Duration age) {
   });
 }
 
+// Keep-alive probes are sent only while no output is outstanding. TCP_USER_TIMEOUT would cover the
+// rest, but it also ends the connection of a client that is slow to read.
+void Connection::schedule_liveness_check() {
+  loop_.get_executor().post_after(liveness_check_interval, [&loop = loop_, id = id_] {
+    Connection* connection = loop.find_connection(id);
+    if (connection == nullptr) {
+      return;
+    }
+    if (connection->stream_.is_peer_unresponsive(unresponsive_client_timeout)) {
+      connection->terminate(SqlError(SqlState::connection_failure, "connection to client lost"));
+    } else {
+      connection->schedule_liveness_check();
+    }
+  });
+}
+
 void Connection::handle_events(std::uint32_t events) {
   prefetch_bytes(this, sizeof(*this));
   if (is_closed_) {
@@ -74,13 +92,24 @@ void Connection::handle_events(std::uint32_t events) {
   }
   if (session_) {
     start_fiber();
-  } else if (!std::exchange(is_handshake_queued_, true)) {
-    // Logins yield to the requests of established sessions.
-    loop_.get_executor().post_long_task(Duration::zero(), [&loop = loop_, id = id_] {
-      if (Connection* connection = loop.find_connection(id)) {
-        connection->continue_handshake();
-      }
-    });
+  } else {
+    queue_handshake_step();
+  }
+}
+
+void Connection::queue_handshake_step() {
+  LoginQueue& queue = loop_.get_login_queue();
+  // The step of a client that has left is short, and frees its socket.
+  if (stream_.has_peer_closed() && queue.remove_new_login(id_)) {
+    is_handshake_queued_ = false;
+  }
+  if (std::exchange(is_handshake_queued_, true)) {
+    return;
+  }
+  if (stream_.has_peer_closed() || stream_.has_run_tls_step() || handshake_->is_authenticating()) {
+    queue.add_started_login(id_);
+  } else {
+    queue.add_new_login(id_, accept_time_);
   }
 }
 
@@ -130,6 +159,9 @@ void Connection::process_input() {
 bool Connection::process_handshake() {
   const HandshakeResult result = handshake_->process_input();
   has_handshake_progressed_ = true;
+  if (const auto& key = handshake_->get_cancellation_key()) {
+    loop_.get_context().options.forward_cancel_request(*key);
+  }
   if (result != HandshakeResult::authenticated) {
     return result == HandshakeResult::incomplete;
   }
@@ -139,6 +171,7 @@ bool Connection::process_handshake() {
   session_.emplace(loop_.get_context().engine, channel_, handshake_->get_request(),
                    [&loop = loop_, id = id_] { loop.terminate_connection(id); });
   handshake_.reset();
+  schedule_liveness_check();
   loop_.get_context().record_handshake_end(/*was_stalled=*/false);
   dispatcher_.emplace(*session_, channel_);
   const sql::TransactionStatus status = session_->finish_request();
@@ -206,6 +239,7 @@ void Connection::close_connection() {
     loop_.get_context().record_closed_session();
   }
   if (handshake_) {
+    loop_.get_login_queue().remove_new_login(id_);
     loop_.get_context().record_handshake_end(is_handshake_stalled_);
   }
   stream_.abort_waits();

@@ -20,6 +20,8 @@ class Connection final : public DescriptorHandler {
   Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, ClientOrigin origin);
 
   void handle_events(std::uint32_t events) override;
+  // Called by the LoginQueue.
+  void continue_handshake();
 
   // Ends the connection with 57P01 as soon as it is outside a transaction.
   void close_when_idle();
@@ -29,7 +31,8 @@ class Connection final : public DescriptorHandler {
  private:
   // `age` is that of the connection at the check.
   void schedule_handshake_check(Duration age);
-  void continue_handshake();
+  void schedule_liveness_check();
+  void queue_handshake_step();
   void start_fiber();
   void process_input();
   bool process_handshake();
@@ -64,6 +67,7 @@ class Connection final : public DescriptorHandler {
   std::optional<MonotonicTime> deadline_;
   // Timers cannot be cancelled, so a later deadline reuses the earliest pending one.
   std::optional<MonotonicTime> timer_deadline_;
+  MonotonicTime accept_time_ = SystemClock().get_monotonic_time();
   std::uint64_t id_;
 };
 

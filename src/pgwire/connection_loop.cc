@@ -50,7 +50,13 @@ bool ServerContext::wait_until_connections_close(Duration timeout) {
 }
 
 ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
-    : context_(context), loop_(std::move(thread_name)) {}
+    : context_(context),
+      loop_(std::move(thread_name)),
+      login_queue_(loop_, [this](std::uint64_t id) {
+        if (Connection* connection = find_connection(id)) {
+          connection->continue_handshake();
+        }
+      }) {}
 
 ConnectionLoop::~ConnectionLoop() {
   loop_.stop();

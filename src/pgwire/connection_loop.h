@@ -11,8 +11,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "pgwire/connection.h"
+#include "pgwire/login_queue.h"
 #include "pgwire/sql_server.h"
-#include "runtime/worker_thread.h"
 
 namespace quorate::pgwire {
 
@@ -71,17 +71,15 @@ class ConnectionLoop {
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   [[nodiscard]] ServerContext& get_context() { return context_; }
   [[nodiscard]] EpollLoop& get_executor() { return loop_; }
-  [[nodiscard]] Executor& get_tls_executor() { return tls_thread_; }
+  [[nodiscard]] LoginQueue& get_login_queue() { return login_queue_; }
 
  private:
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
-  // A TLS handshake computes for milliseconds, and cannot yield. At a lower priority, the thread
-  // would starve on saturated processors, and logins would time out.
-  WorkerThread tls_thread_{"sql-tls"};
   EpollLoop loop_;
+  LoginQueue login_queue_;
 };
 
 }  // namespace quorate::pgwire

@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "sql/types/integer.h"
 #include "sql/types/text.h"
 
 namespace quorate::pgwire {
@@ -101,7 +102,7 @@ HandshakeResult Handshake::process_input() {
 HandshakeResult Handshake::handle_startup_packet(FieldReader& fields) {
   const auto code = fields.read_integer<std::uint32_t>();
   if (code == cancel_request_code) {
-    sql::CancellationKey key;
+    sql::CancellationKey& key = cancellation_key_.emplace();
     key.process_id = fields.read_integer<std::int32_t>();
     key.secret = fields.read_integer<std::uint32_t>();
     sql::cancel_statement(engine_, key);
@@ -153,7 +154,7 @@ void Handshake::read_startup_parameters(std::uint32_t version, FieldReader& fiel
       const auto settings = parse_options(value);
       request_.settings.insert(request_.settings.begin(), settings.begin(), settings.end());
     } else if (name == "replication") {
-      if (value != "false" && value != "off" && value != "no" && value != "0") {
+      if (value == "database" || sql::parse_boolean(value)) {
         sql::throw_unsupported("the streaming replication protocol");
       }
     } else if (name.starts_with("_pq_.")) {

@@ -42,6 +42,11 @@ class Handshake {
   // sql::ConnectionClosedError. On success AuthenticationOk is buffered but not flushed.
   [[nodiscard]] HandshakeResult process_input();
   [[nodiscard]] const sql::StartupRequest& get_request() const { return request_; }
+  // Set once a CancelRequest has arrived.
+  [[nodiscard]] const std::optional<sql::CancellationKey>& get_cancellation_key() const {
+    return cancellation_key_;
+  }
+  [[nodiscard]] bool is_authenticating() const { return phase_ != Phase::startup; }
 
  private:
   enum class Phase : std::uint8_t { startup, first_scram_message, final_scram_message };
@@ -61,6 +66,7 @@ class Handshake {
   bool was_tls_requested_ = false;
   bool was_gss_requested_ = false;
   sql::StartupRequest request_;
+  std::optional<sql::CancellationKey> cancellation_key_;
   std::optional<ScramExchange> scram_;
 };
 

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <sys/epoll.h>
@@ -13,8 +15,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "pgwire/login_queue.h"
 #include "runtime/fiber.h"
-#include "runtime/offload.h"
 #include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
 
@@ -24,6 +26,8 @@ namespace {
 // For finish_output().
 constexpr Duration input_poll_interval = std::chrono::milliseconds(10);
 constexpr Duration input_idle_timeout = std::chrono::milliseconds(100);
+// For is_peer_unresponsive().
+constexpr Duration max_round_trip_time = std::chrono::seconds(1);
 // Per call of discard_input(), so that a client that keeps sending does not block the thread.
 constexpr std::size_t max_discarded_size = std::size_t{1} << 20U;
 
@@ -36,8 +40,8 @@ constexpr std::size_t max_discarded_size = std::size_t{1} << 20U;
 }  // namespace
 
 SocketStream::SocketStream(int descriptor, const TlsContextSource& get_tls_context,
-                           Executor& tls_executor)
-    : descriptor_(descriptor), get_tls_context_(get_tls_context), tls_executor_(tls_executor) {}
+                           LoginQueue& login_queue)
+    : descriptor_(descriptor), get_tls_context_(get_tls_context), login_queue_(login_queue) {}
 
 SocketStream::~SocketStream() {
   close_socket();
@@ -79,6 +83,21 @@ bool SocketStream::has_unacknowledged_output() const {
   return ioctl(descriptor_, SIOCOUTQ, &byte_count) == 0 && byte_count > 0;
 }
 
+bool SocketStream::is_peer_unresponsive(Duration timeout) const {
+  using std::chrono::milliseconds;
+  tcp_info state{};
+  socklen_t size = sizeof(state);
+  if (getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &state, &size) != 0 ||
+      milliseconds(state.tcpi_last_ack_recv) < timeout) {
+    return false;
+  }
+  // Towards a closed window, the kernel sends less often than once per `timeout`.
+  const bool is_segment_unanswered = state.tcpi_unacked > 0 &&
+                                     state.tcpi_last_data_sent < state.tcpi_last_ack_recv &&
+                                     milliseconds(state.tcpi_last_data_sent) > max_round_trip_time;
+  return is_segment_unanswered || state.tcpi_probes > 1;
+}
+
 void SocketStream::finish_output(bool awaits_acknowledgement) {
   close_tls();
   is_output_broken_ = true;
@@ -115,12 +134,15 @@ ssize_t SocketStream::send_bytes(std::string_view bytes) const {
 
 bool SocketStream::continue_tls_handshake() {
   while (is_in_tls_handshake_ && std::exchange(is_readable_, false)) {
+    // After the first step, a client may send a cancel request and close.
+    if (!std::exchange(has_run_tls_step_, true) && has_peer_closed_) {
+      throw sql::ConnectionClosedError();
+    }
     int error = SSL_ERROR_NONE;
-    run_offloaded([this](Task task) { tls_executor_.post(std::move(task)); },
-                  [&] {
-                    error = SSL_get_error(tls_, SSL_do_handshake(tls_));
-                    ERR_clear_error();
-                  });
+    login_queue_.run_tls_step([&] {
+      error = SSL_get_error(tls_, SSL_do_handshake(tls_));
+      ERR_clear_error();
+    });
     if (error == SSL_ERROR_NONE) {
       is_in_tls_handshake_ = false;
       is_readable_ = true;

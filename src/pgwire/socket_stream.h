@@ -6,7 +6,7 @@
 
 #include <sys/types.h>
 
-#include "common/executor.h"
+#include "common/time.h"
 #include "pgwire/byte_stream.h"
 
 struct ssl_ctx_st;
@@ -19,6 +19,8 @@ class Fiber;
 
 namespace quorate::pgwire {
 
+class LoginQueue;
+
 using TlsContextSource = std::function<std::shared_ptr<ssl_ctx_st>()>;
 
 // A non-blocking socket, optionally under TLS, that an edge-triggered epoll watches. It remembers
@@ -26,8 +28,8 @@ using TlsContextSource = std::function<std::shared_ptr<ssl_ctx_st>()>;
 class SocketStream final : public ByteStream {
  public:
   // Owns `descriptor`. `get_tls_context` may be empty, and must outlive the stream, as must
-  // `tls_executor`, which runs the TLS handshake.
-  SocketStream(int descriptor, const TlsContextSource& get_tls_context, Executor& tls_executor);
+  // `login_queue`, which runs the TLS handshake.
+  SocketStream(int descriptor, const TlsContextSource& get_tls_context, LoginQueue& login_queue);
   ~SocketStream() override;
   SocketStream(const SocketStream&) = delete;
   SocketStream& operator=(const SocketStream&) = delete;
@@ -45,6 +47,11 @@ class SocketStream final : public ByteStream {
   // Makes the current wait and all later ones throw.
   void abort_waits();
   [[nodiscard]] bool is_readable() const { return is_readable_; }
+  [[nodiscard]] bool has_peer_closed() const { return has_peer_closed_; }
+  [[nodiscard]] bool has_run_tls_step() const { return has_run_tls_step_; }
+  // Whether the peer's host has left output unanswered, and sent nothing for `timeout`. A client
+  // that merely does not read is responsive.
+  [[nodiscard]] bool is_peer_unresponsive(Duration timeout) const;
   // Whether the peer has yet to acknowledge some of the output.
   [[nodiscard]] bool has_unacknowledged_output() const;
   // Input that is unread at close_socket(), or arrives later, resets the connection and discards
@@ -69,13 +76,14 @@ class SocketStream final : public ByteStream {
   bool is_readable_ = false;
   bool has_peer_closed_ = false;
   bool is_in_tls_handshake_ = false;
+  bool has_run_tls_step_ = false;
   bool are_waits_aborted_ = false;
   // A write was abandoned, possibly in the middle of a message.
   bool is_output_broken_ = false;
   Fiber* waiting_fiber_ = nullptr;
   ssl_st* tls_ = nullptr;
   const TlsContextSource& get_tls_context_;
-  Executor& tls_executor_;
+  LoginQueue& login_queue_;
 };
 
 }  // namespace quorate::pgwire

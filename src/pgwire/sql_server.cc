@@ -50,13 +50,13 @@ absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
   }
   const absl::Cleanup free_address = [address] { freeaddrinfo(address); };
   const int descriptor = socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  // Accepted sockets inherit these options. Keep-alive finds a vanished client in 2 minutes.
+  // Accepted sockets inherit these options. Keep-alive finds a vanished client in 25 s.
   if (descriptor < 0 || !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1) ||
       !set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1) ||
       !set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 60) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 10) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 6) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 10) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3) ||
+      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5) ||
       bind(descriptor, address->ai_addr, address->ai_addrlen) != 0 ||
       listen(descriptor, listen_backlog) != 0) {
     absl::Status error = make_error(std::generic_category().message(errno));

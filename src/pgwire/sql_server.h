@@ -18,7 +18,8 @@ namespace quorate {
 
 namespace sql {
 class Engine;
-}
+struct CancellationKey;
+}  // namespace sql
 
 struct SqlServerOptions {
   // A host name or an address without brackets.
@@ -37,6 +38,8 @@ struct SqlServerOptions {
   // While it returns true, new connections are refused with 57P03 on a thread that serves no
   // session.
   std::function<bool()> is_node_stalled = [] { return false; };
+  // Called on a fiber for each cancel request, whose connection stays open meanwhile.
+  std::function<void(const sql::CancellationKey&)> forward_cancel_request = [](const auto&) {};
 };
 
 struct SqlServerStatistics {

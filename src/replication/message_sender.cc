@@ -14,7 +14,8 @@ Channel select_channel(const PeerMessage& message) {
   }
   if (std::holds_alternative<SubmissionBatch>(message) ||
       std::holds_alternative<SubmissionGap>(message) ||
-      std::holds_alternative<RelayedBatch>(message)) {
+      std::holds_alternative<RelayedBatch>(message) ||
+      std::holds_alternative<DirectMessage>(message)) {
     return Channel::stream;
   }
   return Channel::transfer;

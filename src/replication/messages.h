@@ -128,9 +128,16 @@ struct ChunkReply {
   void serialize(auto& archive) { archive(request, bytes); }
 };
 
+// For the layers above the replica, from cluster version 4 on.
+struct DirectMessage {
+  std::string payload;
+
+  void serialize(auto& archive) { archive(payload); }
+};
+
 using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
                                  FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
-                                 ChunkReply, FetchNotice, RelayedBatch>;
+                                 ChunkReply, FetchNotice, RelayedBatch, DirectMessage>;
 
 // One network message.
 struct Envelope {

@@ -118,6 +118,11 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
               }
             },
             [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
+            [&](DirectMessage& message) {
+              if (is_configured && hooks_.handle_direct_message) {
+                hooks_.handle_direct_message(sender, message.payload);
+              }
+            },
             [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
             [&](FetchRequest& request) {
               if (is_configured) {
@@ -361,6 +366,15 @@ void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
 
 void Replica::submit_barrier(OutcomeCallback callback) {
   implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback));
+}
+
+void Replica::send_direct_message(NodeId destination, std::string payload) {
+  if (get_cluster_version() >= ClusterVersion::v4) {
+    implementation_->thread_.post_event(
+        [this, destination, payload = std::move(payload)]() mutable {
+          implementation_->sender_.send_message(destination, DirectMessage{std::move(payload)});
+        });
+  }
 }
 
 std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,

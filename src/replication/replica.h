@@ -59,6 +59,8 @@ struct ReplicaHooks {
   absl::AnyInvocable<void()> request_data_discard;
   // Invoked on the protocol thread: every few ticks while the node is synced, and once afterwards.
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load;
+  // Invoked on the protocol thread for a peer's send_direct_message(). May throw DecodeError.
+  absl::AnyInvocable<void(NodeId sender, std::string_view payload)> handle_direct_message;
 };
 
 // One node of the replicated state machine. Every method is thread-safe and, unless it says so,
@@ -101,6 +103,8 @@ class Replica {
   // After `committed`, the storage holds every commit acknowledged anywhere before this call.
   // The other outcomes are not_primary and not_synced. Concurrent barriers share one entry.
   void submit_barrier(OutcomeCallback callback);
+  // Bypasses the log. The message may be lost, and is dropped below cluster version 4.
+  void send_direct_message(NodeId destination, std::string payload);
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
   // at most through `through`. Both are the sequence numbers of snapshots of the storage, and
   // differ. Nullopt if the log does not have those commits.

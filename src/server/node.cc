@@ -161,6 +161,11 @@ void Node::open_replica() {
   hooks.handle_cluster_load = [this](ClusterLoad load) {
     transaction_manager_->get_admission_queue().set_cluster_load(std::move(load));
   };
+  hooks.handle_direct_message = [this](NodeId sender, std::string_view payload) {
+    if (is_started_) {
+      cancel_forwarder_->handle_message(*engine_, sender, payload);
+    }
+  };
   replica_ = require_value(Replica::open(make_replica_options(),
                                          {.clock = clock_,
                                           .network = *network_,
@@ -207,13 +212,17 @@ void Node::start_services() {
       .credentials = *credentials_,
       .verifier = *verifier_,
       .format_status = [this] { return format_status_json(collect_report()); }});
+  cancel_forwarder_ = std::make_unique<CancelForwarder>(*replica_, make_node_id(node_.name));
   sql_server_ = require_value(SqlServer::start(
-      *engine_, {.host = node_.sql_address.host,
-                 .port = node_.sql_address.port,
-                 .thread_count = resources_.sql_thread_count,
-                 .max_connection_count = settings.max_connections,
-                 .get_tls_context = [this] { return credentials_->get_sql_context(); },
-                 .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); }}));
+      *engine_,
+      {.host = node_.sql_address.host,
+       .port = node_.sql_address.port,
+       .thread_count = resources_.sql_thread_count,
+       .max_connection_count = settings.max_connections,
+       .get_tls_context = [this] { return credentials_->get_sql_context(); },
+       .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); },
+       .forward_cancel_request =
+           [this](const sql::CancellationKey& key) { cancel_forwarder_->forward_request(key); }}));
   std::vector<Executor*> watched_executors = sql_server_->list_session_executors();
   watched_executors.push_back(&apply_thread_);
   thread_watchdog_.start_watching(watched_executors);
@@ -298,18 +307,27 @@ NodeReport Node::collect_report() const {
           .memory_budget = resources_.memory_budget};
 }
 
+HttpResponse Node::report_readiness(unsigned draining_status_code) const {
+  if (thread_watchdog_.has_stalled_thread()) {
+    return {.status_code = 503, .body = "stalled\n"};
+  }
+  if (is_draining_) {
+    return {.status_code = draining_status_code, .body = "draining\n"};
+  }
+  const NodeState state = replica_->get_state();
+  return {.status_code = state == NodeState::synced ? 200U : 503U,
+          .body = fmt::format("{}\n", get_state_name(state))};
+}
+
 HttpResponse Node::handle_http_request(std::string_view path) const {
   if (path == "/live") {
     return {.body = "live\n"};
   }
-  if (path == "/ready" && thread_watchdog_.has_stalled_thread()) {
-    return {.status_code = 503, .body = "stalled\n"};
-  }
   if (path == "/ready") {
-    const NodeState state = replica_->get_state();
-    const bool is_draining = is_draining_;
-    return {.status_code = state == NodeState::synced && !is_draining ? 200U : 503U,
-            .body = fmt::format("{}\n", is_draining ? "draining" : get_state_name(state))};
+    return report_readiness(/*draining_status_code=*/503);
+  }
+  if (path == "/balancer") {
+    return report_readiness(/*draining_status_code=*/404);
   }
   if (path == "/status") {
     return {.content_type = "application/json", .body = format_status_json(collect_report())};
@@ -321,7 +339,8 @@ HttpResponse Node::handle_http_request(std::string_view path) const {
   if (path == "/") {
     return {.content_type = "text/html; charset=utf-8", .body = std::string(status_page)};
   }
-  return {.status_code = 404, .body = "expected /, /live, /ready, /status or /metrics\n"};
+  return {.status_code = 404,
+          .body = "expected /, /live, /ready, /balancer, /status or /metrics\n"};
 }
 
 }  // namespace quorate

@@ -7,6 +7,7 @@
 #include "runtime/worker_thread.h"
 #include "server/admin_service.h"
 #include "server/boot_clock.h"
+#include "server/cancel_forwarder.h"
 #include "server/data_directory.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
@@ -37,6 +38,7 @@ class Node {
   [[nodiscard]] ReplicaOptions make_replica_options() const;
   [[nodiscard]] std::int32_t get_node_index() const;
   [[nodiscard]] NodeReport collect_report() const;
+  [[nodiscard]] HttpResponse report_readiness(unsigned draining_status_code) const;
   [[nodiscard]] HttpResponse handle_http_request(std::string_view path) const;
 
   const Configuration& configuration_;
@@ -63,6 +65,7 @@ class Node {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<TransactionManager> transaction_manager_;
   std::unique_ptr<sql::Engine> engine_;
+  std::unique_ptr<CancelForwarder> cancel_forwarder_;
   std::unique_ptr<Verifier> verifier_;
   std::unique_ptr<AdminService> admin_service_;
   std::unique_ptr<SqlServer> sql_server_;

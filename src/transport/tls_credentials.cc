@@ -130,6 +130,11 @@ absl::StatusOr<TlsCredentials::Contents> TlsCredentials::read_contents(
   if (!peer_context.ok() || !sql_context.ok()) {
     return peer_context.ok() ? sql_context.status() : peer_context.status();
   }
+  // Some systems prefer P-384, whose handshake takes several times longer.
+  if (SSL_CTX_set1_groups_list(sql_context->get(), "X25519:P-256") != 1) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot use the TLS groups X25519 and P-256: {}", take_openssl_error()));
+  }
   if (auto status = trust_authorities(**peer_context, files); !status.ok()) {
     return status;
   }

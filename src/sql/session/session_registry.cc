@@ -21,7 +21,6 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
                     record->user_name);
   }
   ++session_count;
-  constexpr std::int32_t process_ids_per_node = 10'000'000;
   do {
     last_session_number_ = last_session_number_ % (process_ids_per_node - 1) + 1;
     record->key.process_id = node_index * process_ids_per_node + last_session_number_;

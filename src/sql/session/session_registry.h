@@ -16,6 +16,9 @@
 
 namespace quorate::sql {
 
+// A process ID, divided by this, is the index of its node.
+inline constexpr std::int32_t process_ids_per_node = 10'000'000;
+
 // What the sessions view shows.
 struct SessionActivity {
   bool is_running = false;

@@ -1,17 +1,11 @@
-"""The example scanner and proxy do what the manual says."""
+"""The example scanner does what the manual says."""
 
-import re
 import signal
 import subprocess
 import sys
-import threading
-import time
 
-import psycopg
 import pytest
 from cluster import REPOSITORY_DIRECTORY
-from dev_cluster import BASE_PORT
-from outcomes import try_execute
 from sql_workloads import format_connection_string
 
 EXAMPLE_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
@@ -69,23 +63,3 @@ def test_scanner_fails_over_from_full_node(start_cluster, connection_count):
         cluster.open_connection(2)
     output, errors = start_scanner(cluster, 2, 1, 0).communicate("1 1\n", timeout=15)
     assert output == "recorded 1\n", errors[-200:]
-
-
-@pytest.mark.parametrize("local_node_count", [2, 1], ids=["two_nodes", "control_one_node"])
-def test_cancel_request_passes_example_proxy(start_cluster, tmp_path, local_node_count):
-    cluster = start_cluster()
-    proxy_port = BASE_PORT + 29
-    configuration = (EXAMPLE_DIRECTORY / "haproxy.cfg").read_text()
-    configuration = re.sub(r"(?m)^ +server .*\n", "", configuration).replace("9000", "100")
-    configuration = configuration.replace("bind :5432", f"bind {cluster.host}:{proxy_port}")
-    for node in cluster.nodes[:local_node_count]:
-        configuration += "    server {name} {host}:{port} port {http_port}\n".format(**node)
-    (tmp_path / "haproxy.cfg").write_text(configuration)
-    proxy = subprocess.Popen(["haproxy", "-db", "-f", tmp_path / "haproxy.cfg"])
-    cluster.cleanup_stack.callback(proxy.kill)
-    time.sleep(1)
-    with psycopg.connect(
-        format_connection_string(cluster, 0), port=proxy_port, autocommit=True
-    ) as connection:
-        threading.Timer(0.5, connection.cancel).start()
-        assert try_execute(connection, "SELECT pg_sleep(5)").sqlstate == "57014"

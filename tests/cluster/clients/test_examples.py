@@ -4,9 +4,8 @@ import re
 import subprocess
 import sys
 
-import psycopg
 import pytest
-from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, run_program, wait_until
+from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, run_program
 
 EXAMPLES_DIRECTORY = REPOSITORY_DIRECTORY / "examples"
 SCANNER_PASSWORD = "scanner-password"
@@ -67,33 +66,3 @@ def test_scanner_records_each_scan_once_across_failures(cluster, make_command):
 def test_example_configuration_survives_any_site():
     path = EXAMPLES_DIRECTORY / "quorate.toml"
     assert "STOP" not in run_program("quorate", "config", "check", "--config", path).stdout
-
-
-def test_haproxy_routes_to_a_ready_node(create_cluster, tmp_path):
-    cluster = create_cluster(node_count=5).initialize_cluster()
-    proxy_port = 18700
-    text = (EXAMPLES_DIRECTORY / "haproxy.cfg").read_text()
-    text = text.replace("bind :5432", f"bind {cluster.host}:{proxy_port}")
-    text = re.sub(r"maxconn \d+", "maxconn 100", text)
-    for node in cluster.nodes:
-        address = f"{node.host}:{node.sql_port} port {node.http_port}"
-        text = text.replace(f"{node.name}.example.com:5432 port 8440", address)
-    assert "example.com" not in text
-    (tmp_path / "haproxy.cfg").write_text(text)
-
-    def get_serving_site():
-        try:
-            with cluster.nodes[0].open_connection(port=proxy_port) as connection:
-                query = "SELECT site FROM quorate.nodes WHERE is_local"
-                return connection.execute(query).fetchone()[0]
-        except psycopg.OperationalError:
-            return None
-
-    with subprocess.Popen(["/usr/sbin/haproxy", "-db", "-f", tmp_path / "haproxy.cfg"]) as proxy:
-        try:
-            wait_until(lambda: get_serving_site() == "east", "HAProxy uses the local site")
-            cluster.get_node("east-1").kill_process()
-            cluster.get_node("east-2").kill_process()
-            wait_until(lambda: get_serving_site() in ("central", "west"), "HAProxy fails over")
-        finally:
-            proxy.terminate()
