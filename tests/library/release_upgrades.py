@@ -1,33 +1,65 @@
-"""Starts clusters of the first release, and upgrades their nodes."""
+"""Starts DevClusters of earlier releases, and upgrades them.
+
+A release is identified by its number in tools/build-release, which is also its cluster version.
+"""
 
 import shutil
 import subprocess
 
-from cluster import get_release_directory
-from node_operations import restart_until_synced
+from cluster import BINARY_DIRECTORY, get_release_directory
+from node_operations import get_log_path, restart_until_synced
 from outcomes import poll_until
 
+# The only release whose nodes can run beside those of this one.
+PREVIOUS_RELEASE = 3
+LATEST_CLUSTER_VERSION = 4
 
-def get_old_binary_directory():
-    """Returns the programs of the first release, which .ci/run builds."""
-    return get_release_directory(1)
+
+def start_stopped_nodes(cluster, release=None):
+    """Starts the nodes with the program of `release`, or by default of this release."""
+    binary_directory = get_release_directory(release) if release else BINARY_DIRECTORY
+    command = [binary_directory / "quorate", "dev", "up", "--directory", cluster.directory]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
-def start_old_cluster(start_cluster, **options):
-    """Returns an empty cluster in which every node runs the previous release."""
-    old_binary_path = get_old_binary_directory() / "quorate"
+def start_release(start_cluster, release, **options):
+    """Returns an empty cluster in which every node runs `release`."""
+    get_release_directory(release)
     cluster = start_cluster(**options)
     cluster.run_dev("down")
     shutil.rmtree(cluster.directory / "data")
-    command = [old_binary_path, "dev", "up", "--directory", cluster.directory]
-    subprocess.run(command, check=True, capture_output=True)
+    start_stopped_nodes(cluster, release)
     return cluster
 
 
+def wait_for_latest_version(cluster):
+    def has_latest_version(node):
+        return cluster.get_status(node).get("cluster_version") == LATEST_CLUSTER_VERSION
+
+    assert poll_until(lambda: all(map(has_latest_version, range(len(cluster.nodes)))), 30)
+
+
 def upgrade_nodes(cluster, nodes):
+    """Restarts `nodes` of PREVIOUS_RELEASE on this release, one at a time."""
     for node in nodes:
         restart_until_synced(cluster, node)
     if len(nodes) == len(cluster.nodes):
-        assert poll_until(
-            lambda: all(cluster.get_status(node)["cluster_version"] >= 2 for node in nodes), 30
-        )
+        wait_for_latest_version(cluster)
+
+
+def upgrade_with_full_stop(cluster):
+    """Stops all nodes, of any release, and starts them on this one."""
+    cluster.run_dev("down")
+    start_stopped_nodes(cluster)
+    wait_for_latest_version(cluster)
+
+
+def wait_until_verified(cluster, node=0):
+    """Waits until the running process of `node` has seen every inherited table verified."""
+
+    def is_verified():
+        log_text = get_log_path(cluster, node).read_text()
+        return "no table is left" in log_text.rpartition("starting: version=")[2]
+
+    assert poll_until(is_verified, 120)

@@ -20,7 +20,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import SUCCESS, fetch_value, poll_until
-from release_upgrades import start_old_cluster
+from release_upgrades import start_release
 from sql_workloads import create_wide_table, insert_wide_rows, load_keyed_rows
 
 
@@ -140,7 +140,7 @@ def test_archiver_continues_or_exits_after_authority_replacement(
 
 
 def test_archiver_reads_from_nodes_of_the_first_release(start_cluster, tmp_path):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup("CREATE TABLE probe (id int PRIMARY KEY)")
     run_command(cluster, "backup", "--directory", tmp_path / "backup")
     cluster.execute_setup("INSERT INTO probe VALUES (1)")

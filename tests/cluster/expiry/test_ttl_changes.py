@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from node_operations import run_command
 from outcomes import SUCCESS, fetch_value, try_execute
-from release_upgrades import start_old_cluster, upgrade_nodes
+from release_upgrades import start_release, upgrade_with_full_stop
 from sql_workloads import FEATURE_NOT_SUPPORTED, read_linearizable
 
 RETYPE_TTL_COLUMN = "ALTER scanned_at TYPE timestamptz USING scanned_at AT TIME ZONE 'Asia/Tokyo'"
@@ -77,7 +77,7 @@ def test_uncommitted_ttl_setting_deletes_no_rows(start_cluster, clauses):
 
 def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster):
     """The rows reach an age of 360 days after the upgrade, which is less than each final ttl."""
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     changes = {
         "extended": ("360 days", "SET (ttl = '10 years')"),
         "one_year": ("1 year", "SET (ttl = '1 year')"),
@@ -93,7 +93,7 @@ def test_ttl_set_by_previous_release_applies_after_upgrade(start_cluster):
             f"ALTER TABLE {table} {action}",
         )
     check_time = time.monotonic() + 37  # A deadline is rounded up by at most 10 s.
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     time.sleep(max(0, check_time - time.monotonic()))
     for table in changes:
         assert read_linearizable(cluster, 0, f"SELECT count(*) FROM {table}") == [(100,)], table

@@ -5,23 +5,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from disk_damage import (
-    mount_freezable_disk,
-)
-from node_operations import (
-    get_sequencer_and_followers,
-    restart_until_synced,
-)
-from outcomes import (
-    SUCCESS,
-    poll_until,
-    try_execute,
-)
-from release_upgrades import start_old_cluster, upgrade_nodes
-from sql_workloads import (
-    FEATURE_NOT_SUPPORTED,
-    JOBS_SCHEMA,
-)
+from disk_damage import mount_freezable_disk
+from node_operations import get_sequencer_and_followers, restart_until_synced
+from outcomes import SUCCESS, poll_until, try_execute
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
+from sql_workloads import FEATURE_NOT_SUPPORTED, JOBS_SCHEMA
 
 LOCK_NOT_AVAILABLE = "55P03"
 
@@ -93,7 +81,7 @@ def test_commit_fails_after_stalled_disk_ended_advisory_lock(start_cluster, stat
 @pytest.mark.parametrize("upgraded_count", [2, 3], ids=["mixed_releases", "control"])
 def test_lock_has_one_holder_during_rolling_upgrade(start_cluster, upgraded_count):
     """Both clients use nodes that run the new release."""
-    cluster = start_old_cluster(start_cluster)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(*JOBS_SCHEMA)
     upgrade_nodes(cluster, range(upgraded_count))
     first_client, second_client = map(cluster.open_connection, [0, 1])

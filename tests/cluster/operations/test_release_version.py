@@ -1,7 +1,6 @@
 """The program's version tells it from the earlier releases."""
 
-from cluster import run_program
-from release_upgrades import get_old_binary_directory
+from cluster import get_release_directory, run_program
 
 
 def read_version(program):
@@ -9,5 +8,5 @@ def read_version(program):
 
 
 def test_version_is_later_than_that_of_earlier_releases():
-    paths = get_old_binary_directory().parent.glob("release-[0-9]*/quorate")
+    paths = get_release_directory(1).parent.glob("release-[0-9]*/quorate")
     assert read_version("quorate") > max(read_version(path) for path in paths)

@@ -5,12 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from promise_record import INDEFINITE_SQLSTATES, Operation, Record, Timeline
-from promise_workloads import (
-    ACCOUNT_COUNT,
-    COUNTER_COUNT,
-    INITIAL_BALANCE,
-    LEASE_SECONDS,
-)
+from promise_workloads import ACCOUNT_COUNT, COUNTER_COUNT, INITIAL_BALANCE, LEASE_SECONDS
 
 REFUSAL_SECONDS = 5.0
 WORKLOAD_SQLSTATES = {
@@ -58,8 +53,6 @@ def check_sqlstates(record: Record) -> Iterator[str]:
         expected |= INDEFINITE_SQLSTATES | {"40001"}
         if not operation.is_write and operation.workload != "sequence":
             expected -= {"40001", "25006", "08007"}
-        if operation.needs_version_2 and operation.start_time < record.latest_upgrade_time:
-            expected.add("0A000")
         if operation.sqlstate not in expected:
             yield f"unexpected sqlstate in {operation}"
 

@@ -15,13 +15,10 @@ from typing import Any
 import psycopg
 from cluster import BINARY_DIRECTORY, SITES, Cluster, Node, wait_until
 from promise_checks import REFUSAL_SECONDS
-from promise_locks import MUTEX_STATEMENTS, use_job_queue, write_under_mutex
 from promise_record import Client, QuorumLoss, Record
-from promise_ttl_changes import use_changing_ttl
 from promise_workloads import read_counters
+from release_upgrades import LATEST_CLUSTER_VERSION
 from volume import Volume
-
-LATEST_CLUSTER_VERSION = 4
 
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:
@@ -56,10 +53,7 @@ class Faults:
         self._binary_directories = dict.fromkeys(cluster.nodes, cluster.binary_directory)
 
     def _start_nodes(self, nodes: Sequence[Node]) -> None:
-        old_names = self.record.first_release_nodes
         for node in nodes:
-            if node.name in old_names and node not in self._binary_directories:
-                old_names.remove(node.name)
             self.record.process_starts.append((node.name, time.monotonic()))
             self.cluster.binary_directory = self._binary_directories.get(node, BINARY_DIRECTORY)
             node.start_process()
@@ -313,40 +307,17 @@ class Faults:
         """Restarts a node that has the initial programs with those of BINARY_DIRECTORY."""
         if nodes := self._list_old_nodes():
             node = self.generator.choice(nodes)
-            self._retire_old_programs(node)
+            del self._binary_directories[node]
             self._restart_node(node)
         if len(nodes) <= 1:
             wait_until(self._has_latest_version, "every node has the latest cluster_version")
-            if self.record.is_upgrade:
-                # /status shows a view once it is logged, but it takes effect once it is committed.
-                for upgraded_node in self.cluster.nodes:
-                    execute_with_retry(upgraded_node, "SELECT n FROM counters")
-                self.record.latest_upgrade_time = time.monotonic()
-        if nodes:
-            self._probe_versioned_statements(node)
 
     def _list_old_nodes(self) -> list[Node]:
         return [node for node in self.cluster.nodes if node in self._binary_directories]
 
-    def _retire_old_programs(self, node: Node) -> None:
-        """The cluster version may rise as soon as the last old node is upgraded or removed."""
-        if self._list_old_nodes() == [node] and self.record.is_upgrade:
-            self.record.earliest_upgrade_time = time.monotonic()
-        self._binary_directories.pop(node, None)
-
     def _has_latest_version(self) -> bool:
         versions = [node.get_status().get("cluster_version", 0) for node in self.cluster.nodes]
         return min(versions) >= LATEST_CLUSTER_VERSION
-
-    def _probe_versioned_statements(self, node: Node) -> None:
-        """Sends each statement that depends on the cluster version, which the load may not do."""
-        self.cluster.wait_until_synced()
-        client, generator = Client(self.record, node), Random(node.name)
-        for kind in MUTEX_STATEMENTS:
-            write_under_mutex(client, generator, kind)
-        use_job_queue(client, generator, "dequeue")
-        use_changing_ttl(client, generator, "alter")
-        client.close_connection()
 
     def _restart_node(self, node: Node) -> None:
         """SIGTERM lets an open block finish, and the process exits with status 0."""
@@ -378,7 +349,7 @@ class Faults:
         self._start_nodes([added])
         added.wait_for_state("uninitialized")
         self.cluster.run_command("node", "add", "--node", added.name)
-        self._retire_old_programs(removed)
+        self._binary_directories.pop(removed, None)
         self.cluster.run_command("node", "remove", "--node", removed.name)
         self.cluster.nodes.remove(removed)
         self.cluster.write_configuration()

@@ -1,7 +1,6 @@
 """The long run's workloads and checks for docs/locks.md."""
 
 import itertools
-import math
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -20,8 +19,6 @@ MUTEX_STATEMENTS = {
     "advisory-try": "SELECT pg_try_advisory_xact_lock(11)",
     "advisory-session": "SELECT pg_advisory_lock(12)",
 }
-# The kind "row" while the cluster version may be 1. It must succeed, but excludes nobody.
-CERTIFIED_KIND = "row-certified"
 
 LOCK_SCHEMA = """
 CREATE TABLE mutexes (id int PRIMARY KEY);
@@ -55,15 +52,12 @@ def hold_lock(generator: Random) -> None:
     time.sleep(generator.choices([0, 0.05, 1.5], [20, 10, 1])[0])
 
 
-def write_under_mutex(client: Client, generator: Random, kind: str = "") -> None:
+def write_under_mutex(client: Client, generator: Random) -> None:
     """Inserts the number of earlier rows, which only the lock protects at the weaker levels."""
-    kind = kind or list(MUTEX_STATEMENTS)[get_shared_key(1.5) % len(MUTEX_STATEMENTS)]
+    kind = list(MUTEX_STATEMENTS)[get_shared_key(1.5) % len(MUTEX_STATEMENTS)]
     statement = "SELECT true" if client.is_weakened else MUTEX_STATEMENTS[kind]
     isolation_level = generator.choice(ISOLATION_LEVELS)
-    if kind == "row" and client.record.is_upgrade:
-        kind = CERTIFIED_KIND
     with client.record_operation("mutex", kind) as operation:
-        operation.needs_version_2 = kind not in ("row", CERTIFIED_KIND)
         if kind == "advisory-session":
             client.execute_sql(statement)
             client.begin_block(isolation_level)
@@ -100,13 +94,12 @@ def share_counter(client: Client, generator: Random) -> None:
         client.commit_block()
 
 
-def use_job_queue(client: Client, generator: Random, kind: str = "") -> None:
-    kind = kind or generator.choice(["enqueue", "dequeue"])
+def use_job_queue(client: Client, generator: Random) -> None:
+    kind = generator.choice(["enqueue", "dequeue"])
     with client.record_operation("job", kind) as operation:
         if kind == "enqueue":
             client.execute_sql("INSERT INTO jobs VALUES (%s)", [operation.identifier])
             return
-        operation.needs_version_2 = True
         client.begin_block(generator.choice(ISOLATION_LEVELS))
         jobs = client.execute_sql("SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED")
         operation.values["grant_time"] = time.monotonic()
@@ -129,7 +122,7 @@ def check_mutexes(record: Record) -> Iterator[str]:
     """Holders that commit do not overlap in time, and each sees the commits of the earlier ones."""
     rows = record.get_rows("mutex_writes")
     for (kind, ordinal), count in Counter((kind, ordinal) for _, kind, ordinal in rows).items():
-        if count > 1 and kind != CERTIFIED_KIND:
+        if count > 1:
             yield f"{count} holders of lock {kind} committed ordinal {ordinal}"
     holders = defaultdict(list)
     for operation in record.select_operations("mutex", outcome="ok"):
@@ -137,7 +130,6 @@ def check_mutexes(record: Record) -> Iterator[str]:
             holders[operation.kind].append(operation)
         elif operation.kind != "advisory-try":
             yield f"the statement neither acquired its lock nor failed: {operation}"
-    holders.pop(CERTIFIED_KIND, None)
     for operations in holders.values():
         operations.sort(key=lambda operation: operation.values["grant_time"])
         for earlier, later in itertools.pairwise(operations):
@@ -155,14 +147,5 @@ def check_shared_locks(record: Record) -> Iterator[str]:
             yield f"value {value} was acknowledged before the commit of {holder}"
 
 
-def check_version_refusals(record: Record) -> Iterator[str]:
-    """No lock is granted and no ttl changes while a node of the first release is configured."""
-    for operation in record.operations:
-        end_time = operation.end_time if operation.outcome == "ok" else math.inf
-        success_time = operation.values.get("grant_time", end_time)
-        if operation.needs_version_2 and success_time < record.earliest_upgrade_time:
-            yield f"not refused at cluster version 1: {operation}"
-
-
 LOCK_WORKLOADS = {"mutex": write_under_mutex, "share": share_counter, "job": use_job_queue}
-LOCK_CHECKS = [check_lock_outcomes, check_mutexes, check_shared_locks, check_version_refusals]
+LOCK_CHECKS = [check_lock_outcomes, check_mutexes, check_shared_locks]

@@ -3,7 +3,6 @@
 import bisect
 import contextlib
 import itertools
-import math
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -42,8 +41,6 @@ class Operation:
     is_write: bool = False
     settings: dict[str, str] = field(default_factory=dict)
     values: dict[str, Any] = field(default_factory=dict)
-    # It must get 0A000 while a node of the first release is configured.
-    needs_version_2: bool = False
 
     @property
     def is_linearizable(self) -> bool:
@@ -75,16 +72,6 @@ class Record:
     violations: list[str] = field(default_factory=list)
     # Evidence that a code path ran, such as "kill relay".
     observations: list[str] = field(default_factory=list)
-    # The nodes that run the first release, which has neither replayed blocks nor locks.
-    first_release_nodes: list[str] = field(default_factory=list)
-    # The cluster version rose above 1 between these times.
-    earliest_upgrade_time: float = -math.inf
-    latest_upgrade_time: float = -math.inf
-
-    @property
-    def is_upgrade(self) -> bool:
-        """Whether the cluster version may still be 1."""
-        return self.latest_upgrade_time == math.inf
 
     def select_operations(
         self, workload: str, kind: str = "", outcome: str = ""
@@ -146,8 +133,6 @@ class Client:
     def _apply_settings(self, settings: dict[str, str]) -> None:
         if self.is_weakened:
             settings = settings | {"read_consistency": "prefix"}
-        if self.node.name in self.record.first_release_nodes:
-            settings = {name: settings[name] for name in settings if name != "replay_transactions"}
         if self._connection is None or self._connection.closed:
             options = " ".join(f"-c quorate.{name}={value}" for name, value in settings.items())
             self._connection = self.node.open_connection(options=options)

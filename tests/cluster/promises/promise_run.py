@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import itertools
 import json
-import math
 import shutil
 import sys
 import threading
@@ -56,9 +55,7 @@ DEFAULT_MEAN_DELAY = 0.15
 MEAN_DELAYS = {"counter": 0.04, "snapshot": 0.04, "document": 0.25, "spill": 20}
 CLIENT_COUNTS_PER_NODE = {"document": 4}
 FAULT_COUNT_PER_UPGRADE = 3
-# A node of the first release accepts their statements, but neither locks nor converts deadlines.
-VERSIONED_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl}
-FEATURE_WORKLOADS = VERSIONED_WORKLOADS | {"replay": load_trailer}
+FEATURE_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl, "replay": load_trailer}
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
 FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
 FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
@@ -106,9 +103,6 @@ class Load:
         try:
             while not self._is_stopping.wait(generator.expovariate(1 / mean_delay)):
                 client = get_client(client_index % CLUSTER_SIZE, True)
-                is_old_node = client.node.name in self._record.first_release_nodes
-                if is_old_node and workload in VERSIONED_WORKLOADS:
-                    continue
                 if workload in ALL_SINGLE_CLIENT_WORKLOADS:
                     ALL_SINGLE_CLIENT_WORKLOADS[workload](client, generator)
                 else:
@@ -123,8 +117,6 @@ class Load:
         """Waits for a success of every frequent workload, and for a commit on every node."""
         first_index = len(self._record.operations)
         expected = {*self._workloads, *(node.name for node in self._cluster.nodes)} - {"spill"}
-        if all(node.name in self._record.first_release_nodes for node in self._cluster.nodes):
-            expected -= set(VERSIONED_WORKLOADS)
 
         def has_progressed() -> bool:
             done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
@@ -175,9 +167,6 @@ def record_run(
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
-        if "cluster_version" not in cluster.find_sequencer().get_status():
-            record.first_release_nodes = [node.name for node in cluster.nodes]
-            record.earliest_upgrade_time = record.latest_upgrade_time = math.inf
         benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
         load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)
@@ -233,7 +222,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
     parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
-    parser.add_argument("--upgrade-from", type=Path, help="directory of an earlier release")
+    parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
     parser.add_argument("--weaken", action="store_true", help="request weaker guarantees")

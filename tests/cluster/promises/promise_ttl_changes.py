@@ -33,8 +33,8 @@ class TtlChange:
     end_time: float
 
 
-def use_changing_ttl(client: Client, generator: Random, kind: str = "") -> None:
-    kind = kind or generator.choices(["alter", "insert", "read"], [1, 30, 40])[0]
+def use_changing_ttl(client: Client, generator: Random) -> None:
+    kind = generator.choices(["alter", "insert", "read"], [1, 30, 40])[0]
     settings = {"read_consistency": "linearizable"} if kind == "read" else {}
     with client.record_operation("ttl", kind, kind != "read", **settings) as operation:
         if kind == "insert":
@@ -43,7 +43,6 @@ def use_changing_ttl(client: Client, generator: Random, kind: str = "") -> None:
         client.begin_block()
         if kind == "alter":
             seconds = operation.values["seconds"] = generator.choice(TTL_SECONDS)
-            operation.needs_version_2 = seconds != INITIAL_TTL_SECONDS
             action = f"SET (ttl = '{seconds} s')" if seconds else "RESET (ttl)"
             client.execute_sql(
                 f"ALTER TABLE sessions {action};"

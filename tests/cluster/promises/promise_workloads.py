@@ -160,8 +160,7 @@ def transfer_balance(client: Client, generator: Random) -> None:
 def append_ticket(client: Client, generator: Random) -> None:
     """Inserts a row that holds the size of its index range. No two writers share a key."""
     queue = get_shared_key(2)
-    lock_kinds = [] if client.record.is_upgrade else ["lock", "lock"]
-    kind = generator.choice(["implicit", "block", "block", "long-block", *lock_kinds])
+    kind = generator.choice(["implicit", "block", "block", "long-block", "lock", "lock"])
     lock_index = generator.randrange(len(TICKET_LOCKS))
     if kind == "lock":
         queue = -queue * len(TICKET_LOCKS) - lock_index

@@ -84,16 +84,6 @@ def return_expired_row(record: Record) -> None:
     record.operations[8].values["results"], record.operations[9].values["results"] = [[]], [[10]]
 
 
-def grant_lock_at_version_1(record: Record) -> None:
-    record.earliest_upgrade_time = 1.5
-    record.operations[0].needs_version_2 = True
-
-
-def change_ttl_at_version_1(record: Record) -> None:
-    record.earliest_upgrade_time = 2.5
-    record.operations[11].needs_version_2 = True
-
-
 @pytest.mark.parametrize(
     ("corrupt_record", "expected_text"),
     [
@@ -108,8 +98,6 @@ def change_ttl_at_version_1(record: Record) -> None:
         (ignore_shorter_ttl, "s late"),
         (ignore_reset_ttl, "s early"),
         (return_expired_row, "visible again"),
-        (grant_lock_at_version_1, "not refused"),
-        (change_ttl_at_version_1, "not refused"),
     ],
 )
 def test_check_rejects_corrupted_record(

@@ -5,21 +5,16 @@ import signal
 import subprocess
 
 from cluster import get_release_directory
-from node_operations import (
-    get_data_directory,
-    signal_until_exit,
-    start_node,
-    wait_until_synced,
-)
+from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
 from outcomes import poll_until
-from second_release import start_second_release
+from release_upgrades import start_release, upgrade_with_full_stop
 from sql_workloads import load_keyed_rows, read_linearizable
 
 
 def test_log_of_earlier_cluster_is_not_applied_after_restore(start_cluster, tmp_path):
     """The second release continues the backup's epochs, so both clusters use the same numbers."""
     old_directory = get_release_directory(2)
-    cluster = start_second_release(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    cluster = start_release(start_cluster, 2, memory_budget_mib=256, log_retention_size="1MiB")
 
     def run_old_command(*arguments):
         options = ["--directory", tmp_path / "backup", "--config", cluster.config_path]
@@ -61,7 +56,7 @@ def test_log_of_earlier_cluster_is_not_applied_after_restore(start_cluster, tmp_
     row_count = old_status["first_retained_sequence_number"] + 10
     insert_rows(range(row_count))
 
-    start_node(cluster, 2)
+    upgrade_with_full_stop(cluster)
 
     assert wait_until_synced(cluster, range(3), 90), cluster.get_states()
     insert_rows(range(row_count, row_count + 200))

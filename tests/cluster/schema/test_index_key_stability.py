@@ -6,13 +6,13 @@ from pathlib import Path
 import pytest
 from node_operations import run_command, signal_until_exit, start_node, wait_until_synced
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
-from release_upgrades import start_old_cluster, upgrade_nodes
+from release_upgrades import start_release, upgrade_with_full_stop
 from sql_workloads import read_linearizable
 
 
 @pytest.mark.parametrize("digit_count", [0, 1], ids=["other_setting", "control"])
 def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, digit_count):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
         "CREATE UNIQUE INDEX ON parcels ((weight::text))",
@@ -21,7 +21,7 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
         "INSERT INTO parcels VALUES (1, 0.30000000000000004)",
         "INSERT INTO parcels SELECT id, id + 0.1::float8 + 0.2 FROM generate_series(10, 9999) id",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.execute_setup("DELETE FROM parcels WHERE id = 1")
     assert poll_until(lambda: run_command(cluster, "verify", check=False).returncode == 0, 60)
     outcome = try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)")
@@ -31,28 +31,28 @@ def test_index_of_previous_release_has_no_entry_for_deleted_row(start_cluster, d
 
 
 def test_stale_entry_refuses_no_row_directly_after_upgrade(start_cluster):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
         "CREATE UNIQUE INDEX ON parcels ((weight::text))",
         "SET extra_float_digits = 0",
         "INSERT INTO parcels VALUES (1, 0.30000000000000004)",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.execute_setup("DELETE FROM parcels")
     assert try_execute(connection, "INSERT INTO parcels VALUES (2, 0.3)").sqlstate == SUCCESS
 
 
 def start_cluster_with_stale_entries(start_cluster):
     """Returns a cluster in which only node 0 is upgraded, so the upgrade's pass does not start."""
-    cluster = start_old_cluster(start_cluster)
+    cluster = start_release(start_cluster, 1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
         "CREATE UNIQUE INDEX ON parcels ((weight::text))",
         "SET extra_float_digits = 0",
         "INSERT INTO parcels SELECT g, g * 10 + 1e-14::float8 FROM generate_series(1, 6) g",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     return cluster
 
 

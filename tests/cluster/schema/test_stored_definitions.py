@@ -5,8 +5,7 @@ import subprocess
 
 import pytest
 from outcomes import SUCCESS, try_execute
-from release_upgrades import start_old_cluster, upgrade_nodes
-from second_release import start_second_release
+from release_upgrades import start_release, upgrade_with_full_stop
 from sql_workloads import PARCEL_TABLES, create_user, dump_and_restore, fetch_rows, run_client
 
 JOIN_ALIAS_VIEW = "SELECT j.d FROM (depots CROSS JOIN cards) j(a, b, c, d)"
@@ -345,7 +344,7 @@ def test_views_of_earlier_release_regain_their_meaning(start_cluster, tmp_path):
         "same_name": "SELECT weight FROM depot.parcels, public.parcels",
         "renamed (a, b, c)": "SELECT * FROM parcels ORDER BY weight",
     }
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE parcels AS SELECT 7 AS other; CREATE SCHEMA depot; SET search_path = depot",
         "CREATE TABLE parcels AS SELECT 1 AS depot_id, 5 AS weight, 99 AS price",
@@ -361,7 +360,7 @@ def test_views_of_earlier_release_regain_their_meaning(start_cluster, tmp_path):
            ALTER TABLE parcels ADD city text"""
     )
 
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     connection = cluster.execute_setup("ALTER TABLE depot.stops DROP unused")
     assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
@@ -383,14 +382,14 @@ def test_views_over_system_tables_survive_upgrade(start_cluster):
         " WHERE c = pg_backend_pid()",
         "SELECT * FROM pg_stat_activity WHERE false",
     ]
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY)",
         *(f"CREATE VIEW v{index} AS {query}" for index, query in enumerate(queries)),
     )
     expected_rows = [fetch_rows(connection, f"TABLE v{index}") for index in range(len(queries))]
 
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     connection = cluster.open_connection()
     for index, rows in enumerate(expected_rows):
@@ -399,34 +398,18 @@ def test_views_over_system_tables_survive_upgrade(start_cluster):
         assert fetch_rows(connection, definition) == rows
 
 
-def test_definition_waits_until_every_node_can_bind_it(start_cluster):
-    statements = [
-        "ALTER TABLE parcels ADD token uuid DEFAULT uuid_generate_v4()",
-        "CREATE INDEX ON parcels (uuid_generate_v5(uuid_ns_dns(), id::text))",
-        "CREATE VIEW activity AS SELECT * FROM pg_stat_activity",
-    ]
-    cluster = start_old_cluster(start_cluster)
-    upgrade_nodes(cluster, [0])
-    connection = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY)")
-    assert [try_execute(connection, text).sqlstate for text in statements] == ["55000"] * 3
-
-    upgrade_nodes(cluster, [1, 2, 0])
-
-    cluster.execute_setup(*statements)
-
-
 @pytest.mark.known_bug(
     "the number that 0.1 stored names another view since 0.2", cases=["system_view"]
 )
 @pytest.mark.parametrize("name", ["pg_tables", "depot.parcels"], ids=["system_view", "unqualified"])
 def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, name):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cast = "::regclass" if name == "pg_tables" else ""
     cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
         f"CREATE TABLE public.revisions (source regclass DEFAULT '{name}'{cast})",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     statement = "INSERT INTO revisions DEFAULT VALUES RETURNING source::text"
     assert try_execute(cluster.open_connection(), statement).rows == [(name,)]
 
@@ -462,9 +445,9 @@ def test_regclass_default_of_earlier_release_names_same_relation(start_cluster, 
 def test_definition_changed_by_earlier_release_regains_its_meaning(
     start_cluster, statements, query, expected_rows
 ):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(*statements)
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     assert try_execute(cluster.open_connection(), query).rows == expected_rows
 
 
@@ -473,9 +456,9 @@ def test_definition_changed_by_earlier_release_regains_its_meaning(
     [
         pytest.param(
             [
-                (start_old_cluster, "CREATE TABLE t (c regclass DEFAULT 'pg_tables'::regclass)"),
+                (1, "CREATE TABLE t (c regclass DEFAULT 'pg_tables'::regclass)"),
                 (
-                    start_second_release,
+                    2,
                     "CREATE TABLE t (c regclass DEFAULT 'pg_stat_statements'::regclass)",
                 ),
             ],
@@ -485,12 +468,12 @@ def test_definition_changed_by_earlier_release_regains_its_meaning(
         pytest.param(
             [
                 (
-                    start_old_cluster,
+                    1,
                     "CREATE TABLE t (c text CHECK (c > '10'));"
                     " ALTER TABLE t ALTER c TYPE int USING c::int",
                 ),
                 (
-                    start_old_cluster,
+                    1,
                     "CREATE TABLE t (c bigint CHECK (c > '10')); ALTER TABLE t ALTER c TYPE int",
                 ),
             ],
@@ -503,15 +486,17 @@ def test_definition_changed_by_earlier_release_regains_its_meaning(
 def test_earlier_releases_store_one_text_for_two_meanings(start_cluster, histories, text_query):
     """No later release can tell these definitions apart, to repair or refuse just one of them."""
     first, second = (
-        fetch_rows(start(start_cluster, node_count=1).execute_setup(script), text_query)
-        for start, script in histories
+        fetch_rows(
+            start_release(start_cluster, release, node_count=1).execute_setup(script), text_query
+        )
+        for release, script in histories
     )
     assert len(first) == 1
     assert first == second
 
 
 def test_ambiguous_regclass_constant_of_earlier_release_is_refused(start_cluster, tmp_path):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
         "CREATE TABLE revisions (source regclass DEFAULT 'parcels')",
@@ -519,7 +504,7 @@ def test_ambiguous_regclass_constant_of_earlier_release_is_refused(start_cluster
         "CREATE TABLE prints (source regclass DEFAULT 'labels')",
         "CREATE VIEW sources AS SELECT coalesce(NULL::regclass, 'labels')::text",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
     insert = "INSERT INTO depot.{} DEFAULT VALUES RETURNING source::text"
 
@@ -544,7 +529,7 @@ def test_shifted_join_aliases_of_earlier_release_regain_their_columns(start_clus
         "whole_row": "SELECT e, to_json(o)::text FROM (depots CROSS JOIN cards) j(a, b, c, d, e),"
         " owners o",
     }
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     connection = cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE owners AS SELECT 8 AS id",
         "CREATE TABLE depots AS SELECT 0 AS former, 1 AS id, 2 AS unused, 3 AS spare",
@@ -556,7 +541,7 @@ def test_shifted_join_aliases_of_earlier_release_regain_their_columns(start_clus
     expected_rows = [fetch_rows(connection, statement) for statement in statements]
     connection.execute("ALTER TABLE depots DROP unused; ALTER TABLE depots DROP spare")
 
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     connection = cluster.open_connection()
     assert [fetch_rows(connection, statement) for statement in statements] == expected_rows
@@ -570,13 +555,13 @@ def test_shifted_join_aliases_of_earlier_release_regain_their_columns(start_clus
 def test_shifted_join_aliases_with_too_many_candidates_are_refused(start_cluster):
     columns = [f"c{index}" for index in range(30)]
     aliases = ", ".join(f"a{index}" for index in range(25))
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         f"CREATE TABLE cards ({' int, '.join(columns)} int); CREATE TABLE depots ()",
         f"CREATE VIEW holders AS SELECT a24 FROM (cards CROSS JOIN depots) j({aliases})",
         *(f"ALTER TABLE cards DROP {column}" for column in columns[:4]),
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
     assert try_execute(connection, "TABLE holders").sqlstate == "42P17"
     assert try_execute(connection, "DROP VIEW holders").sqlstate == SUCCESS
@@ -593,13 +578,13 @@ def test_nullif_in_table_expression_keeps_left_type(start_cluster):
 
 def test_index_over_nullif_of_earlier_release_stays_unique(start_cluster):
     insert = "INSERT INTO scans VALUES ('2020-01-01', '2020-01-02')"
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE scans (day date, at timestamp)",
         "CREATE UNIQUE INDEX ON scans (nullif(day, at))",
         insert,
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
     assert try_execute(connection, insert).sqlstate == "23505"
     query = "SELECT count(*) FROM scans WHERE nullif(day, at) = '2020-01-01'"

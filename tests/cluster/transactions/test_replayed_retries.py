@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
-from release_upgrades import start_old_cluster, upgrade_nodes
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 
 TABLE = """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
     INSERT INTO accounts SELECT generate_series(0, 9), 0"""
@@ -30,7 +30,7 @@ def check_third_attempt(cluster, node, replays):
 
 @pytest.mark.parametrize("replays", ["on", pytest.param("off", id="control")])
 def test_no_lost_update_during_upgrade(start_cluster, replays):
-    cluster = start_old_cluster(start_cluster)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(TABLE)
     upgrade_nodes(cluster, [0, 1])
     # Only an upgraded sequencer replays a block.

@@ -5,26 +5,25 @@ import shutil
 import pytest
 from disk_damage import flip_bit, invert_table_file_byte
 from node_operations import get_data_directory, run_command
-from release_upgrades import start_old_cluster
-from second_release import start_second_release, start_second_release_nodes
+from release_upgrades import start_release, start_stopped_nodes
 from sql_workloads import load_keyed_rows
 
 
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_block", "control"])
 def test_backup_from_second_release_can_be_restored(start_cluster, tmp_path, is_damaged):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     load_keyed_rows(cluster, 5)
     cluster.run_dev("down")
     if is_damaged:
         invert_table_file_byte(cluster, 0)
-    start_second_release_nodes(cluster)
+    start_stopped_nodes(cluster, 2)
     check_backup_fails_or_restores(cluster, tmp_path, is_damaged)
 
 
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_manifest", "control"])
 def test_backup_from_first_release_can_be_restored(start_cluster, tmp_path, is_damaged):
     """The running node does not read its MANIFEST again, and copies it to the checkpoint."""
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     load_keyed_rows(cluster, 5)
     [path] = (get_data_directory(cluster, 0) / "storage").rglob("MANIFEST-*")
     if is_damaged:

@@ -10,14 +10,14 @@ from node_operations import (
     run_command,
     wait_for_state,
 )
-from outcomes import fetch_value, poll_until
-from release_upgrades import start_old_cluster
+from outcomes import fetch_value
+from release_upgrades import PREVIOUS_RELEASE, start_release, wait_for_latest_version
 from sql_workloads import select_ids
 
 
 def start_partial_upgrade(start_cluster, upgraded_nodes):
     """Returns a cluster of the previous release in which upgraded_nodes run this release."""
-    cluster = start_old_cluster(start_cluster, memory_budget_mib=256)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
     for node in upgraded_nodes:
         restart_node(cluster, node)
         run_command(cluster, "status", "--wait", 30)
@@ -61,7 +61,7 @@ def test_process_identifiers_stay_unique_after_node_removal(start_cluster, is_re
 
 def test_process_identifiers_stay_unique_across_an_upgrade(start_cluster):
     """The file lists the nodes in another order than the cluster's view."""
-    cluster = start_old_cluster(start_cluster, memory_budget_mib=256)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
     header, *tables = cluster.config_path.read_text().split("[[nodes]]")
     tables = [f"{table}\n" for table in reversed(tables)]
     cluster.config_path.write_text("[[nodes]]".join([header, *tables]))
@@ -69,6 +69,6 @@ def test_process_identifiers_stay_unique_across_an_upgrade(start_cluster):
         restart_until_synced(cluster, node)
     first_connection = cluster.open_connection(0)
     restart_until_synced(cluster, 2)
-    assert poll_until(lambda: cluster.get_status(2).get("cluster_version") == 4, 30)
+    wait_for_latest_version(cluster)
     connections = [first_connection, cluster.open_connection(2)]
     assert len({connection.info.backend_pid // 10_000_000 for connection in connections}) == 2

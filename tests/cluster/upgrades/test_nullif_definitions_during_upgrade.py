@@ -3,7 +3,7 @@
 import pytest
 from node_operations import restart_until_synced
 from outcomes import SUCCESS, try_execute
-from second_release import start_second_release, upgrade_to_version_3
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_with_full_stop
 from sql_workloads import fetch_rows, read_linearizable
 
 DAY_TYPES = pytest.mark.parametrize("day_type", ["date", "timestamp"], ids=["date", "control"])
@@ -14,16 +14,16 @@ SCHEMA = """CREATE TABLE scans (day {}, at timestamp);
 
 @DAY_TYPES
 def test_index_of_earlier_release_is_used_after_upgrade(start_cluster, day_type):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     query = "EXPLAIN SELECT * FROM scans WHERE nullif(day, at) = timestamp '2000-01-05'"
     assert "scan_days" in str(fetch_rows(cluster.execute_setup(SCHEMA.format(day_type)), query))
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     assert "scan_days" in str(fetch_rows(cluster.open_connection(), query))
 
 
 @DAY_TYPES
 def test_new_index_is_arbiter_on_earlier_release(start_cluster, day_type):
-    cluster = start_second_release(start_cluster)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     restart_until_synced(cluster, 0)
     cluster.execute_setup(SCHEMA.format(day_type))
     assert read_linearizable(cluster, 1, "SELECT count(*) FROM scans") == [(5000,)]
@@ -34,9 +34,9 @@ def test_new_index_is_arbiter_on_earlier_release(start_cluster, day_type):
 
 @DAY_TYPES
 def test_view_of_earlier_release_is_replaced_by_same_text(start_cluster, day_type):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     statement = "CREATE OR REPLACE VIEW days AS SELECT nullif(day, at) AS day FROM scans"
     cluster.execute_setup(SCHEMA.format(day_type), statement, statement)
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     outcome = try_execute(cluster.open_connection(), statement)
     assert outcome.sqlstate == SUCCESS, outcome

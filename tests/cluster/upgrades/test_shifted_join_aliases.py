@@ -2,7 +2,7 @@
 
 import pytest
 from outcomes import SUCCESS, try_execute
-from second_release import start_second_release, upgrade_to_version_3
+from release_upgrades import start_release, upgrade_with_full_stop
 from sql_workloads import dump_and_restore, fetch_rows
 
 
@@ -10,7 +10,7 @@ def start_with_wide_view(start_cluster, alias_count, drop_count):
     """Returns an upgraded cluster, in which depot.holders should return `alias_count` - 1."""
     columns = ", ".join(f"{index} c{index}" for index in range(alias_count + 5))
     aliases = [f"a{index}" for index in range(alias_count)]
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot",
         f"CREATE TABLE cards AS SELECT {columns}; CREATE TABLE depots AS SELECT 1 id",
@@ -18,7 +18,7 @@ def start_with_wide_view(start_cluster, alias_count, drop_count):
         f" FROM (cards CROSS JOIN depots) j({', '.join(aliases)})",
         *(f"ALTER TABLE cards DROP c{index}" for index in range(drop_count)),
     )
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     return cluster
 
 
@@ -48,7 +48,7 @@ def test_repair_is_not_repeated(start_cluster, drop_count):
 def test_alias_that_shifts_between_read_columns_is_repaired_or_refused(
     start_cluster, pin, condition
 ):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE depots AS SELECT 1 id, 2 unused",
         f"CREATE TABLE cards AS SELECT 1 id, {pin} pin",
@@ -56,21 +56,21 @@ def test_alias_that_shifts_between_read_columns_is_repaired_or_refused(
     )
     assert fetch_rows(connection, "TABLE card_ids") == [(1,)]
     connection.execute("ALTER TABLE depots DROP unused")
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     outcome = cluster.try_execute(0, "TABLE card_ids")
     assert outcome.sqlstate == "42P17" or outcome.rows == [(1,)], outcome
 
 
 def test_view_created_after_drop_keeps_its_columns(start_cluster):
     """Refusing the view of the case same_type would refuse this one too."""
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE depots AS SELECT 1 id, 2 unused; CREATE TABLE cards AS SELECT 1 id, 6 pin",
         "ALTER TABLE depots DROP unused",
         "CREATE VIEW pins AS SELECT c"
         " FROM (depots JOIN cards ON depots.id = cards.id AND pin IS NOT NULL) j(a, b, c)",
     )
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     assert cluster.try_execute(0, "TABLE pins").rows == [(6,)]
 
 

@@ -5,18 +5,16 @@ import shutil
 import pytest
 from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
 from outcomes import poll_until
-from release_upgrades import upgrade_nodes
-from second_release import start_second_release
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from sql_workloads import load_keyed_rows
 
 
-@pytest.mark.known_bug(
-    "the second release records the view only in the storage", cases=["before_first_start"]
-)
 @pytest.mark.parametrize("upgraded_nodes", [[0, 1], [1]], ids=["upgraded", "before_first_start"])
 def test_upgraded_node_without_storage_keeps_incarnation(start_cluster, upgraded_nodes):
-    """Node 2 stays on the second release. No log can restore the storage of node 0."""
-    cluster = start_second_release(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    """Node 2 stays on the previous release. No log can restore the storage of node 0."""
+    cluster = start_release(
+        start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
+    )
     load_keyed_rows(cluster, 70)
     upgrade_nodes(cluster, upgraded_nodes)
     assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 30)

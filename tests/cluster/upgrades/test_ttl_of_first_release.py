@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+from cluster import get_release_directory
 from node_operations import (
     get_data_directory,
     get_log_path,
@@ -14,22 +15,21 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import fetch_value, poll_until
-from release_upgrades import get_old_binary_directory, start_old_cluster, upgrade_nodes
-from second_release import start_second_release, upgrade_to_version_3
+from release_upgrades import start_release, upgrade_nodes, upgrade_with_full_stop
 from sql_workloads import load_keyed_rows, read_linearizable
 
 INITIAL_TTL_S = 25
 
 
 def test_lengthened_ttl_without_column_keeps_row_after_upgrade(start_cluster):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         f"CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '{INITIAL_TTL_S} seconds')",
         "INSERT INTO sessions VALUES (1)",
         "ALTER TABLE sessions SET (ttl = '1 day')",
     )
     check_time = time.monotonic() + INITIAL_TTL_S + 2
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
     connection.execute("SET quorate.read_consistency = 'linearizable'")
     query = "SELECT count(*) FROM sessions"
@@ -44,7 +44,7 @@ def test_upgrade_gives_each_row_the_deadline_of_its_current_ttl(start_cluster):
     """No row lives longer either, whether its table's ttl or only its comment has changed."""
     new_ttl_s = INITIAL_TTL_S + 15
     lengthen = f"SET (ttl = '{new_ttl_s} s')"
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     connection = cluster.open_connection()
     for table in ("lengthened", "one_block", "commented"):
         connection.execute(
@@ -58,7 +58,7 @@ def test_upgrade_gives_each_row_the_deadline_of_its_current_ttl(start_cluster):
     write_time = time.monotonic()
     time.sleep(3)
     connection.execute(f"ALTER TABLE lengthened {lengthen}; COMMENT ON TABLE commented IS 'a'")
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     def count_rows_at(age_s, table):
         time.sleep(max(0, write_time + age_s - time.monotonic()))
@@ -95,7 +95,7 @@ def evict_first_segment(cluster):
 
 def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
     row_count = 100_000
-    cluster = start_old_cluster(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    cluster = start_release(start_cluster, 1, memory_budget_mib=256, log_retention_size="1MiB")
     evict_first_segment(cluster)
     cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY, token text) WITH (ttl = '1 hour')",
@@ -118,7 +118,7 @@ def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
 
 def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
     """Only node 2 has the commit of row 0, and it is down while its peers correct the others."""
-    cluster = start_old_cluster(start_cluster, memory_budget_mib=256, log_retention_size="1MiB")
+    cluster = start_release(start_cluster, 1, memory_budget_mib=256, log_retention_size="1MiB")
     evict_first_segment(cluster)
     cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 hour')",
@@ -127,7 +127,7 @@ def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
     for node in (0, 1):
         signal_until_exit(cluster, node)
         shutil.rmtree(get_data_directory(cluster, node))
-        start_node(cluster, node, get_old_binary_directory())
+        start_node(cluster, node, get_release_directory(1))
         assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
     cluster.execute_setup("INSERT INTO sessions SELECT generate_series(1, 100)")
     write_time = time.monotonic()
@@ -157,8 +157,8 @@ def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
 
 
 def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster):
-    cluster = start_old_cluster(
-        start_cluster, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
+    cluster = start_release(
+        start_cluster, 1, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
     )
     tables = ("early_change", "late_change")
     for table in tables:
@@ -169,7 +169,7 @@ def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster
     cluster.execute_setup("ALTER TABLE early_change SET (ttl = '1 day')")
     evict_first_segment(cluster)
     cluster.execute_setup("ALTER TABLE late_change SET (ttl = '1 day')")
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     log = wait_until_repaired(cluster)
 
@@ -182,7 +182,7 @@ def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster
     "a late commit leaves the same data as a ttl that release 0.1 lengthened", strict=False
 )
 def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY, owner int) WITH (ttl = '100 s')"
     )
@@ -191,7 +191,7 @@ def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
     time.sleep(15)
     connection.execute("COMMIT")
     connection.execute("CREATE INDEX ON sessions (owner)")
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
     wait_until_repaired(cluster)
 
     # The row's age exceeds this ttl if it counts from the statement, but not from the commit.
@@ -203,7 +203,7 @@ def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
 
 @pytest.mark.known_bug("only the log has the time at which a row was written")
 def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
-    cluster = start_old_cluster(start_cluster, node_count=1, log_retention_size="1MiB")
+    cluster = start_release(start_cluster, 1, node_count=1, log_retention_size="1MiB")
     connection = cluster.execute_setup(
         "CREATE TABLE padding (value text)",
         f"CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '{INITIAL_TTL_S} seconds')",
@@ -220,7 +220,7 @@ def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
 
     assert poll_until(write_until_evicted, 60)
     connection.execute("ALTER TABLE sessions SET (ttl = '1 day')")
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     time.sleep(max(0, check_time - time.monotonic()))
 
     assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(1,)]
@@ -236,8 +236,8 @@ def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
     ],
 )
 def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, initial_ttl):
-    cluster = start_old_cluster(
-        start_cluster, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
+    cluster = start_release(
+        start_cluster, 1, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
     )
     cluster.execute_setup(
         f"CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '{initial_ttl}')",
@@ -245,7 +245,7 @@ def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, 
         "ALTER TABLE sessions SET (ttl = '365 days')",
     )
     evict_first_segment(cluster)
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     wait_until_repaired(cluster)
 
     cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
@@ -255,7 +255,7 @@ def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, 
 
 @pytest.mark.known_bug("a row expires until the repair pass has reached it", strict=False)
 def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
-    cluster = start_old_cluster(start_cluster)
+    cluster = start_release(start_cluster, 1)
     cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY, start_time timestamptz)"
         f" WITH (ttl = '{INITIAL_TTL_S} seconds', ttl_column = 'start_time')",
@@ -263,7 +263,7 @@ def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
         "ALTER TABLE sessions SET (ttl = '1 day')",
     )
     check_time = time.monotonic() + INITIAL_TTL_S + 2
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     time.sleep(max(0, check_time - time.monotonic()))
     connection = cluster.open_connection()
     connection.execute("SET quorate.read_consistency = 'linearizable'")
@@ -273,12 +273,12 @@ def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
 
 @pytest.mark.known_bug("the upgrade shortens no deadline")
 def test_shortened_ttl_expires_row_after_upgrade(start_cluster):
-    cluster = start_old_cluster(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 day')",
         "INSERT INTO sessions VALUES (1)",
         "ALTER TABLE sessions SET (ttl = '1 second')",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
 
     assert poll_until(lambda: not read_linearizable(cluster, 0, "SELECT id FROM sessions"), 10)

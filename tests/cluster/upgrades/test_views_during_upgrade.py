@@ -3,15 +3,15 @@
 import pytest
 from node_operations import restart_until_synced
 from outcomes import SUCCESS, try_execute
-from second_release import start_second_release, upgrade_to_version_3
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_with_full_stop
 from sql_workloads import PARCEL_TABLES, dump_and_restore, fetch_rows, read_linearizable
 
 DEPOT_NAME = "(SELECT name FROM depots d WHERE d.depot_id = p.depot_id)"
 
 
 @pytest.mark.parametrize("group_key", [DEPOT_NAME, "1"], ids=["repeated_subquery", "control"])
-def test_accepted_view_is_readable_on_second_release(start_cluster, group_key):
-    cluster = start_second_release(start_cluster)
+def test_accepted_view_is_readable_on_previous_release(start_cluster, group_key):
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     restart_until_synced(cluster, 0)
     connection = cluster.execute_setup(*PARCEL_TABLES)
 
@@ -44,29 +44,23 @@ EARLIER_VIEWS = [
 
 
 def test_definitions_of_second_release_keep_their_results(start_cluster):
-    cluster = start_second_release(start_cluster)
+    cluster = start_release(start_cluster, 2)
     cluster.execute_setup(
         SCANS_TABLE,
         "CREATE TABLE visits (at timestamp DEFAULT"
         " (nullif(timestamp '2020-01-01', now()) AT TIME ZONE 'Asia/Tokyo'))",
         *(f"CREATE VIEW v{index} AS SELECT {query}" for index, query in enumerate(EARLIER_VIEWS)),
     )
-    restart_until_synced(cluster, 0)
-
     statements = [f"TABLE v{index}" for index in range(len(EARLIER_VIEWS))]
-    for statement in [*statements, "INSERT INTO visits DEFAULT VALUES RETURNING at"]:
-        actual, expected = (cluster.try_execute(node, statement) for node in (0, 1))
+    statements.append("INSERT INTO visits DEFAULT VALUES RETURNING at")
+    expected_outcomes = {statement: cluster.try_execute(0, statement) for statement in statements}
+
+    upgrade_with_full_stop(cluster)
+
+    for statement, expected in expected_outcomes.items():
+        actual = cluster.try_execute(0, statement)
         assert (actual.sqlstate, expected.sqlstate) == (SUCCESS, SUCCESS), (statement, actual)
         assert sorted(actual.rows, key=str) == sorted(expected.rows, key=str), statement
-
-
-def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_cluster):
-    cluster = start_second_release(start_cluster)
-    restart_until_synced(cluster, 0)
-    connection = cluster.execute_setup(SCANS_TABLE)
-    view = "CREATE VIEW totals AS SELECT count(*) FROM scans GROUP BY id, ROLLUP ({}::bigint)"
-    assert try_execute(connection, view.format("id")).sqlstate == "55000"
-    assert try_execute(connection, view.format("n")).sqlstate == SUCCESS
 
 
 @pytest.mark.parametrize(
@@ -95,7 +89,7 @@ def test_view_with_keys_that_differ_by_cast_is_refused_during_upgrade(start_clus
     ],
 )
 def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster, query, tmp_path):
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     connection = cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot",
         "CREATE TABLE labels (code varchar(9), note text, n int, day date)",
@@ -105,7 +99,7 @@ def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster
     statement = "TABLE depot.codes ORDER BY 1"
     expected_rows = fetch_rows(connection, statement)
 
-    upgrade_to_version_3(cluster)
+    upgrade_with_full_stop(cluster)
 
     outcome = cluster.try_execute(0, statement)
     assert (outcome.sqlstate, outcome.rows) == (SUCCESS, expected_rows), outcome
@@ -116,11 +110,11 @@ def test_view_of_second_release_with_redundant_cast_stays_readable(start_cluster
 
 def test_stored_view_tells_round_trip_cast_from_its_operand(start_cluster):
     """The expected rows are PostgreSQL's. The second release took both keys for one."""
-    cluster = start_second_release(start_cluster, node_count=1)
+    cluster = start_release(start_cluster, 2, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE labels AS SELECT 'x'::text AS note",
         "CREATE VIEW notes AS SELECT note, grouping(note) FROM labels"
         " GROUP BY ROLLUP (note::varchar::text, note)",
     )
-    restart_until_synced(cluster, 0)
+    upgrade_with_full_stop(cluster)
     assert cluster.try_execute(0, "TABLE notes ORDER BY 2").rows == [("x", 0), (None, 1), (None, 1)]
