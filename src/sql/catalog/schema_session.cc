@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/functions/builtins.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
 
@@ -180,6 +181,11 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
   const auto get_oid = [](const auto* descriptor) {
     return descriptor != nullptr ? std::optional(descriptor->oid) : std::nullopt;
   };
+  if ((reference_type.is(types::regproc) || reference_type.is(types::regprocedure)) &&
+      (schema_name.empty() || schema_name == "pg_catalog") &&
+      (!context_.functions->get_overloads(name).empty() || is_unimplemented_function(name))) {
+    throw_unsupported(fmt::format("the OID of function {}", name));
+  }
   if (!schema_name.empty() &&
       (reference_type.is(types::regclass) || reference_type.is(types::regtype))) {
     if (const Schema* schema = catalog.find_schema(schema_name)) {

@@ -149,7 +149,9 @@ class TableCreator {
         }
         index.name = is_primary ? ddl_.choose_name(table_, {}, "pkey")
                                 : ddl_.choose_name(table_, names, original ? "key" : "idx");
-        index.comment.clear();
+        if ((options & like_comments) == 0) {
+          index.comment.clear();
+        }
         index.next_storage_id = {};
         std::optional<Constraint> constraint;
         if (original != nullptr) {
@@ -168,7 +170,11 @@ class TableCreator {
         if ((options & like_constraints) != 0 && constraint.kind == ConstraintKind::check &&
             constraint.pending_validation != PendingValidation::drop_on_failure) {
           require_unused_constraint_name(get_table(), constraint.name);
-          add_checked_constraint(ddl_, table_.oid, copy_constraint(*source, constraint), false);
+          Constraint copy = copy_constraint(*source, constraint);
+          if ((options & like_comments) != 0) {
+            copy.comment = constraint.comment;
+          }
+          add_checked_constraint(ddl_, table_.oid, std::move(copy), false);
         }
       }
       for (const Relation* sequence : ddl_.list_owned_sequences(source->oid)) {

@@ -4,6 +4,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/types/datetime.h"
+#include "sql/types/datetime_tokens.h"
 #include "sql/types/interval.h"
 
 namespace quorate::sql {
@@ -174,10 +175,23 @@ Value construct_timestamp(const FunctionCall& call) {
         convert_local_to_utc(local_timestamp, get_zone_for_type(call, call.function.result_type)));
   }
   // A numeric offset follows ISO 8601 here, with the opposite sign to a POSIX zone.
-  const TimeZone zone = get_zone_argument(call, 6);
-  return Value::from_integer(call.get_string(6).find_first_of("+-") == 0
-                                 ? convert_utc_to_local(local_timestamp, zone)
-                                 : convert_local_to_utc(local_timestamp, zone));
+  const std::string_view zone_name = call.get_string(6);
+  if (!zone_name.empty() && is_digit(zone_name[0])) {
+    throw_sql_error(SqlState::invalid_parameter_value,
+                    "numeric time zone \"{}\" must start with + or -", zone_name);
+  }
+  if (std::int32_t offset_seconds = 0; zone_name.find_first_of("+-") == 0) {
+    const std::errc error = parse_zone_offset(zone_name, offset_seconds);
+    if (error == std::errc::result_out_of_range) {
+      throw_sql_error(SqlState::invalid_parameter_value, "numeric time zone \"{}\" out of range",
+                      zone_name);
+    }
+    if (error == std::errc()) {
+      return Value::from_integer(
+          convert_local_to_utc(local_timestamp, TimeZone::from_offset(offset_seconds)));
+    }
+  }
+  return Value::from_integer(convert_local_to_utc(local_timestamp, get_zone_argument(call, 6)));
 }
 
 Value construct_interval(const FunctionCall& call) {

@@ -10,6 +10,7 @@
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -136,20 +137,28 @@ Value format_type_argument(const FunctionCall& call) {
 Value format_byte_count(const FunctionCall& call) {
   static constexpr std::string_view units[] = {"kB", "MB", "GB", "TB", "PB"};
   constexpr std::int64_t limit = 10 * 1024;
-  const std::int64_t byte_count = call[0].get_kind() == ValueKind::numeric
-                                      ? convert_numeric_to_integer(call[0], types::int8)
-                                      : call.get_integer(0);
-  if (byte_count > -limit && byte_count < limit) {
-    return Value::from_string(fmt::format("{} bytes", byte_count));
+  const Value byte_count =
+      call[0].get_kind() == ValueKind::numeric ? call[0] : make_numeric(call.get_integer(0));
+  const auto is_below = [](const Value& count, std::int64_t bound) {
+    return compare_numerics(count, make_numeric(-bound)) > 0 &&
+           compare_numerics(count, make_numeric(bound)) < 0;
+  };
+  const auto format_count = [&call](const Value& count, std::string_view unit) {
+    return Value::from_string(
+        fmt::format("{} {}", format_value(count, types::numeric, call.context), unit));
+  };
+  if (is_below(byte_count, limit)) {
+    return format_count(byte_count, "bytes");
   }
-  std::int64_t half_unit_count = byte_count / 512;
+  Value half_unit_count = divide_numerics_integral(byte_count, make_numeric(512));
   std::size_t unit_index = 0;
-  for (; unit_index + 1 < std::size(units) && std::abs(half_unit_count) >= 2 * limit - 1;
+  for (; unit_index + 1 < std::size(units) && !is_below(half_unit_count, 2 * limit - 1);
        ++unit_index) {
-    half_unit_count /= 1024;
+    half_unit_count = divide_numerics_integral(half_unit_count, make_numeric(1024));
   }
-  return Value::from_string(fmt::format(
-      "{} {}", (half_unit_count + (half_unit_count < 0 ? -1 : 1)) / 2, units[unit_index]));
+  half_unit_count = add_numerics(half_unit_count, make_numeric(get_numeric_sign(byte_count)));
+  return format_count(divide_numerics_integral(half_unit_count, make_numeric(2)),
+                      units[unit_index]);
 }
 
 void register_cast_functions(FunctionRegistry& registry) {

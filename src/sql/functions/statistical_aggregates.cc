@@ -4,6 +4,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/numeric_math.h"
+#include "sql/types/big_decimal.h"
 #include "sql/types/floating_point.h"
 #include "sql/types/numeric.h"
 
@@ -18,16 +19,18 @@ class ExactVarianceAccumulator final : public Accumulator {
         call[0].get_kind() == ValueKind::integer ? make_numeric(call.get_integer(0)) : call[0];
     ++row_count_;
     sum_ = add_numerics(sum_, value);
-    sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
+    if (has_inexact_square(value)) {
+      sum_of_long_squares_ += compute_long_square(value);
+    } else {
+      sum_of_squares_ = add_numerics(sum_of_squares_, multiply_numerics(value, value));
+    }
   }
 
   [[nodiscard]] Value get_result() const override {
     if (row_count_ <= (is_sample ? 1 : 0)) {
       return {};
     }
-    Value numerator =
-        subtract_numerics(multiply_numerics(make_numeric(row_count_), sum_of_squares_),
-                          multiply_numerics(sum_, sum_));
+    Value numerator = compute_numerator();
     if (get_numeric_sign(numerator) <= 0) {
       return is_nan_numeric(numerator) ? numerator : make_numeric(0);
     }
@@ -38,9 +41,38 @@ class ExactVarianceAccumulator final : public Accumulator {
   }
 
  private:
+  static constexpr int long_scale = 2 * max_numeric_scale;
+
+  static bool has_inexact_square(const Value& value) {
+    return is_finite_numeric(value) && 2 * get_numeric_scale(value) > max_numeric_scale;
+  }
+
+  // The coefficient at long_scale.
+  static BigInteger compute_long_square(const Value& value) {
+    const BigDecimal number = convert_to_big_decimal(value);
+    return rescale_coefficient({number.coefficient * number.coefficient, 2 * number.scale},
+                               long_scale);
+  }
+
+  [[nodiscard]] Value compute_numerator() const {
+    if (!has_inexact_square(sum_)) {
+      return subtract_numerics(multiply_numerics(make_numeric(row_count_), sum_of_squares_),
+                               multiply_numerics(sum_, sum_));
+    }
+    const BigInteger sum_of_squares =
+        sum_of_long_squares_ +
+        rescale_coefficient(convert_to_big_decimal(sum_of_squares_), long_scale);
+    const BigDecimal numerator{row_count_ * sum_of_squares - compute_long_square(sum_), long_scale};
+    // Truncation leaves the rounding of the shorter quotient unchanged.
+    return make_numeric_from_big_decimal(
+        {rescale_coefficient(numerator, max_numeric_scale, RoundingMode::toward_zero),
+         max_numeric_scale});
+  }
+
   std::int64_t row_count_ = 0;
   Value sum_ = make_numeric(0);
   Value sum_of_squares_ = make_numeric(0);
+  BigInteger sum_of_long_squares_;
 };
 
 // Sums of squared deviations from the mean, updated by the Youngs-Cramer recurrence.

@@ -269,12 +269,18 @@ std::vector<SettingDefinition> list_ignored_settings() {
       {"work_mem", "4MB", memory, user, no_effect},
       {"maintenance_work_mem", "64MB", memory, user, no_effect},
       {"max_parallel_workers_per_gather", "0", integer, user, no_effect},
+      {"enable_partitionwise_aggregate", "off", boolean, user, no_effect},
+      {"enable_partitionwise_join", "off", boolean, user, no_effect},
       {"jit", "off", boolean, user, no_effect},
   };
   for (const std::string_view name :
-       {"check_function_bodies", "enable_bitmapscan", "enable_hashagg", "enable_hashjoin",
-        "enable_indexonlyscan", "enable_indexscan", "enable_mergejoin", "enable_nestloop",
-        "enable_seqscan", "enable_sort", "escape_string_warning", "row_security",
+       {"check_function_bodies",    "enable_async_append",    "enable_bitmapscan",
+        "enable_gathermerge",       "enable_hashagg",         "enable_hashjoin",
+        "enable_incremental_sort",  "enable_indexonlyscan",   "enable_indexscan",
+        "enable_material",          "enable_memoize",         "enable_mergejoin",
+        "enable_nestloop",          "enable_parallel_append", "enable_parallel_hash",
+        "enable_partition_pruning", "enable_seqscan",         "enable_sort",
+        "enable_tidscan",           "escape_string_warning",  "row_security",
         "synchronize_seqscans"}) {
     definitions.push_back({name, "on", boolean, user, no_effect});
   }

@@ -188,7 +188,8 @@ Oid get_tested_role(const FunctionCall& call) {
                                         : get_catalog(call).resolve_role(call.get_string(0)).oid;
 }
 
-Value has_any_privilege(const FunctionCall& call, const auto* descriptor) {
+Value has_any_privilege(const FunctionCall& call, const auto* descriptor,
+                        std::uint16_t valid_privileges) {
   if (descriptor == nullptr) {
     return {};
   }
@@ -199,7 +200,8 @@ Value has_any_privilege(const FunctionCall& call, const auto* descriptor) {
     absl::StripAsciiWhitespace(&keyword);
     const PrivilegeName* name =
         std::ranges::find(privilege_names, keyword, &PrivilegeName::keyword);
-    if (name == std::end(privilege_names)) {
+    if (name == std::end(privilege_names) ||
+        (combine_privileges(name->privilege) & valid_privileges) == 0) {
       throw_sql_error(SqlState::invalid_parameter_value, "unrecognized privilege type: \"{}\"",
                       keyword);
     }
@@ -211,15 +213,26 @@ Value has_any_privilege(const FunctionCall& call, const auto* descriptor) {
 
 Value has_relation_privilege(const FunctionCall& call) {
   const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regclass);
-  return has_any_privilege(call, get_catalog(call).find_relation(oid));
+  return has_any_privilege(call, get_catalog(call).find_relation(oid), all_table_privileges);
+}
+
+Value has_sequence_privilege(const FunctionCall& call) {
+  const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regclass);
+  const Relation* relation = get_catalog(call).find_relation(oid);
+  if (relation != nullptr && !relation->sequence) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a sequence", relation->name);
+  }
+  return has_any_privilege(call, relation, all_sequence_privileges);
 }
 
 Value has_schema_privilege(const FunctionCall& call) {
   const Value& schema = call[call.get_argument_count() - 2];
   return has_any_privilege(
-      call, schema.get_kind() == ValueKind::integer
-                ? get_catalog(call).find_schema(static_cast<Oid>(schema.get_integer()))
-                : &get_catalog(call).resolve_schema(schema.get_string()));
+      call,
+      schema.get_kind() == ValueKind::integer
+          ? get_catalog(call).find_schema(static_cast<Oid>(schema.get_integer()))
+          : &get_catalog(call).resolve_schema(schema.get_string()),
+      all_schema_privileges);
 }
 
 Value has_role(const FunctionCall& call) {
@@ -280,7 +293,7 @@ std::unique_ptr<RowGenerator> number_elements(const FunctionCall& call) {
 void register_privilege_functions(FunctionRegistry& registry) {
   for (const auto& [name, function] :
        {std::pair("has_table_privilege", &has_relation_privilege),
-        std::pair("has_sequence_privilege", &has_relation_privilege),
+        std::pair("has_sequence_privilege", &has_sequence_privilege),
         std::pair("has_any_column_privilege", &has_relation_privilege),
         std::pair("has_schema_privilege", &has_schema_privilege),
         std::pair("pg_has_role", &has_role)}) {

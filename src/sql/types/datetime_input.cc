@@ -96,7 +96,7 @@ class DatetimeParser {
       case DatetimeTokenKind::clock_time:
         return parse_clock_token(token.text);
       case DatetimeTokenKind::signed_number:
-        parse_zone_offset(token.text);
+        read_zone_offset(token.text);
         return add_fields(zone_field);
       case DatetimeTokenKind::word:
         return parse_word(token.text);
@@ -140,7 +140,7 @@ class DatetimeParser {
       // A compact time and a negative offset, as in "040506-08".
       const std::size_t sign_offset = token.find('-');
       require_syntax(!has_fields(time_field) && sign_offset != std::string_view::npos);
-      parse_zone_offset(token.substr(sign_offset));
+      read_zone_offset(token.substr(sign_offset));
       parse_compact_number(token.substr(0, sign_offset), !is_time_only_);
     } else if (zone_ = TimeZone::find_by_name(token); !zone_) {
       throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized", token);
@@ -268,26 +268,15 @@ class DatetimeParser {
     require_syntax((fields_ & ~zone_field) == date_fields);
   }
 
-  // Reads "+8", "-0800" or "+05:30:15".
-  void parse_zone_offset(std::string_view token) {
-    std::string_view rest = token.substr(1);
-    const auto consume_part = [&rest] { return consume_integer<int>(rest).value_or(-1); };
-    int hours = consume_part();
-    int minutes = 0;
-    int seconds = 0;
-    if (consume_character(rest, ':')) {
-      minutes = consume_part();
-      seconds = consume_character(rest, ':') ? consume_part() : 0;
-    } else if (rest.empty() && token.size() > 3) {
-      minutes = hours % 100;
-      hours /= 100;
-    }
-    if (std::min({hours, minutes, seconds}) < 0 || hours > 15 || minutes > 59 || seconds > 59) {
+  void read_zone_offset(std::string_view token) {
+    std::int32_t seconds = 0;
+    const std::errc error = parse_zone_offset(token, seconds);
+    if (error == std::errc::result_out_of_range) {
       throw_sql_error(SqlState::invalid_time_zone_displacement_value,
                       "time zone displacement out of range: \"{}\"", text_);
     }
-    require_syntax(rest.empty());
-    offset_seconds_ = ((hours * 60 + minutes) * 60 + seconds) * (token[0] == '-' ? -1 : 1);
+    require_syntax(error == std::errc());
+    offset_seconds_ = seconds;
   }
 
   void parse_word(std::string_view word) {

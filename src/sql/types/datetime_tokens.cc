@@ -204,4 +204,24 @@ std::errc parse_clock_time(std::string_view text, bool omits_hours, ClockTime& t
   return is_in_range ? std::errc() : std::errc::result_out_of_range;
 }
 
+std::errc parse_zone_offset(std::string_view text, std::int32_t& offset_seconds) {
+  std::string_view rest = text.substr(1);
+  const auto consume_part = [&rest] { return consume_integer<int>(rest).value_or(-1); };
+  int hours = consume_part();
+  int minutes = 0;
+  int seconds = 0;
+  if (consume_character(rest, ':')) {
+    minutes = consume_part();
+    seconds = consume_character(rest, ':') ? consume_part() : 0;
+  } else if (rest.empty() && text.size() > 3) {
+    minutes = hours % 100;
+    hours /= 100;
+  }
+  if (std::min({hours, minutes, seconds}) < 0 || hours > 15 || minutes > 59 || seconds > 59) {
+    return std::errc::result_out_of_range;
+  }
+  offset_seconds = ((hours * 60 + minutes) * 60 + seconds) * (text[0] == '-' ? -1 : 1);
+  return rest.empty() ? std::errc() : std::errc::invalid_argument;
+}
+
 }  // namespace quorate::sql

@@ -101,4 +101,7 @@ struct ClockTime {
 // have no upper limit. Fails with invalid_argument or result_out_of_range.
 [[nodiscard]] std::errc parse_clock_time(std::string_view text, bool omits_hours, ClockTime& time);
 
+// Reads "+8", "-0800" or "+05:30:15". Fails like parse_clock_time().
+[[nodiscard]] std::errc parse_zone_offset(std::string_view text, std::int32_t& offset_seconds);
+
 }  // namespace quorate::sql

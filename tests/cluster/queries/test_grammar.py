@@ -2,11 +2,11 @@
 
 import psycopg
 import pytest
-from postgres_server import run_postgres
 
 pytestmark = pytest.mark.sanitizer
 
 STATEMENTS = [
+    "CREATE ROLE clerk",
     "CREATE ROLE second_clerk PASSWORD $1",
     "ALTER ROLE clerk PASSWORD $1",
     "ALTER ROLE clerk ENCRYPTED PASSWORD $1",
@@ -47,18 +47,6 @@ STATEMENTS = [
 ]
 
 
-@pytest.fixture(scope="module")
-def connections(shared_cluster):
-    with (
-        run_postgres() as connection_string,
-        psycopg.connect(connection_string, autocommit=True) as postgres,
-        shared_cluster.nodes[0].open_connection() as quorate,
-    ):
-        for connection in (quorate, postgres):
-            connection.execute("CREATE ROLE clerk")
-        yield quorate, postgres
-
-
 def execute_statement(connection, statement):
     """Returns the SQLSTATE, the error's position and the rows. $1 is the text '2'."""
     parameter_count = int("$1" in statement)
@@ -75,9 +63,9 @@ def execute_statement(connection, statement):
     )
 
 
-def test_results_match_postgresql(connections):
+def test_results_match_postgresql(compared_connections):
     actual, expected = (
         {statement: execute_statement(connection, statement) for statement in STATEMENTS}
-        for connection in connections
+        for connection in compared_connections
     )
     assert actual == expected

@@ -1,0 +1,53 @@
+"""Rarely used functions, catalog columns and clauses give PostgreSQL's results."""
+
+import pytest
+from outcomes import try_execute
+
+pytestmark = pytest.mark.sanitizer
+
+SCRIPTS = [
+    "SELECT pg_size_pretty(n), pg_size_pretty(-n) FROM unnest("
+    "'{0, 10.5, 10239.9, 10240, 10485247, 10485248, 1000000.5, 1e18, 1e30, NaN, Infinity}'"
+    "::numeric[]) n",
+    "SELECT pg_size_pretty(n) FROM unnest('{-9223372036854775808, 10239, 10752}'::int8[]) n",
+    "SELECT variance(n), stddev_pop(n) FROM unnest("
+    "ARRAY[0, 3e-500, -3e-500, 4e-500 - 1e-16383, 1e-16383 - 4e-500]) n",
+    *(
+        f"SELECT make_timestamptz(2027, 1, 9, 10, 0, 0, '{zone}')"
+        for zone in ("+16", "2", "+15", "-0830", "+05:30:15", "+1:60", "+x", "UTC+2", "")
+    ),
+    "CREATE TABLE t (); SELECT has_sequence_privilege('t', 'usage')",
+    "CREATE TABLE t (); SELECT has_table_privilege('t', 'usage')",
+    "CREATE SEQUENCE s; SELECT has_sequence_privilege('s', 'insert')",
+    "CREATE SEQUENCE s; SELECT has_sequence_privilege('s', 'usage')",
+    "SELECT has_schema_privilege('public', 'select')",
+    *(
+        f"""CREATE TABLE t (a int PRIMARY KEY CHECK (a > 0)); CREATE INDEX ON t (a);
+            COMMENT ON INDEX t_a_idx IS 'index'; COMMENT ON INDEX t_pkey IS 'key';
+            COMMENT ON CONSTRAINT t_a_check ON t IS 'check'; CREATE TABLE u (LIKE t {options});
+            SELECT description FROM pg_description
+            WHERE description IN ('index', 'key', 'check') ORDER BY 1"""
+        for options in ("INCLUDING ALL", "INCLUDING ALL EXCLUDING COMMENTS")
+    ),
+    "SELECT name, setting FROM pg_settings WHERE name LIKE 'enable%' ORDER BY 1",
+    "SELECT to_regproc('no_such_function')",
+]
+
+
+def run_script(connection, script):
+    connection.execute("BEGIN")
+    outcome = try_execute(connection, script)
+    connection.execute("ROLLBACK")
+    return outcome.sqlstate, outcome.rows
+
+
+def test_results_match_postgresql(compared_connections):
+    actual, expected = (
+        {script: run_script(connection, script) for script in SCRIPTS}
+        for connection in compared_connections
+    )
+    assert actual == expected
+
+
+def test_builtin_function_is_not_reported_as_absent(compared_connections):
+    assert run_script(compared_connections[0], "SELECT to_regproc('now')") == ("0A000", [])
