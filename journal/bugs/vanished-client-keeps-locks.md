@@ -4,6 +4,8 @@
 - **Symptom:** An idle client's advisory lock ended after 121 s. With a reply in flight it took 938 s, and
   21 s if the session also had an `idle_in_transaction_session_timeout` of 20 s.
 - **Cause:** TCP sends no keep-alive while it retransmits, so `net.ipv4.tcp_retries2` decides.
-- **Not changed:** The locks end with the connection, as documented, and the manual states no time for that.
-  `TCP_USER_TIMEOUT` would also end a live client that does not read its results.
-- **Test:** None.
+- **Fix:** Keep-alive ends an idle connection after 25 s. Every 4 s, a connection also reads `TCP_INFO`, and ends if
+  output or two window probes are unanswered and nothing has arrived for 20 s. `TCP_USER_TIMEOUT` would also end
+  a live client that does not read its results.
+- **Limit:** The kernel probes a closed window at intervals that grow to 2 minutes.
+- **Test:** `test_vanished_clients.py`, which took 24 s.

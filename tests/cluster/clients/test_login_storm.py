@@ -1,4 +1,4 @@
-"""More clients than max_connections reconnect at once, and max_connections of them log in."""
+"""Logins complete while more clients connect than the sockets or the TLS thread can serve."""
 
 import asyncio
 import base64
@@ -11,11 +11,13 @@ import hmac
 import itertools
 import os
 import random
+import ssl
 import struct
 import time
 
 import pytest
 from outcomes import poll_until
+from preload_libraries import compile_library
 
 MAX_CONNECTION_COUNT = 100
 RETRY_DELAY_S = 0.05
@@ -147,3 +149,60 @@ def test_clients_with_connect_timeout_log_in_under_overload(start_cluster):
 
     asyncio.run(run_clients())
     assert len(login_times) >= 1000
+
+
+# Limits the TLS thread to at most 50 handshakes a second, on any machine.
+SLOW_TLS_LIBRARY_SOURCE = r"""
+#include <string.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {
+  char name[16];
+  prctl(PR_GET_NAME, name);
+  if (strcmp(name, "sql-tls") == 0) {
+    usleep(20000);
+  }
+  return sendto(descriptor, bytes, size, flags, NULL, 0);
+}
+"""
+
+
+@pytest.mark.parametrize("client_count", [400, pytest.param(10, id="control_10")])
+def test_tls_logins_complete_under_lasting_overload(start_cluster, tmp_path, client_count):
+    """Each client reconnects after a login or a timeout, so the overload never ends."""
+    compile_library(SLOW_TLS_LIBRARY_SOURCE, tmp_path / "slow_tls.so")
+    prefix = ["env", f"LD_PRELOAD={tmp_path / 'slow_tls.so'}"]
+    cluster = start_cluster(node_count=1, sql_thread_count=1, command_prefix=prefix)
+    node = cluster.nodes[0]
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    counts = collections.Counter()
+    warmup_end_time = time.monotonic() + 3
+
+    async def connect_once():
+        reader, writer = await asyncio.open_connection(node["host"], node["port"])
+        transport = writer.transport
+        try:
+            writer.write(struct.pack("!ii", 8, 80877103))
+            assert await reader.readexactly(1) == b"S"
+            await writer.start_tls(context)
+            await log_in(reader, DelayedWriter(writer, 0.05), cluster.password)
+        finally:
+            transport.abort()
+        counts["login"] += time.monotonic() > warmup_end_time
+
+    async def connect_repeatedly():
+        await asyncio.sleep(random.uniform(0, 2))
+        while counts["login"] < 200 and time.monotonic() < warmup_end_time + 60:
+            try:
+                await asyncio.wait_for(connect_once(), 2)
+            except TimeoutError:
+                counts["timeout"] += 1
+
+    async def run_clients():
+        await asyncio.gather(*(connect_repeatedly() for _ in range(client_count)))
+
+    asyncio.run(run_clients())
+    assert counts["login"] >= 200, counts
