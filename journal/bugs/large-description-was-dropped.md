@@ -18,3 +18,4 @@
 - **Cost:** 8 bytes per described parameter in the pool for prepared statements.
 - **Tests:** `test_large_description_outlasts_type_lookup`, `test_large_insert_beside_prepared_statements` and
   `test_block_keeps_types_beside_other_descriptions`.
+- **Superseded:** [One catalog per transaction](../statement-descriptions.md) has replaced this fix and its tests.

@@ -6,3 +6,4 @@
 - **Fix:** It runs in every Bind of the unnamed statement.
 - **Cost:** Until that transaction ends, each such portal needs its own Describe, or gets 0A000.
 - **Test:** `test_outdated_result_format_is_refused`.
+- **Superseded:** [One catalog per transaction](../statement-descriptions.md) has replaced this fix and its tests.

@@ -8,3 +8,4 @@
 - **Fix:** Only a Bind of the same text drops it.
 - **Cost:** An unused description can give one later binary `COPY` 40001 after a schema change.
 - **Test:** `test_table_description_outlasts_type_lookup`.
+- **Superseded:** [One catalog per transaction](../statement-descriptions.md) has replaced this fix and its tests.

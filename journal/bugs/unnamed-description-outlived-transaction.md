@@ -13,3 +13,4 @@
 - **Cost:** After a type change, a pooled session can refuse one valid Bind per expired description.
 - **Tests:** `test_expired_description_refuses_changed_format`, `test_query_message_discards_description`,
   `test_description_does_not_apply_after_own_change` and `test_description_does_not_type_text_parameter`.
+- **Superseded:** [One catalog per transaction](../statement-descriptions.md) has replaced this fix and its tests.

@@ -26,14 +26,15 @@ FormatList read_formats(FieldReader& fields) {
   return formats;
 }
 
-// Names are quoted in errors and listed in views, which must be valid text.
-std::string_view read_new_name(FieldReader& fields) {
+// As in PostgreSQL, only the first 63 bytes identify a statement or portal.
+std::string_view read_name(FieldReader& fields) {
   const std::string_view name = fields.read_string();
   if (name.empty()) {
     return name;
   }
+  // Names are quoted in errors and listed in views, which must be valid text.
   sql::validate_utf8(name);
-  return name;
+  return sql::truncate_name(name);
 }
 
 // Call it from a catch block.
@@ -147,7 +148,7 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
       handle_bind(fields);
       break;
     case 'E': {
-      const std::string_view name = fields.read_string();
+      const std::string_view name = read_name(fields);
       const auto max_row_count = fields.read_integer<std::int32_t>();
       fields.require_end();
       session_.execute_portal(name, static_cast<std::uint32_t>(std::max(max_row_count, 0)));
@@ -191,7 +192,7 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
 }
 
 void CommandDispatcher::handle_parse(FieldReader& fields) {
-  const std::string_view name = read_new_name(fields);
+  const std::string_view name = read_name(fields);
   const std::string_view text = fields.read_string();
   absl::InlinedVector<sql::Type, 16> type_hints;
   for (auto count = fields.read_integer<std::uint16_t>(); count > 0; --count) {
@@ -204,8 +205,8 @@ void CommandDispatcher::handle_parse(FieldReader& fields) {
 
 void CommandDispatcher::handle_bind(FieldReader& fields) {
   sql::BindRequest request;
-  request.portal_name = read_new_name(fields);
-  request.statement_name = fields.read_string();
+  request.portal_name = read_name(fields);
+  request.statement_name = read_name(fields);
   const FormatList parameter_formats = read_formats(fields);
   absl::InlinedVector<std::optional<std::string_view>, 16> parameters;
   for (auto count = fields.read_integer<std::uint16_t>(); count > 0; --count) {
@@ -227,7 +228,7 @@ void CommandDispatcher::handle_bind(FieldReader& fields) {
 
 void CommandDispatcher::handle_describe(FieldReader& fields) {
   const auto kind = fields.read_integer<std::uint8_t>();
-  const std::string_view name = fields.read_string();
+  const std::string_view name = read_name(fields);
   fields.require_end();
   if (kind == 'P') {
     session_.describe_portal(name);
@@ -241,7 +242,7 @@ void CommandDispatcher::handle_describe(FieldReader& fields) {
 
 void CommandDispatcher::handle_close(FieldReader& fields) {
   const auto kind = fields.read_integer<std::uint8_t>();
-  const std::string_view name = fields.read_string();
+  const std::string_view name = read_name(fields);
   fields.require_end();
   if (kind == 'P') {
     session_.close_portal(name);

@@ -117,7 +117,9 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   const bool allows_variants = !options.statement_text.empty() &&
                                options.statement_text.size() <= PlanVariants::max_text_size;
   body->assumptions.are_checked = allows_variants || options.is_variant;
-  Optimizer(*body, context, options.parameter_values).optimize_body();
+  if (!options.infers_only_types) {
+    Optimizer(*body, context, options.parameter_values).optimize_body();
+  }
   if (!body->assumptions.empty() && allows_variants) {
     body->variants = std::make_unique<PlanVariants>(options);
   }

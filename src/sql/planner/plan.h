@@ -65,6 +65,8 @@ struct PlanOptions {
   // If not empty, the plan is made for these values, and may be valid for no others.
   std::span<const Value> parameter_values;
   bool is_variant = false;
+  // Skips the optimizer, which reads rows, so the plan cannot be executed.
+  bool infers_only_types = false;
 };
 
 // Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.

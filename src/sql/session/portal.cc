@@ -78,7 +78,7 @@ void Portal::reset() {
   rows.clear();
   rows_plan = nullptr;
   position = 0;
-  has_outdated_description = started_past_grants = false;
+  started_past_grants = false;
   has_unconfirmed_types = is_started = was_suspended = is_past_end = has_failed = false;
 }
 

@@ -74,8 +74,6 @@ struct Portal {
   std::uint64_t creation_index = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
-  // The client may expect other binary results, until it describes this portal.
-  bool has_outdated_description = false;
   bool is_started = false;
   // Its `execution` has outlasted the command that started it.
   bool was_suspended = false;

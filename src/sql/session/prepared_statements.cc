@@ -43,18 +43,16 @@ PreparedStatement& PreparedStatementSet::resolve_statement(std::string_view name
   throw SqlError(std::move(error));
 }
 
-void PreparedStatementSet::check_pool_capacity(std::size_t size, std::size_t excluded_size) const {
+void PreparedStatementSet::check_new_statement(std::string_view name, std::string_view text) const {
+  // A session's named statements do not count against its unnamed one.
+  const std::size_t excluded_size = name.empty() ? memory_size_ : 0;
+  const std::size_t size = memory_size_ - excluded_size + name.size() + text.size();
   const QueryMemoryPool& pool = memory_.prepared_statements;
   if (size > uncharged_memory_size && pool.used_byte_count > pool.capacity + excluded_size) {
     throw SqlError(SqlState::out_of_memory, "out of memory for prepared statements")
         .with_detail(fmt::format("Those of all sessions may take {} bytes.", pool.capacity))
         .with_hint("Deallocate some, or use parameters instead of literals.");
   }
-}
-
-void PreparedStatementSet::check_new_statement(std::string_view name, std::string_view text) const {
-  check_pool_capacity((name.empty() ? 0 : memory_size_) + name.size() + text.size(),
-                      name.empty() ? memory_size_ : 0);
   if (name.empty()) {
     return;
   }
@@ -91,7 +89,7 @@ std::optional<PreparedStatement> PreparedStatementSet::replace_statement(
 void PreparedStatementSet::remove_named_statements() {
   std::optional<PreparedStatement> unnamed = replace_statement("", std::nullopt);
   statements_.clear();
-  set_memory_size(description_size_);
+  set_memory_size(0);
   replace_statement("", std::move(unnamed));
 }
 

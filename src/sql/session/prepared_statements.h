@@ -52,9 +52,6 @@ class PreparedStatementSet {
   }
   // The caller may plan it anew, until it resolves another. Throws 26000.
   [[nodiscard]] PreparedStatement& resolve_statement(std::string_view name);
-  // Throws 53200 if `size` exceeds a session's allowance, and the node's pool is full without
-  // excluded_size bytes.
-  void check_pool_capacity(std::size_t size, std::size_t excluded_size = 0) const;
   // Throws 42P05 if a named statement exists, 54000 or 53200.
   void check_new_statement(std::string_view name, std::string_view text) const;
   // Nullopt removes the statement. Returns the previous one.
@@ -63,10 +60,6 @@ class PreparedStatementSet {
   void remove_named_statements();
   // Accounts for the statement that was last resolved or added. Call it after each request.
   void charge_last_statement();
-  // Accounts for the described types of earlier unnamed statements.
-  void set_description_size(std::size_t size) {
-    set_memory_size(memory_size_ + size - std::exchange(description_size_, size));
-  }
   [[nodiscard]] const auto& get_statements() const { return statements_; }
 
  private:
@@ -78,8 +71,6 @@ class PreparedStatementSet {
 
   NodeMemory& memory_;
   std::size_t memory_size_ = 0;
-  // Its part of memory_size_.
-  std::size_t description_size_ = 0;
   std::pair<const std::string, PreparedStatement>* last_entry_ = nullptr;
   absl::flat_hash_map<std::string, PreparedStatement, NameHash, std::equal_to<>> statements_;
 };

@@ -42,8 +42,7 @@ void RestartPoint::save_portal(std::string_view name, const Portal& portal) {
     is_allowed_ = false;
   }
   portals_.push_back({std::string(name), portal.statement, portal.parameters, portal.result_formats,
-                      portal.has_unconfirmed_types, portal.has_outdated_description,
-                      portal.is_started});
+                      portal.has_unconfirmed_types, portal.is_started});
 }
 
 void RestartPoint::record_replacement(std::string_view name,
@@ -97,7 +96,6 @@ void RestartPoint::restart_transaction(const ConflictError& conflict) {
     portal.parameters = saved.parameters;
     portal.result_formats = saved.result_formats;
     portal.has_unconfirmed_types = saved.has_unconfirmed_types;
-    portal.has_outdated_description = saved.has_outdated_description;
     portal.is_started = saved.is_started;
   }
   session_.has_multiple_statements = false;

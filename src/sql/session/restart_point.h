@@ -64,7 +64,6 @@ class RestartPoint {
     std::vector<Value> parameters;
     FormatList result_formats;
     bool has_unconfirmed_types = false;
-    bool has_outdated_description = false;
     bool is_started = false;
   };
   struct Replacement {

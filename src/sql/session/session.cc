@@ -172,10 +172,6 @@ void Session::finish_restart() {
 }
 
 void Session::execute_simple_query(std::string_view text) {
-  // No driver's type lookup is a Query message, so the client has abandoned these descriptions.
-  if (!state_->transaction.is_active()) {
-    state_->unnamed_descriptions.clear();
-  }
   run_simple_query(*state_, text);
 }
 
@@ -274,9 +270,6 @@ void Session::bind_portal(const BindRequest& request) {
     }
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
-      portal.has_outdated_description =
-          request.statement_name.empty() &&
-          has_outdated_result_description(session, request, *portal.statement);
     }
     portal.has_failed = false;
   }
@@ -299,8 +292,7 @@ void Session::describe_statement(std::string_view name) {
 }
 
 void Session::describe_portal(std::string_view name) {
-  Portal& portal = resolve_portal(*state_, name);
-  portal.has_outdated_description = false;
+  const Portal& portal = resolve_portal(*state_, name);
   send_result_description(*state_, *portal.statement, describe_result(*state_, portal).get(),
                           portal.result_formats);
 }
@@ -308,11 +300,7 @@ void Session::describe_portal(std::string_view name) {
 void Session::execute_portal(std::string_view name, std::uint32_t max_row_count) {
   SessionState& session = *state_;
   session.begin_work();
-  Portal& portal = resolve_portal(session, name);
-  if (portal.has_outdated_description) {
-    throw_outdated_description();
-  }
-  run_portal(session, portal, max_row_count);
+  run_portal(session, resolve_portal(session, name), max_row_count);
   session.monitor.end_work();
 }
 
@@ -370,7 +358,9 @@ TransactionStatus Session::finish_request() {
   SessionState& session = *state_;
   session.has_multiple_statements = false;
   session.restart_point.finish_request();
-  release_unnamed_descriptions(session);
+  if (!session.transaction.is_in_block()) {
+    release_described_catalog(session);
+  }
   session.monitor.resume_interruption();
   session.transaction.confirm_releases();
   if (session.reported_settings != session.environment.share_settings()) {

@@ -10,8 +10,8 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
-#include <absl/numeric/int128.h>
 
+#include "sql/session/described_catalog.h"
 #include "sql/session/portal.h"
 #include "sql/session/prepared_statements.h"
 #include "sql/session/replay_log.h"
@@ -55,24 +55,10 @@ struct Session::State {
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
   ReplayLog replay_log{environment, channel};
-  // The unnamed statement, if that was a table description. It outlasts a Query message.
-  StatementPointer unnamed_table_description;
-  bool is_unnamed_table_description_bound = false;
-  // The latest unnamed statements that the client has described.
-  struct UnnamedDescription {
-    // Of the text and the type hints.
-    absl::uint128 digest;
-    std::uint64_t catalog_version = 0;
-    // Has no text, type hints or plan body.
-    StatementPointer statement;
-    // Otherwise a restart may have retracted the description.
-    bool is_from_earlier_request = false;
-    bool is_bound = false;
-    // A later Bind may have either these types or the current ones: a connection pooler may have
-    // sent its Describe to another session.
-    bool is_expired = false;
-  };
-  std::vector<UnnamedDescription> unnamed_descriptions;
+  // Null before the transaction's first Describe of a statement. It outlasts a rerun.
+  std::unique_ptr<DescribedCatalog> described_catalog;
+  // That of an earlier transaction, if it has may_be_outdated. Only a binary COPY consults it.
+  std::unique_ptr<DescribedCatalog> outdated_catalog;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
   StatementPointer online_change;
   // Counts the calls of forbid_rerun().

@@ -7,6 +7,7 @@
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -36,14 +37,14 @@ const Node& get_query_node(const Node& statement) {
              : statement;
 }
 
-}  // namespace
-
-void throw_outdated_plan(std::string message) {
+[[noreturn]] void throw_outdated_plan(std::string message) {
   SqlError error(SqlState::feature_not_supported, std::move(message));
   // asyncpg and pgJDBC recognize the error by this field, and prepare the statement again.
   error.routine = "RevalidateCachedQuery";
   throw SqlError(std::move(error));
 }
+
+}  // namespace
 
 StatementEnvironment::StatementEnvironment(Engine::State& engine)
     : engine_(engine),
@@ -152,6 +153,17 @@ void StatementEnvironment::plan_statement(StatementPointer& statement, bool allo
       (!allows_parameters && !statement->plan->parameter_types.empty())) {
     statement = find_or_create_plan(*statement, statement->type_hints, allows_parameters);
   }
+}
+
+std::shared_ptr<const Plan> StatementEnvironment::infer_types(const CompiledStatement& statement,
+                                                              const Catalog& catalog) {
+  const ParsedStatement parsed = parse_text(statement.text).at(0);
+  const EvaluationScope scope(evaluation_);
+  const ScopedAssignment replaced_catalog(context_.catalog, &catalog);
+  return create_plan(get_query_node(*parsed.node), context_,
+                     {.parameter_type_hints = statement.type_hints,
+                      .source_text = parsed.source_text,
+                      .infers_only_types = true});
 }
 
 void StatementEnvironment::plan_named_statement(StatementPointer& statement) {

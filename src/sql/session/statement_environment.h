@@ -41,6 +41,9 @@ class StatementEnvironment {
 
   // Gives `statement` a current plan, inferring its parameter and result types anew.
   void plan_statement(StatementPointer& statement, bool allows_parameters = true);
+  // Returns the types that `statement` has in another catalog, as a plan that cannot be executed.
+  [[nodiscard]] std::shared_ptr<const Plan> infer_types(const CompiledStatement& statement,
+                                                        const Catalog& catalog);
   // As plan_statement(), but literals such as 'now' keep their present values in every execution.
   void plan_named_statement(StatementPointer& statement);
   // As plan_statement(), but the client relies on the current types: keeps those of the parameters,
@@ -89,8 +92,5 @@ class StatementEnvironment {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<std::string> search_path_;
 };
-
-// Throws the 0A000 after which drivers prepare the statement again.
-[[noreturn]] void throw_outdated_plan(std::string message);
 
 }  // namespace quorate::sql

@@ -9,6 +9,7 @@
 #include "sql/ddl/utility.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/binary_copy_check.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepare_commands.h"
@@ -430,9 +431,6 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
   }
   ++session.statement_count;
   restrict_repetition(session, *portal.statement);
-  if (portal.statement->kind != StatementKind::query) {
-    expire_unnamed_descriptions(session);
-  }
   switch (portal.statement->kind) {
     case StatementKind::execute:
       bind_execute_command(session, portal);

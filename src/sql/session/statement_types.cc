@@ -5,8 +5,6 @@
 #include <functional>
 #include <utility>
 
-#include <xxhash.h>
-
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/statement_runner.h"
@@ -14,91 +12,23 @@
 namespace quorate::sql {
 namespace {
 
-// A driver's type lookups come between the description and the Bind of a statement.
-constexpr std::size_t recent_description_count = 4;
-// A transaction keeps older descriptions too, unless it has bound them on its present catalog.
-constexpr std::size_t max_unnamed_description_count = 256;
-
-absl::uint128 compute_statement_digest(const CompiledStatement& statement) {
-  const std::span hints(statement.type_hints);
-  const XXH128_hash_t hash = XXH3_128bits_withSeed(statement.text.data(), statement.text.size(),
-                                                   XXH3_64bits(hints.data(), hints.size_bytes()));
-  return absl::MakeUint128(hash.high64, hash.low64);
-}
-
-auto find_unnamed_description(SessionState& session, const CompiledStatement& statement) {
-  auto& descriptions = session.unnamed_descriptions;
-  return descriptions.empty() ? descriptions.end()
-                              : std::ranges::find(descriptions, compute_statement_digest(statement),
-                                                  &SessionState::UnnamedDescription::digest);
-}
-
-StatementPointer copy_statement_types(const CompiledStatement& statement) {
-  const Plan& plan = *statement.plan;
-  std::size_t column_name_size = 0;
-  for (const ResultColumn& column : plan.columns) {
-    column_name_size += column.name.size();
-  }
-  return std::make_shared<CompiledStatement>(CompiledStatement{
-      .kind = statement.kind,
-      .is_writing = statement.is_writing,
-      .is_parameterized_utility = statement.is_parameterized_utility,
-      .plan = std::make_shared<Plan>(
-          Plan{.parameter_types = plan.parameter_types, .columns = plan.columns}),
-      .search_path_key = statement.search_path_key,
-      .uncommitted_parameter_enums = statement.uncommitted_parameter_enums,
-      .memory_size = sizeof(CompiledStatement) + sizeof(Plan) + statement.search_path_key.size() +
-                     std::span(plan.columns).size_bytes() + column_name_size +
-                     std::span(plan.parameter_types).size_bytes(),
-      .query_id = statement.query_id});
-}
-
-std::size_t sum_description_sizes(const SessionState& session) {
-  std::size_t memory_size = 0;
-  for (const auto& description : session.unnamed_descriptions) {
-    memory_size += description.statement->memory_size;
-  }
-  return memory_size;
-}
-
-// Throws 53200, and then changes nothing.
-void record_unnamed_description(SessionState& session, const StatementPointer& statement) {
-  auto& descriptions = session.unnamed_descriptions;
-  // A Bind without such a description infers the same types.
-  const auto is_redundant = [&statement](const auto& description) {
-    return description.is_bound && description.catalog_version == statement->catalog_version;
-  };
-  auto replaced = find_unnamed_description(session, *statement);
-  if (replaced == descriptions.end()) {
-    if (std::cmp_greater_equal(std::ranges::count_if(descriptions, is_redundant),
-                               recent_description_count)) {
-      replaced = std::ranges::find_if(descriptions, is_redundant);
-    } else if (descriptions.size() == max_unnamed_description_count) {
-      replaced = descriptions.begin();
-    }
-  }
-  StatementPointer types = copy_statement_types(*statement);
-  const std::size_t replaced_size =
-      replaced == descriptions.end() ? 0 : replaced->statement->memory_size;
-  const std::size_t total_size =
-      sum_description_sizes(session) - replaced_size + types->memory_size;
-  if (types->memory_size > replaced_size) {
-    // The product admits a session's only description, and a small one beside a few large ones.
-    session.prepared_statements.check_pool_capacity(
-        std::min(total_size, descriptions.size() * types->memory_size));
-  }
-  if (replaced != descriptions.end()) {
-    descriptions.erase(replaced);
-  }
-  descriptions.push_back(
-      {compute_statement_digest(*statement), statement->catalog_version, std::move(types)});
-  session.prepared_statements.set_description_size(total_size);
-}
-
 [[noreturn]] void throw_schema_conflict(SessionState& session) {
   throw ConflictError(
       std::string(1, catalog_key_prefix), {},
       session.environment.get_context().transaction->get_snapshot_sequence_number());
+}
+
+// Returns false if `plan_statement` finds its statement invalid in the catalog.
+bool try_planning(absl::FunctionRef<void()> plan_statement) {
+  try {
+    plan_statement();
+  } catch (const SqlError& error) {
+    if (!may_depend_on_snapshot(error)) {
+      throw;
+    }
+    return false;
+  }
+  return true;
 }
 
 void fix_types(SessionState& session, std::string_view name, PreparedStatement& prepared,
@@ -110,13 +40,7 @@ void fix_types(SessionState& session, std::string_view name, PreparedStatement& 
   session.has_run_unnamed_write &= !prepared.has_unconfirmed_types;
 }
 
-void fix_current_types(SessionState& session, std::string_view name, PreparedStatement& prepared,
-                       bool must_be_current) {
-  infer_types(session, prepared.statement, must_be_current,
-              [&] { session.environment.plan_statement(prepared.statement); });
-  fix_types(session, name, prepared, /*are_confirmed=*/true);
-}
-
+// Drivers encode a binary COPY from the description of such a query.
 bool selects_only_table_columns(const CompiledStatement& statement) {
   return !statement.is_writing && statement.plan->parameter_types.empty() &&
          std::ranges::all_of(statement.plan->columns, &ResultColumn::table_oid);
@@ -135,27 +59,6 @@ void confirm_plan(SessionState& session, Transaction& attempt, const CompiledSta
     session.environment.get_context().catalog->repeat_reads(statement.plan->body->catalog_reads);
     attempt.confirm_catalog_reads();
   }
-}
-
-// Returns `statement` with a plan for the attached catalog, or null if it is invalid there.
-StatementPointer try_plan_statement(SessionState& session, StatementPointer statement) {
-  try {
-    session.environment.plan_statement(statement);
-  } catch (const SqlError& error) {
-    if (!may_depend_on_snapshot(error)) {
-      throw;
-    }
-    return nullptr;
-  }
-  return statement;
-}
-
-bool have_same_binary_format(Type left, Type right) {
-  const auto is_sent_as_text = [](Type type) {
-    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
-           type.is(types::name) || type.is(types::json) || is_enum_type(type);
-  };
-  return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
 }
 
 // Whether `formats` has a binary value that `described` and `current` encode differently.
@@ -177,51 +80,54 @@ bool has_binary_mismatch(std::span<const ValueFormat> formats,
   return false;
 }
 
-bool has_parameter_mismatch(const BindRequest& request, const Plan& described,
-                            const Plan& current) {
-  return has_binary_mismatch(request.parameter_formats, described.parameter_types,
-                             current.parameter_types);
-}
-
-bool has_result_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
-  return has_binary_mismatch(request.result_formats, described.columns, current.columns,
-                             &ResultColumn::type);
-}
-
-bool has_binary_mismatch(const BindRequest& request, const Plan& described, const Plan& current) {
-  return has_parameter_mismatch(request, described, current) ||
-         has_result_mismatch(request, described, current);
-}
-
-bool can_restore_types(const SessionState::UnnamedDescription& description,
-                       const CompiledStatement& current) {
-  return !description.is_expired &&
-         description.statement->search_path_key == current.search_path_key;
-}
-
-// Needs an attached transaction. Throws 0A000 if the result types have changed.
-void plan_with_described_types(SessionState& session, const CompiledStatement& described,
-                               StatementPointer& statement) {
-  auto source = std::make_shared<CompiledStatement>(described);
-  source->text = statement->text;
-  StatementPointer replanned = std::move(source);
-  session.environment.revalidate_statement(replanned);
-  statement = std::move(replanned);
-}
-
-// After a type lookup, asyncpg 0.27 describes `statement` again, but uses the first description.
-void record_or_restore_description(SessionState& session, StatementPointer& statement) {
-  static constexpr std::array binary_format{ValueFormat::binary};
-  const auto previous = find_unnamed_description(session, *statement);
-  if (previous == session.unnamed_descriptions.end() || !previous->is_from_earlier_request ||
-      previous->is_bound || !can_restore_types(*previous, *statement) ||
-      !has_binary_mismatch({.parameter_formats = binary_format, .result_formats = binary_format},
-                           *previous->statement->plan, *statement->plan)) {
-    record_unnamed_description(session, statement);
-    return;
+// Call when the unnamed `statement` has been planned on the attached transaction. If `request` has
+// a binary value that the described catalog encodes differently, gives `statement` that catalog's
+// parameter types and returns true. Throws 0A000 if the result types differ.
+bool restore_described_types(SessionState& session, const BindRequest& request,
+                             StatementPointer& statement) {
+  StatementEnvironment& environment = session.environment;
+  Transaction& transaction = *environment.get_context().transaction;
+  DescribedCatalog* catalog = session.described_catalog.get();
+  if (catalog == nullptr ||
+      catalog->try_advance(transaction, environment.get_schema().get_uncertified_catalog())) {
+    return false;
   }
-  run_with_catalog(session, {.is_for_write = statement->is_writing},
-                   [&] { plan_with_described_types(session, *previous->statement, statement); });
+  auto described = std::make_shared<CompiledStatement>(*statement);
+  described->catalog_version = catalog->get_catalog().get_version();
+  if (!try_planning(
+          [&] { described->plan = environment.infer_types(*statement, catalog->get_catalog()); })) {
+    return false;
+  }
+  if (!has_binary_mismatch(request.parameter_formats, described->plan->parameter_types,
+                           statement->plan->parameter_types) &&
+      !has_binary_mismatch(request.result_formats, described->plan->columns,
+                           statement->plan->columns, &ResultColumn::type)) {
+    return false;
+  }
+  // The client may expect the new types of an object that it has changed or not yet described.
+  if (!transaction.get_catalog_version() ||
+      !catalog->contains_objects(described->plan->body->catalog_reads)) {
+    throw_description_conflict(session);
+  }
+  StatementPointer restored = std::move(described);
+  environment.revalidate_statement(restored);
+  statement = std::move(restored);
+  return true;
+}
+
+// Needs the transaction on which `prepared` has been planned.
+void record_description(SessionState& session, std::string_view name,
+                        const PreparedStatement& prepared) {
+  StatementEnvironment& environment = session.environment;
+  Transaction& transaction = *environment.get_context().transaction;
+  if (!session.described_catalog) {
+    session.described_catalog = std::make_unique<DescribedCatalog>();
+  }
+  DescribedCatalog& catalog = *session.described_catalog;
+  catalog.try_advance(transaction, environment.get_schema().get_uncertified_catalog());
+  catalog.add_objects(transaction, prepared.statement->plan->body->catalog_reads);
+  catalog.may_be_outdated |= name.empty() && prepared.may_have_outdated_types &&
+                             selects_only_table_columns(*prepared.statement);
 }
 
 // A transaction that has only read must not abort, so `statement` keeps the result types of its
@@ -263,17 +169,20 @@ bool adopt_current_parameters(SessionState& session, Transaction& attempt,
   return true;
 }
 
-// Gives the named query `prepared` the types of a catalog that has every acknowledged change, as
+// Gives the query `prepared` the types of a catalog that has every acknowledged change, as
 // far as the transaction's snapshot and the node's state allow.
-void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
+void refresh_query_types(SessionState& session, PreparedStatement& prepared, bool is_named) {
   StatementEnvironment& environment = session.environment;
-  const auto plan_query = [&] { environment.plan_named_statement(prepared.statement); };
+  const auto plan_query = [&] {
+    is_named ? environment.plan_named_statement(prepared.statement)
+             : environment.plan_statement(prepared.statement);
+  };
   Transaction* attempt = session.transaction.find_query_attempt();
-  // Such a session must not wait for a barrier while its node loses the quorum. A table description
-  // still does, because outdated types would refuse a binary COPY until the client closes it.
+  // Such a session must not wait for a barrier while its node loses the quorum. A named table
+  // description still does, because outdated types would refuse a binary COPY until it is closed.
   if (const Settings& settings = environment.get_settings();
       settings.allows_stale_reads && !settings.is_linearizable &&
-      has_inferred_parameters(*prepared.statement) &&
+      (!is_named || has_inferred_parameters(*prepared.statement)) &&
       (attempt == nullptr || !attempt->has_writes())) {
     prepared.may_have_outdated_types = true;
     return;
@@ -288,6 +197,10 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
       run_with_catalog(session, {}, plan_query);
       confirm_plan(session, *attempt, *prepared.statement);
     } else {
+      // The unnamed statement may have a cached plan of any catalog.
+      if (!is_named) {
+        run_with_catalog(session, {}, plan_query);
+      }
       prepared.may_have_outdated_types =
           !adopt_current_parameters(session, *attempt, prepared.statement);
     }
@@ -296,57 +209,16 @@ void refresh_query_types(SessionState& session, PreparedStatement& prepared) {
   }
 }
 
-// Whether this node has applied a schema change since the transaction's snapshot.
-bool has_outdated_catalog(SessionState& session) {
-  const Transaction* attempt = session.transaction.find_query_attempt();
-  if (attempt == nullptr || !attempt->get_catalog_version()) {
-    return false;
-  }
-  try {
-    return session.transaction.take_snapshot({}).get_catalog_version() !=
-           attempt->get_catalog_version();
-  } catch (const NotSyncedError&) {
-    return true;
-  }
-}
-
-// How a table description relates to the columns of a COPY.
-struct DescriptionMatch {
-  // Its query now selects exactly those columns.
-  bool is_exact = false;
-  // It gave one of them another binary format.
-  bool is_outdated = false;
-};
-
-// Plans the text again, because its names may now resolve to another table or column.
-DescriptionMatch match_description(SessionState& session, const StatementPointer& described,
-                                   const Relation& table, std::span<const ColumnIndex> columns) {
-  const StatementPointer current = try_plan_statement(session, described);
-  if (!current) {
-    return {};
-  }
-  const std::vector<ResultColumn>& old_columns = described->plan->columns;
-  const std::vector<ResultColumn>& new_columns = current->plan->columns;
-  DescriptionMatch match{.is_exact = new_columns.size() == columns.size()};
-  for (std::size_t index = 0; index < new_columns.size(); ++index) {
-    const ResultColumn& column = new_columns[index];
-    if (column.table_oid != table.oid ||
-        std::ranges::count(columns, static_cast<ColumnIndex>(column.column_number - 1)) == 0) {
-      match.is_exact = false;
-      continue;
-    }
-    const auto old_column = old_columns.size() == new_columns.size()
-                                ? old_columns.begin() + static_cast<std::ptrdiff_t>(index)
-                                : std::ranges::find(old_columns, column.name, &ResultColumn::name);
-    match.is_outdated |=
-        old_column != old_columns.end() && !have_same_binary_format(old_column->type, column.type);
-  }
-  // Data from a description with another column count is refused as malformed.
-  match.is_exact &= old_columns.size() == new_columns.size();
-  return match;
-}
-
 }  // namespace
+
+StatementPointer try_plan_statement(SessionState& session, StatementPointer statement) {
+  return try_planning([&] { session.environment.plan_statement(statement); }) ? statement : nullptr;
+}
+
+void throw_description_conflict(SessionState& session) {
+  session.forbid_rerun();
+  throw_schema_conflict(session);
+}
 
 bool has_inferred_write_types(const CompiledStatement& statement) {
   return statement.is_writing &&
@@ -368,59 +240,51 @@ void refresh_query_parameters(SessionState& session, PreparedStatement& prepared
   const CompiledStatement& statement = *prepared.statement;
   if (statement.plan && !statement.is_writing && has_inferred_parameters(statement) &&
       !statement.plan->body->catalog_reads.empty()) {
-    refresh_query_types(session, prepared);
+    refresh_query_types(session, prepared, /*is_named=*/true);
   }
 }
 
 void plan_for_describe(SessionState& session, std::string_view name, PreparedStatement& prepared) {
-  if (!name.empty() && !prepared.is_used && selects_only_table_columns(*prepared.statement)) {
-    refresh_query_types(session, prepared);
+  static constexpr std::array binary_format{ValueFormat::binary};
+  StatementEnvironment& environment = session.environment;
+  StatementPointer& statement = prepared.statement;
+  if (!prepared.is_used && selects_only_table_columns(*statement)) {
+    refresh_query_types(session, prepared, /*is_named=*/!name.empty());
   }
-  if (prepared.has_fixed_types) {
-    run_with_catalog(session, {.is_for_write = prepared.statement->is_writing}, [&] {
-      session.environment.revalidate_statement(prepared.statement,
-                                               prepared.may_have_outdated_types);
-    });
-  } else {
-    fix_current_types(session, name, prepared,
-                      has_inferred_write_types(*prepared.statement) ||
-                          session.environment.get_settings().is_linearizable);
-    if (name.empty()) {
-      // After an error, the next Describe must record the types.
-      prepared.has_fixed_types = false;
-      record_or_restore_description(session, prepared.statement);
-      prepared.has_fixed_types = true;
-    }
-  }
-  if (!std::exchange(prepared.is_used, true) && selects_only_table_columns(*prepared.statement)) {
-    if (name.empty()) {
-      session.unnamed_table_description = prepared.statement;
-      session.is_unnamed_table_description_bound = false;
+  const bool must_be_current =
+      !prepared.has_fixed_types &&
+      (has_inferred_write_types(*statement) || environment.get_settings().is_linearizable);
+  infer_types(session, statement, must_be_current, [&] {
+    if (prepared.has_fixed_types) {
+      environment.revalidate_statement(statement, prepared.may_have_outdated_types);
     } else {
-      prepared.is_table_description = true;
+      environment.plan_statement(statement);
+      if (name.empty()) {
+        restore_described_types(
+            session, {.parameter_formats = binary_format, .result_formats = binary_format},
+            statement);
+      }
     }
+    record_description(session, name, prepared);
+  });
+  if (!prepared.has_fixed_types) {
+    fix_types(session, name, prepared, /*are_confirmed=*/true);
+  }
+  if (!std::exchange(prepared.is_used, true) && !name.empty()) {
+    prepared.is_table_description = selects_only_table_columns(*statement);
   }
 }
 
 // The unnamed statement usually runs once, so the certification of its transaction suffices.
 void plan_for_bind(SessionState& session, const BindRequest& request, PreparedStatement& prepared) {
   const std::string_view name = request.statement_name;
-  if (const auto description = find_unnamed_description(session, *prepared.statement);
-      name.empty() && description != session.unnamed_descriptions.end()) {
-    description->is_bound = true;
-  }
   prepared.is_used = true;
   // An execution on an old snapshot does not tell the client that the description is outdated.
   prepared.is_table_description &= prepared.may_have_outdated_types;
-  if (name.empty() && session.unnamed_table_description &&
-      session.unnamed_table_description->text == prepared.statement->text) {
-    session.is_unnamed_table_description_bound = true;
-    if (!has_outdated_catalog(session)) {
-      session.unnamed_table_description = nullptr;
-    }
-  }
   if (!prepared.has_fixed_types && !name.empty() && has_inferred_write_types(*prepared.statement)) {
-    fix_current_types(session, name, prepared, /*must_be_current=*/true);
+    infer_types(session, prepared.statement, /*must_be_current=*/true,
+                [&] { session.environment.plan_statement(prepared.statement); });
+    fix_types(session, name, prepared, /*are_confirmed=*/true);
   }
   run_with_snapshot(session, prepared.statement->is_writing, [&] {
     if (prepared.has_fixed_types) {
@@ -435,59 +299,15 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
 
 bool infer_bind_types(SessionState& session, const BindRequest& request,
                       StatementPointer& statement) {
-  StatementEnvironment& environment = session.environment;
-  environment.plan_statement(statement);
-  const auto description = find_unnamed_description(session, *statement);
-  if (!request.statement_name.empty() || description == session.unnamed_descriptions.end()) {
-    return false;
-  }
-  if (!has_binary_mismatch(request, *description->statement->plan, *statement->plan)) {
-    return false;
-  }
-  if (!can_restore_types(*description, *statement)) {
-    if (has_parameter_mismatch(request, *description->statement->plan, *statement->plan)) {
-      throw_outdated_description();
-    }
-    return false;
-  }
-  plan_with_described_types(session, *description->statement, statement);
-  return true;
+  session.environment.plan_statement(statement);
+  return request.statement_name.empty() && restore_described_types(session, request, statement);
 }
 
-bool has_outdated_result_description(SessionState& session, const BindRequest& request,
-                                     const CompiledStatement& statement) {
-  const auto description = find_unnamed_description(session, statement);
-  return description != session.unnamed_descriptions.end() &&
-         has_result_mismatch(request, *description->statement->plan, *statement.plan);
-}
-
-void throw_outdated_description() {
-  throw_outdated_plan("the types of the unnamed statement have changed since its description");
-}
-
-void expire_unnamed_descriptions(SessionState& session) {
-  for (auto& description : session.unnamed_descriptions) {
-    description.is_expired = true;
+void release_described_catalog(SessionState& session) {
+  if (std::unique_ptr<DescribedCatalog> catalog = std::move(session.described_catalog);
+      catalog && catalog->may_be_outdated) {
+    session.outdated_catalog = std::move(catalog);
   }
-}
-
-void release_unnamed_descriptions(SessionState& session) {
-  const bool has_transaction_ended = !session.transaction.is_in_block();
-  auto& descriptions = session.unnamed_descriptions;
-  if (has_transaction_ended) {
-    std::erase_if(descriptions, [](const auto& description) { return description.is_bound; });
-    if (descriptions.size() > recent_description_count) {
-      descriptions.erase(descriptions.begin(), descriptions.end() - recent_description_count);
-    }
-    if (descriptions.capacity() > 2 * recent_description_count) {
-      descriptions.shrink_to_fit();
-    }
-  }
-  for (auto& description : descriptions) {
-    description.is_from_earlier_request = true;
-    description.is_expired |= has_transaction_ended;
-  }
-  session.prepared_statements.set_description_size(sum_description_sizes(session));
 }
 
 void revalidate_portal(SessionState& session, Portal& portal) {
@@ -506,40 +326,7 @@ void revalidate_portal(SessionState& session, Portal& portal) {
   environment.revalidate_statement(portal.statement);
 }
 
-void check_table_descriptions(SessionState& session, const Relation& table,
-                              std::span<const ColumnIndex> columns) {
-  std::vector<std::pair<std::string_view, DescriptionMatch>> matches;
-  const auto is_exact = [](const auto& entry) { return entry.second.is_exact; };
-  for (const auto& [name, prepared] : session.prepared_statements.get_statements()) {
-    if (prepared.is_table_description) {
-      matches.emplace_back(name, match_description(session, prepared.statement, table, columns));
-    }
-  }
-  // A named description of exactly these columns supersedes that of an executed unnamed query.
-  if (const StatementPointer unnamed = std::move(session.unnamed_table_description);
-      unnamed &&
-      !(session.is_unnamed_table_description_bound && std::ranges::any_of(matches, is_exact))) {
-    matches.emplace_back("", match_description(session, unnamed, table, columns));
-  }
-  // A driver that has described exactly these columns uses no other description.
-  const bool has_exact_match = std::ranges::any_of(matches, is_exact);
-  for (const auto& [name, match] : matches) {
-    if (!match.is_outdated || (has_exact_match && !match.is_exact)) {
-      continue;
-    }
-    if (name.empty()) {
-      session.forbid_rerun();
-      throw_schema_conflict(session);
-    }
-    throw SqlError(SqlState::feature_not_supported,
-                   fmt::format("the column types of \"{}\" have changed since prepared statement "
-                               "\"{}\" described them",
-                               table.name, name))
-        .with_hint("Binary COPY data may have the old types. Close that statement, or reconnect.");
-  }
-}
-
-void settle_unnamed_types(SessionState& session, bool is_committed) {
+void finalize_unnamed_types(SessionState& session, bool is_committed) {
   const bool is_certified = std::exchange(session.has_run_unnamed_write, false) && is_committed;
   if (const PreparedStatement* unnamed = session.prepared_statements.find_statement("");
       unnamed != nullptr && unnamed->has_unconfirmed_types) {

@@ -1,9 +1,9 @@
 #pragma once
 
 // When a prepared statement's parameter and result types become final. They outlive the
-// transaction, so certification cannot repair those that were taken from a lagging catalog.
+// transaction, so certification cannot repair those that were taken from a lagging catalog. See
+// journal/statement-descriptions.md.
 
-#include <span>
 #include <string_view>
 
 #include "sql/session/session_state.h"
@@ -28,33 +28,24 @@ void plan_for_describe(SessionState& session, std::string_view name, PreparedSta
 void plan_for_bind(SessionState& session, const BindRequest& request, PreparedStatement& prepared);
 
 // Plans `statement` on the attached transaction. asyncpg parses the unnamed statement again after
-// its Describe, and encodes binary values from that description. If their formats have changed,
-// this restores the described types and returns true. For an expired description, it throws 0A000
-// if a parameter's format has changed.
+// its Describe, and encodes binary values from that description. If another transaction has changed
+// their formats since, this restores the described types and returns true.
 bool infer_bind_types(SessionState& session, const BindRequest& request,
                       StatementPointer& statement);
-// Whether the unnamed `statement` was described with another format for a binary result column.
-[[nodiscard]] bool has_outdated_result_description(SessionState& session,
-                                                   const BindRequest& request,
-                                                   const CompiledStatement& statement);
-[[noreturn]] void throw_outdated_description();
-// Call before a statement that may end the transaction or change what names resolve to.
-void expire_unnamed_descriptions(SessionState& session);
-// Call when a request ends. Outside a block, drops the bound and the older descriptions, and
-// expires the others. Charges those that remain.
-void release_unnamed_descriptions(SessionState& session);
+// Returns `statement` with a plan for the attached catalog, or null if it is invalid there.
+[[nodiscard]] StatementPointer try_plan_statement(SessionState& session,
+                                                  StatementPointer statement);
+// Throws a ConflictError that reaches the client, which must describe its statement again.
+[[noreturn]] void throw_description_conflict(SessionState& session);
+// Call when a transaction ends and will not be run again.
+void release_described_catalog(SessionState& session);
 
 // Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
 // that a newer snapshot does not infer. Needs an attached transaction.
 void revalidate_portal(SessionState& session, Portal& portal);
 
-// Drivers encode a binary COPY from the description of a query that they never execute. Throws if
-// such a description gave one of `columns` another binary format than it has now.
-void check_table_descriptions(SessionState& session, const Relation& table,
-                              std::span<const ColumnIndex> columns);
-
 // Call when a transaction ends. The unnamed statement keeps its unconfirmed types only if a commit
 // has certified them.
-void settle_unnamed_types(SessionState& session, bool is_committed);
+void finalize_unnamed_types(SessionState& session, bool is_committed);
 
 }  // namespace quorate::sql

@@ -8,11 +8,15 @@ namespace quorate::sql {
 namespace {
 
 void finish_transaction(SessionState& session, bool is_committed) {
+  // The rollback of an implicit transaction may precede its rerun.
+  if (is_committed || session.transaction.is_in_block()) {
+    release_described_catalog(session);
+  }
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
   session.replay_log.clear_entries();
   session.online_change = nullptr;
-  settle_unnamed_types(session, is_committed);
+  finalize_unnamed_types(session, is_committed);
 }
 
 // After a conflict, an implicit transaction first restarts here, because the rejection serves as a

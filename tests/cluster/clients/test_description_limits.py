@@ -1,4 +1,4 @@
-"""A full pool refuses the unnamed descriptions of open blocks, and never drops them."""
+"""An open block keeps its described types in bounded memory."""
 
 import contextlib
 import struct
@@ -9,7 +9,6 @@ from sql_workloads import format_connection_string
 from wire_client import SYNC, WireClient, make_describe, make_parse, make_query
 
 COLUMNS = ", ".join(f"measurement_of_the_parcel_sensor_{index} int" for index in range(1000))
-OUT_OF_MEMORY = "53200"
 
 
 def send_requests(client, requests):
@@ -30,14 +29,12 @@ def make_wide_request(shape, index):
     return make_parse(f"SELECT {index}", type_oids=[23] * 30000) + make_describe("S")
 
 
-def fill_description_pool(cluster, stack, shape="columns"):
-    """Returns a client whose block has described statements until an error, or 250 of them."""
+def describe_wide_statements(cluster, stack, shape="columns"):
+    """Returns a client whose block has described 250 wide statements."""
     client = WireClient.open_authenticated(format_connection_string(cluster, 0))
     stack.enter_context(client).exchange(make_query("BEGIN; SAVEPOINT discovery"))
     for index in range(250):
-        if (sqlstate := send_requests(client, make_wide_request(shape, index))) != SUCCESS:
-            assert sqlstate == OUT_OF_MEMORY
-            break
+        assert send_requests(client, make_wide_request(shape, index)) == SUCCESS
     return client
 
 
@@ -52,26 +49,17 @@ def cluster(start_cluster):
 def test_described_statements_stay_within_budget(cluster, shape):
     with contextlib.ExitStack() as stack:
         for _ in range(24):
-            fill_description_pool(cluster, stack, shape)
+            describe_wide_statements(cluster, stack, shape)
         outcome = cluster.try_execute(0, "INSERT INTO wide VALUES (1)")
 
     cluster.assert_memory_within_budget()
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-def test_refusal_repeats_until_block_ends(cluster):
-    with contextlib.ExitStack() as stack:
-        client = fill_description_pool(cluster, stack)
-        client.exchange(make_query("ROLLBACK TO discovery"))
-        assert send_requests(client, make_wide_request("columns", 1000)) == OUT_OF_MEMORY
-        client.exchange(make_query("ROLLBACK"))
-        assert send_requests(client, make_wide_request("columns", 1000)) == SUCCESS
-
-
-def test_full_pool_keeps_described_types(cluster):
+def test_block_keeps_described_types_beside_wide_descriptions(cluster):
     statement, writer = b"INSERT INTO parcels VALUES ($1)", cluster.open_connection()
     with contextlib.ExitStack() as stack:
-        fill_description_pool(cluster, stack)
+        describe_wide_statements(cluster, stack)
         writer.execute("BEGIN")
         for text in (b"TABLE wide", statement, b"SELECT typname FROM pg_type"):
             writer.pgconn.prepare(b"", text)

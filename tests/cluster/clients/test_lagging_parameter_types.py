@@ -116,6 +116,16 @@ def test_binary_copy_on_lagging_node_uses_new_column_types(start_cluster):
     assert asyncio.run(copy_after_type_change()) == [(1500, 12)]
 
 
+def test_unnamed_table_description_on_lagging_node_has_new_column_type(start_cluster):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE TABLE parcels (weight bigint)")
+    delay_lagging_node(cluster)
+    client = cluster.open_connection(LAGGING_NODE).pgconn
+    admin.execute("ALTER TABLE parcels ALTER weight TYPE float8")
+    client.prepare(b"", b"SELECT * FROM parcels LIMIT 1")
+    assert client.describe_prepared(b"").ftype(0) == psycopg.postgres.types["float8"].oid
+
+
 def test_regclass_parameter_names_sequence_created_through_other_node(start_cluster):
     cluster = start_cluster(emulate_network=True)
     delay_lagging_node(cluster)

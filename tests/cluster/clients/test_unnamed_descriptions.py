@@ -11,7 +11,7 @@ import pytest
 from outcomes import fetch_value
 from psycopg import pq
 from sql_workloads import format_connection_string
-from wire_client import SYNC, WireClient, make_bind, make_describe, make_execute, make_parse
+from wire_client import FLUSH, SYNC, WireClient, make_bind, make_describe, make_execute, make_parse
 
 INSERT = b"INSERT INTO parcels VALUES ($1)"
 SELECT = b"SELECT * FROM parcels LIMIT 1"
@@ -90,7 +90,7 @@ def test_block_keeps_described_types(cluster, looks_up_type):
     assert migrator.execute("TABLE parcels").fetchall() == [(1500,)] * 3
 
 
-@pytest.mark.parametrize(("is_executed", "statement_count"), [(False, 200), (True, 300)])
+@pytest.mark.parametrize(("is_executed", "statement_count"), [(False, 300), (True, 300)])
 def test_block_keeps_types_beside_other_descriptions(cluster, is_executed, statement_count):
     migrator, writer = cluster.open_connection(), cluster.open_connection()
     writer.execute("BEGIN")
@@ -106,38 +106,13 @@ def test_block_keeps_types_beside_other_descriptions(cluster, is_executed, state
     assert migrator.execute("TABLE parcels").fetchall() == [(1500,)] * 2
 
 
-@pytest.mark.parametrize("looks_up_type", [False, True])
-@pytest.mark.parametrize("weight", [BIGINT_WEIGHT, FLOAT_WEIGHT], ids=["old_type", "new_type"])
-def test_expired_description_refuses_changed_format(cluster, looks_up_type, weight):
-    """A pooled client that described the statement in another session sends the new type."""
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    describe_statement(client, INSERT)
-    if looks_up_type:
-        look_up_type(client)
-    migrator.execute(MIGRATION)
-    assert insert_weight(client, weight) == b"0A000"
-    assert insert_weight(client, FLOAT_WEIGHT) is None
-    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
-
-
-@pytest.mark.parametrize("query", ["SELECT 1", "DISCARD ALL"])
-def test_query_message_discards_description(cluster, query):
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    describe_statement(client, INSERT)
-    migrator.execute(MIGRATION)
-    client.exec_(query.encode())
-    insert_weight(client, FLOAT_WEIGHT)
-    assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
-
-
-@pytest.mark.parametrize("change", [MIGRATION, "SELECT set_config('search_path', 'archive', true)"])
-def test_description_does_not_apply_after_own_change(cluster, change):
-    writer = cluster.open_connection()
-    writer.execute("CREATE SCHEMA archive; CREATE TABLE archive.parcels (weight float8)")
+def test_own_schema_change_after_concurrent_type_change_conflicts(cluster):
+    migrator, writer = cluster.open_connection(), cluster.open_connection()
     writer.execute("BEGIN")
     describe_statement(writer.pgconn, INSERT)
-    writer.execute(change)
-    assert insert_weight(writer.pgconn, FLOAT_WEIGHT) == b"0A000"
+    migrator.execute(MIGRATION)
+    writer.execute("CREATE TABLE depots ()")
+    assert insert_weight(writer.pgconn, BIGINT_WEIGHT) == b"40001"
 
 
 def test_second_describe_in_block_keeps_types(cluster):
@@ -153,21 +128,6 @@ def test_second_describe_in_block_keeps_types(cluster):
     writer.execute("COMMIT")
     assert migrator.execute("TABLE parcels").fetchall() == [(1500,)]
     assert describe_statement(client, INSERT).param_type(0) == psycopg.postgres.types["float8"].oid
-
-
-@pytest.mark.parametrize("is_in_block", [True, False])
-def test_large_description_outlasts_type_lookup(cluster, is_in_block):
-    migrator, client = cluster.open_connection(), cluster.open_connection().pgconn
-    statement = INSERT + b" -- " + b"x" * 300_000
-    if is_in_block:
-        client.exec_(b"BEGIN")
-    describe_statement(client, statement)
-    migrator.execute(MIGRATION)
-    look_up_type(client)
-    result = client.exec_params(statement, [BIGINT_WEIGHT], param_formats=[pq.Format.BINARY])
-    assert result.error_field(pq.DiagnosticField.SQLSTATE) == (None if is_in_block else b"0A000")
-    client.exec_(b"COMMIT")
-    assert migrator.execute("TABLE parcels").fetchall() == ([(1500,)] if is_in_block else [])
 
 
 def test_idle_descriptions_stay_within_memory_budget(start_cluster):
@@ -211,7 +171,7 @@ def test_second_parse_reports_changed_result_type(cluster, result_format, sqlsta
     parse = make_parse(SELECT.decode())
     request = parse + make_bind(result_formats=[result_format]) + make_execute() + SYNC
     with WireClient.open_authenticated(format_connection_string(cluster, 0)) as client:
-        client.exchange(parse + make_describe("S") + SYNC)
+        client.exchange(parse + make_describe("S") + FLUSH, last_types="T")
         cluster.execute_setup(MIGRATION)
         replies = [client.exchange(request)[-2] for _ in range(2)]
     sqlstates = [reply.split()[-1] if reply.startswith("E") else None for reply in replies]
@@ -229,11 +189,13 @@ def test_described_portal_has_changed_result_type(cluster):
     assert result.get_value(0, 0) == FLOAT_WEIGHT
 
 
-def test_table_description_outlasts_type_lookup(cluster):
+def test_block_checks_copy_against_its_table_description(cluster):
     migrator, loader = cluster.open_connection(), cluster.open_connection()
+    loader.execute("BEGIN")
     describe_statement(loader.pgconn, SELECT)
-    look_up_type(loader.pgconn)
     migrator.execute(MIGRATION)
+    look_up_type(loader.pgconn)
+    describe_statement(loader.pgconn, b"TABLE pg_type")
     with (
         pytest.raises(psycopg.errors.SerializationFailure),
         loader.cursor().copy("COPY parcels FROM STDIN (FORMAT binary)") as copy,

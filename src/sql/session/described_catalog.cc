@@ -1,0 +1,46 @@
+#include "sql/session/described_catalog.h"
+
+#include <algorithm>
+
+namespace quorate::sql {
+
+bool have_same_binary_format(Type left, Type right) {
+  const auto is_sent_as_text = [](Type type) {
+    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
+           type.is(types::name) || type.is(types::json) || is_enum_type(type);
+  };
+  return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
+}
+
+bool DescribedCatalog::try_advance(Transaction& transaction,
+                                   const std::shared_ptr<const Catalog>& catalog) {
+  const auto is_unchanged = [&transaction](const auto& entry) {
+    return transaction.read_committed_version(entry.first) == entry.second;
+  };
+  if (catalog != catalog_ && std::ranges::all_of(versions_, is_unchanged)) {
+    catalog_ = catalog;
+  }
+  return catalog == catalog_;
+}
+
+void DescribedCatalog::add_objects(Transaction& transaction, std::span<const std::string> keys) {
+  for (const std::string& key : keys) {
+    if (!versions_.contains(key)) {
+      versions_.emplace(key, transaction.read_committed_version(key));
+    }
+  }
+}
+
+bool DescribedCatalog::contains_objects(std::span<const std::string> keys) const {
+  return std::ranges::all_of(keys,
+                             [this](const std::string& key) { return versions_.contains(key); });
+}
+
+const Relation* DescribedCatalog::find_table(const Catalog& catalog, const Relation& table) const {
+  const Relation* described =
+      catalog_->find_relation({catalog.get_schema(table.schema_oid).name, table.name}, {});
+  return described != nullptr && versions_.contains(make_descriptor_key(described->oid)) ? described
+                                                                                         : nullptr;
+}
+
+}  // namespace quorate::sql
