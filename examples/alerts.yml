@@ -8,6 +8,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No node is synced, so the cluster accepts no writes.
+      - alert: QuorateQuorumWaiting
+        expr: max by (absent_nodes, unconfirmed_nodes) (quorate_quorum_wait_info) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            A bare quorum waits for {{ $labels.absent_nodes }}. Start those nodes; or, if no disk
+            was restored, run `quorate node confirm` for {{ $labels.unconfirmed_nodes }}.
       - alert: QuorateNodeDown
         expr: up{job="quorate"} == 0
         for: 1m

@@ -11,6 +11,7 @@
 #include "cli/cluster_client.h"
 #include "cli/recovery_commands.h"
 #include "common/random.h"
+#include "group/quorum.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -51,6 +52,18 @@ std::string describe_transfer(const NodeStatus& transfer) {
     text += fmt::format(", {:.0f} s remaining", transfer.value("remaining_seconds", 0.0));
   }
   return text;
+}
+
+void warn_about_quorum_waits(const std::vector<NodeStatus>& statuses) {
+  std::set<std::string> messages;
+  for (const NodeStatus& status : statuses) {
+    if (const NodeStatus wait = status.value("quorum_wait", NodeStatus()); !wait.is_null()) {
+      messages.insert(wait.value("message", ""));
+    }
+  }
+  for (const std::string& message : messages) {
+    fmt::print(stderr, "quorate: warning: {}\n", message);
+  }
 }
 
 // Editing the file does not change the cluster, which an operator may not expect.
@@ -165,15 +178,16 @@ void reload_node_certificates(const Configuration& configuration) {
 void print_failure_tolerance(const Configuration& configuration) {
   const View view = make_seed_view(ClusterId{1}, configuration.get_descriptors());
   const std::size_t node_count = view.nodes.size();
-  const int tolerated_count = view.count_tolerated_failures([](const ViewNode&) { return true; });
+  const int tolerated_count =
+      Quorum::from_selection(view, [](const ViewNode&) { return true; }).count_tolerated_failures();
   fmt::print("The configuration is valid: cluster {} has {} nodes.\n", configuration.cluster_name,
              node_count);
   fmt::print("Writes continue after the loss of any {} of them.\n\n", tolerated_count);
   Table rows = {{"LOST", "WRITES"}};
   const auto add_row = [&](const char* kind, std::string NodeDescriptor::* field,
                            const std::string& value) {
-    const bool has_quorum =
-        view.is_quorum([&](const ViewNode& node) { return node.descriptor.*field != value; });
+    const auto is_survivor = [&](const ViewNode& node) { return node.descriptor.*field != value; };
+    const bool has_quorum = Quorum::from_selection(view, is_survivor).is_complete();
     rows.push_back({fmt::format("{} {}", kind, value), has_quorum ? "continue" : "STOP"});
   };
   std::set<std::string> sites;
@@ -277,6 +291,7 @@ bool print_status(const Configuration& configuration, bool is_json) {
   } else {
     print_table(rows);
   }
+  warn_about_quorum_waits(statuses);
   const auto synced = std::ranges::find_if(
       statuses, [](const auto& status) { return status["state"] == "synced"; });
   if (synced != statuses.end()) {

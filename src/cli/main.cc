@@ -158,6 +158,7 @@ class CommandLine {
     add_change("add", "Add a running node that the file lists", add_node);
     add_change("update", "Apply a node's weight, site and peer_address from the file", update_node);
     add_change("remove", "Remove a node", remove_node);
+    add_change("confirm", "Attest that a restarted node's disk was not restored", confirm_node);
   }
 
   void define_backup_commands() {

@@ -1,6 +1,7 @@
 #include "cli/membership_commands.h"
 
 #include "cli/cluster_client.h"
+#include "group/quorum.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -46,10 +47,11 @@ void require_quorum_after_change(const NodeStatus& status, const ChangeNodeReque
   if (!request.is_removal) {
     descriptors.push_back(request.node);
   }
-  if (!make_seed_view(ClusterId{1}, descriptors).is_quorum([&](const ViewNode& node) {
-        const NodeStatus* current = find_cluster_node(status, node.descriptor.name);
-        return current != nullptr && (*current)["state"] == "synced";
-      })) {
+  const auto is_synced = [&](const ViewNode& node) {
+    const NodeStatus* current = find_cluster_node(status, node.descriptor.name);
+    return current != nullptr && (*current)["state"] == "synced";
+  };
+  if (!Quorum::from_selection(make_seed_view(ClusterId{1}, descriptors), is_synced).is_complete()) {
     throw OperationError("after this change of node {}, the synced nodes would not be a quorum",
                          request.node.name);
   }
@@ -115,6 +117,14 @@ void update_node(const Configuration& configuration, const std::string& node_nam
   fmt::print("Node {} of cluster {} has site {}, weight {} and peer_address {}\n", node_name,
              configuration.cluster_name, descriptor.site, descriptor.weight,
              descriptor.peer_address);
+}
+
+void confirm_node(const Configuration& configuration, const std::string& node_name) {
+  const bool was_confirmed =
+      require_value(ClusterClient(configuration)
+                        .call_node(configuration.get_node(node_name).name, ConfirmNodeRequest{}));
+  fmt::print("Node {} of cluster {} {} confirmed\n", node_name, configuration.cluster_name,
+             was_confirmed ? "was already" : "is now");
 }
 
 void remove_node(const Configuration& configuration, const std::string& node_name) {

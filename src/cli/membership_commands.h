@@ -1,6 +1,6 @@
 #pragma once
 
-// Commands that change the configuration stored in the log. All can be repeated after an
+// Commands that change how the nodes count in a quorum. All can be repeated after an
 // interruption. They throw OperationError.
 
 #include <string>
@@ -13,6 +13,8 @@ namespace quorate {
 void add_node(const Configuration& configuration, const std::string& node_name);
 // Applies the file's weight, site and peer_address of a node that the cluster already has.
 void update_node(const Configuration& configuration, const std::string& node_name);
+// Attests to the running node that its disk was not restored.
+void confirm_node(const Configuration& configuration, const std::string& node_name);
 // The node need not be running, nor be in the file.
 void remove_node(const Configuration& configuration, const std::string& node_name);
 

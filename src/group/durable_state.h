@@ -36,6 +36,17 @@ struct DurableState {
   }
 };
 
+// What a node has synced, and so may have promised and acknowledged.
+struct DurableProgress {
+  ClusterId cluster_id;
+  Incarnation incarnation;
+  Epoch promised_epoch;
+  LogPosition last_position;
+
+  bool operator==(const DurableProgress&) const = default;
+  void serialize(auto& archive) { archive(cluster_id, incarnation, promised_epoch, last_position); }
+};
+
 // Disk work, to be done in the order of the fields and then synced.
 struct LogWrite {
   std::optional<DurableState> state;

@@ -106,7 +106,7 @@ bool Election::may_be_outdated_copy() const {
            observation->status->last_position > context_.get_last_position();
   };
   return context_.disk.get_state().is_restored && !file_view_.nodes.empty() &&
-         (!file_view_.is_quorum(is_in_view) ||
+         (!Quorum::from_selection(file_view_, is_in_view).is_complete() ||
           std::ranges::any_of(file_view_.nodes, has_later_log));
 }
 
@@ -131,11 +131,13 @@ bool Election::has_peer_promised_later_epoch() const {
 
 void Election::report_missing_voters() {
   const View& view = get_view();
+  const auto is_reachable = [&](const ViewNode& node) {
+    return context_.nodes.observe_node(node.id).has_value();
+  };
+  const auto accept_status = [](const MemberStatus&) { return true; };
   const bool lacks_voters =
-      !requires_unanimous_election() && view.is_quorum([&](const ViewNode& node) {
-        return context_.nodes.observe_node(node.id).has_value();
-      }) &&
-      !context_.nodes.has_voter_quorum(view, [](const MemberStatus&) { return true; });
+      !requires_unanimous_election() && Quorum::from_selection(view, is_reachable).is_complete() &&
+      !context_.nodes.collect_votes(view, accept_status, accept_status).has_majority();
   if (!std::exchange(has_reported_missing_voters_, lacks_voters) && lacks_voters) {
     context_.add_notice(
         "the reachable nodes are no quorum without those that have a new data directory, which "

@@ -33,6 +33,33 @@ void GroupMember::add_peer(const std::string& node_name) {
   context_.nodes.add_node(node, node_name, record != records.end() ? record->second : PeerRecord{});
 }
 
+void GroupMember::set_file_nodes(const std::vector<NodeDescriptor>& nodes) {
+  election_.set_file_nodes(nodes);
+  membership_.set_file_nodes(nodes);
+  file_nodes_.clear();
+  for (const NodeDescriptor& node : nodes) {
+    file_nodes_.push_back(make_node_id(node.name));
+  }
+}
+
+void GroupMember::confirm_process(std::string_view reason) {
+  confirmation_.confirm_process(reason);
+  update_own_status();
+  log_.update_stability();
+}
+
+std::optional<DurableProgress> GroupMember::get_confirmed_progress() const {
+  if (!is_confirmed() || !context_.disk.is_incarnation_synced()) {
+    return std::nullopt;
+  }
+  const SyncedState& synced = context_.disk.get_synced_state();
+  return DurableProgress{.cluster_id = context_.get_latest_view().cluster_id,
+                         .incarnation = synced.incarnation,
+                         .promised_epoch = synced.promised_epoch,
+                         .last_position = {get_log().get_epoch_at(synced.last_sequence_number),
+                                           synced.last_sequence_number}};
+}
+
 void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) {
   context_.current_time = current_time;
   wall_time_ = wall_time;
@@ -59,6 +86,7 @@ void GroupMember::handle_tick() {
     disk.clear_restored_flag();
   }
   evaluate_role();
+  confirmation_.update_quorum_wait(has_quorum(), get_cluster_stable_sequence_number());
 }
 
 void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message) {
@@ -73,6 +101,7 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     peer->second.handle_acknowledgement(*acknowledgement);
     log_.update_stability();
+    confirmation_.update_confirmation();
   } else {
     log_.handle_live_batch(std::get<LiveBatch>(message));
   }
@@ -81,6 +110,7 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
 void GroupMember::confirm_log_write() {
   const Epoch previous_epoch = context_.disk.get_synced_state().promised_epoch;
   log_.handle_confirmed_write(context_.disk.confirm_write());
+  confirmation_.update_confirmation();
   if (context_.disk.get_synced_state().promised_epoch != previous_epoch) {
     evaluate_role();
   }
@@ -177,16 +207,17 @@ ClusterTime GroupMember::estimate_cluster_time() const {
 }
 
 SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {
-  return context_.get_latest_view().find_quorum_sequence_number([&](const ViewNode& node) {
+  const auto get_applied_value = [&](const ViewNode& node) -> std::uint64_t {
     const auto observation = context_.nodes.observe_node(node.id);
     if (!observation) {
-      return SequenceNumber{};
+      return 0;
     }
     const MemberStatus& status = *observation->status;
     return status.service.is_replacing_storage && node.id != context_.identity.node
-               ? status.durable_sequence_number
-               : status.service.applied_sequence_number;
-  });
+               ? status.durable_sequence_number.value
+               : status.service.applied_sequence_number.value;
+  };
+  return {Quorum::from_values(context_.get_latest_view(), get_applied_value).find_highest_value()};
 }
 
 SequenceNumber GroupMember::compute_stable_upper_bound() const {
@@ -200,15 +231,17 @@ SequenceNumber GroupMember::compute_stable_upper_bound() const {
   const auto get_upper_bound = [&](const ViewNode& node) {
     const auto observation = context_.nodes.observe_node(node.id);
     if (!observation || !node.is_voter || observation->status->incarnation != node.incarnation) {
-      return last_ordered_position.sequence_number;
+      return last_ordered_position.sequence_number.value;
     }
     // After a promise or a restart, a node no longer reports what it has acknowledged.
     return std::max(observation->acknowledged_position.sequence_number,
-                    observation->status->durable_sequence_number);
+                    observation->status->durable_sequence_number)
+        .value;
   };
-  return std::max(get_cluster_stable_sequence_number(),
-                  std::min(last_ordered_position.sequence_number,
-                           view.find_quorum_sequence_number(get_upper_bound)));
+  return std::max(
+      get_cluster_stable_sequence_number(),
+      std::min(last_ordered_position.sequence_number,
+               SequenceNumber{Quorum::from_values(view, get_upper_bound).find_highest_value()}));
 }
 
 bool GroupMember::can_rollback_lose_entry(SequenceNumber sequence_number) const {
@@ -220,10 +253,11 @@ bool GroupMember::can_rollback_lose_entry(SequenceNumber sequence_number) const 
   };
   const View& view = context_.get_latest_view();
   return std::ranges::any_of(view.nodes, [&](const ViewNode& rolled_back_node) {
-    return view.is_quorum([&](const ViewNode& node) {
+    const auto is_selected = [&](const ViewNode& node) {
       return node.id != context_.identity.node &&
              (node.id == rolled_back_node.id || may_lack_entry(node));
-    });
+    };
+    return Quorum::from_selection(view, is_selected).is_complete();
   });
 }
 
@@ -311,6 +345,7 @@ void GroupMember::detect_rollback(const PeerRecord& own_record, NodeId sender) {
   resign_role("its data directory was rolled back");
   context_.disk.replace_incarnation(generate_identifier<Incarnation>(context_.random));
   log_.discard_acknowledgement();
+  confirmation_.confirm_process("its incarnation is new");
 }
 
 bool GroupMember::detect_divergence(NodeId sender, const Heartbeat& heartbeat) {
@@ -362,6 +397,7 @@ void GroupMember::update_own_status() {
   const LogIndex& log = get_log();
   MemberStatus& own_status = context_.nodes.get_own_status();
   const MemberStatus previous = own_status;
+  confirmation_.update_confirmation();
   own_status = {
       .cluster_id = log.get_latest_view().cluster_id,
       .incarnation = state.incarnation,
@@ -383,24 +419,31 @@ void GroupMember::update_own_status() {
       .service = service_status_,
       .successor = handover_.get_successor(),
       .supported_cluster_version = latest_cluster_version,
+      .is_confirmed = is_confirmed(),
+      .file_nodes = is_confirmed() ? std::vector<NodeId>() : file_nodes_,
   };
   // A voter that is catching up acknowledges nothing new. Reported positions are exact only while
   // the stable one stands still.
   const bool is_stability_idle =
       context_.current_time - log_.get_stable_time() > context_.options.suspicion_timeout;
+  const auto has_promised = [&](const MemberStatus& status) {
+    return status.promised_epoch == state.promised_epoch;
+  };
+  const auto can_acknowledge = [&](const MemberStatus& status) {
+    return has_promised(status) && !status.is_disk_stalled &&
+           (!is_stability_idle ||
+            status.last_position.sequence_number >= get_stable_sequence_number());
+  };
   // Outdated reachability would make a minority serve clients.
   own_status.has_quorum =
       role_ == Role::sequencer && !failure_detector_.is_outdated() && !is_ordering_blocked_ &&
       log.contains({state.promised_epoch, get_stable_sequence_number()}) &&
-      context_.nodes.has_voter_quorum(log.get_latest_view(), [&](const MemberStatus& status) {
-        return status.promised_epoch == state.promised_epoch && !status.is_disk_stalled &&
-               (!is_stability_idle ||
-                status.last_position.sequence_number >= get_stable_sequence_number());
-      });
+      context_.nodes.collect_votes(log.get_latest_view(), can_acknowledge, has_promised)
+          .is_complete();
   const auto get_urgent_fields = [](const MemberStatus& status) {
     return std::tie(status.role, status.promised_epoch, status.durable_promised_epoch,
                     status.has_sequencer, status.is_starting, status.is_verified, status.has_quorum,
-                    status.successor, status.service.is_leaving);
+                    status.successor, status.service.is_leaving, status.is_confirmed);
   };
   if (get_urgent_fields(previous) != get_urgent_fields(own_status)) {
     context_.request_heartbeat();

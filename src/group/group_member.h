@@ -8,6 +8,7 @@
 
 #include <absl/status/status.h>
 
+#include "group/confirmation.h"
 #include "group/election.h"
 #include "group/failure_detector.h"
 #include "group/group_context.h"
@@ -32,10 +33,10 @@ class GroupMember {
 
   // Peers are never removed: a node outside the configuration may still hold the latest log.
   void add_peer(const std::string& node_name);
-  void set_file_nodes(const std::vector<NodeDescriptor>& nodes) {
-    election_.set_file_nodes(nodes);
-    membership_.set_file_nodes(nodes);
-  }
+  void set_file_nodes(const std::vector<NodeDescriptor>& nodes);
+  // Something outside the disk shows that it holds all of this incarnation's promises and
+  // acknowledgements. Until then, the restart rule of Quorum limits this node's vote.
+  void confirm_process(std::string_view reason);
   // Precondition: current_time never decreases. Every other call happens at this time.
   void advance_clock(MonotonicTime current_time, WallTime wall_time);
   // Acts on timeouts. Call it several times per heartbeat interval.
@@ -107,6 +108,13 @@ class GroupMember {
   [[nodiscard]] MonotonicTime get_last_quorum_time() const {
     return context_.last_quorum_time.value_or(MonotonicTime());
   }
+  [[nodiscard]] bool is_confirmed() const { return confirmation_.is_confirmed(); }
+  // Nullopt unless the process is confirmed. Store it in the runtime record before acting on the
+  // stable sequence number or on take_effects().
+  [[nodiscard]] std::optional<DurableProgress> get_confirmed_progress() const;
+  [[nodiscard]] const std::optional<QuorumWait>& get_quorum_wait() const {
+    return confirmation_.get_quorum_wait();
+  }
   [[nodiscard]] bool is_verified() const { return log_.is_verified(); }
   [[nodiscard]] bool is_disk_stalled() const {
     const GroupOptions& options = context_.options;
@@ -171,6 +179,7 @@ class GroupMember {
   GroupContext context_;
   FailureDetector failure_detector_{context_};
   ReplicatedLog log_;
+  Confirmation confirmation_{context_};
   Election election_{context_};
   Membership membership_{context_};
   HandoverPolicy handover_{context_};
@@ -183,6 +192,7 @@ class GroupMember {
   bool is_ordering_blocked_ = false;
   bool is_log_suspended_ = false;
 
+  std::vector<NodeId> file_nodes_;
   WallTime wall_time_;
   ServiceStatus service_status_;
   std::uint64_t heartbeat_counter_ = 0;

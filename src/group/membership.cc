@@ -50,7 +50,7 @@ void Membership::update_streams() {
   const SequenceNumber last_sequence_number = context_.get_last_position().sequence_number;
   for (const auto& [node, peer] : context_.nodes.get_peers()) {
     const MemberStatus& status = peer.get_status();
-    if (peer.is_reachable() && context_.get_latest_view().find_node(node) != nullptr &&
+    if (peer.is_reachable() && context_.get_latest_view().has_replica(node) &&
         status.last_position.sequence_number + context_.options.max_stream_lag_entry_count >=
             last_sequence_number &&
         !update_stream_pause(node, status.last_position.sequence_number)) {
@@ -101,8 +101,9 @@ SequenceNumber Membership::get_stream_start(NodeId node) const {
 
 absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescriptor>& nodes) const {
   const View& current = context_.get_latest_view();
-  if (proposed_nodes_ || current.configuration_sequence_number >
-                             context_.nodes.get_own_status().stable_sequence_number) {
+  if (proposed_nodes_ || !current.previous_nodes.empty() ||
+      current.configuration_sequence_number >
+          context_.nodes.get_own_status().stable_sequence_number) {
     return absl::UnavailableError("the previous configuration change is not stable yet");
   }
   View proposed = replace_configuration(current, nodes);
@@ -127,9 +128,19 @@ std::optional<Batch> Membership::take_view_change() {
   View view = context_.get_latest_view();
   view.reason.clear();
   if (proposed_nodes_) {
+    // Release 0.3.0 counts only the new configuration.
+    if (view.cluster_version >= ClusterVersion::v4) {
+      view.previous_nodes = view.nodes;
+    }
     view = replace_configuration(std::move(view), *std::exchange(proposed_nodes_, std::nullopt));
     view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
     view.reason = "configuration changed";
+  } else if (!view.previous_nodes.empty() &&
+             view.configuration_sequence_number <=
+                 context_.nodes.get_own_status().stable_sequence_number) {
+    view.previous_nodes.clear();
+    view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
+    view.reason = "configuration change completed";
   }
   update_view_nodes(view);
   raise_cluster_version(view);

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <optional>
 #include <variant>
+#include <vector>
 
 #include "common/cluster_version.h"
 #include "common/identifiers.h"
@@ -104,6 +105,8 @@ struct MemberStatus {
   ClusterVersion supported_cluster_version = ClusterVersion::v3;
   // The process is known to have forgotten no promise or acknowledgement that still matters.
   bool is_confirmed = false;
+  // The nodes in the configuration file of an unconfirmed process.
+  std::vector<NodeId> file_nodes;
 
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
@@ -161,7 +164,8 @@ struct Heartbeat {
     }
     has_tagged_fields = archive.has_trailing_fields(has_tagged_fields);
     if (has_tagged_fields) {
-      serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed));
+      serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed),
+                              tag_field<2>(status.file_nodes));
     }
   }
 };

@@ -35,12 +35,71 @@ std::optional<NodeTable::Observation> NodeTable::observe_node(NodeId node) const
                      peer->second.get_acknowledgement().position};
 }
 
-bool NodeTable::has_voter_quorum(const View& view, StatusPredicate predicate) const {
-  return view.is_quorum([&](const ViewNode& node) {
+bool NodeTable::is_reachable_with(NodeId node, StatusPredicate predicate) const {
+  const std::optional<Observation> observation = observe_node(node);
+  return observation && predicate(*observation->status);
+}
+
+VoteKind NodeTable::classify_vote(const View& view, NodeId node, const MemberStatus& status,
+                                  StatusPredicate has_answered) const {
+  // Release 0.3.0 does not report its restarts.
+  if (status.is_confirmed || status.supported_cluster_version < ClusterVersion::v4) {
+    return VoteKind::confirmed;
+  }
+  // No peer can vouch for a sole voter, but its disk may predate the other nodes in its file.
+  const bool is_exempt =
+      view.is_sole_voter(node) && std::ranges::all_of(status.file_nodes, [&](NodeId file_node) {
+        return file_node == node || is_reachable_with(file_node, has_answered);
+      });
+  return is_exempt ? VoteKind::confirmed : VoteKind::unconfirmed;
+}
+
+Quorum NodeTable::collect_votes(const View& view, StatusPredicate is_in_favor,
+                                StatusPredicate has_answered) const {
+  const auto get_vote = [&](const ViewNode& node) -> Vote {
     const std::optional<Observation> observation = observe_node(node.id);
-    return observation && node.is_voter && node.incarnation == observation->status->incarnation &&
-           predicate(*observation->status);
-  });
+    if (!observation) {
+      return {};
+    }
+    const MemberStatus& status = *observation->status;
+    if (!node.is_voter || node.incarnation != status.incarnation) {
+      return {has_answered(status) ? VoteKind::abstention : VoteKind::absent};
+    }
+    return {is_in_favor(status) ? classify_vote(view, node.id, status, has_answered)
+                                : VoteKind::absent};
+  };
+  return {view, get_vote};
+}
+
+Quorum NodeTable::collect_acknowledgements(const View& view, Epoch epoch,
+                                           const Acknowledgement& own_acknowledgement) const {
+  // A node that cannot vote may need hours for a snapshot, so its promise is its answer.
+  const auto has_answered = [&](const MemberStatus& status) {
+    return status.promised_epoch == epoch;
+  };
+  const auto get_vote = [&](const ViewNode& node) -> Vote {
+    const auto peer = peers_.find(node.id);
+    const bool is_peer = peer != peers_.end();
+    if (!is_peer && node.id != identity_.node) {
+      return {};
+    }
+    const MemberStatus& status = is_peer ? peer->second.get_status() : own_status_;
+    const Acknowledgement& acknowledgement =
+        is_peer ? peer->second.get_acknowledgement() : own_acknowledgement;
+    if (!node.is_voter || status.incarnation != node.incarnation) {
+      return {is_reachable_with(node.id, has_answered) ? VoteKind::abstention : VoteKind::absent};
+    }
+    if (acknowledgement.incarnation != node.incarnation ||
+        acknowledgement.position.epoch != epoch) {
+      return {};
+    }
+    // A confirmation in a later epoch does not cover an acknowledgement that may have broken a
+    // forgotten promise.
+    return {status.promised_epoch > epoch ? VoteKind::unconfirmed
+                                          : classify_vote(view, node.id, status, has_answered),
+            acknowledgement.position.sequence_number.value};
+  };
+  return {view, get_vote};
 }
 
 Duration NodeTable::compute_distance(const View& view) const {

@@ -7,7 +7,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "group/peer.h"
-#include "group/view.h"
+#include "group/quorum.h"
 
 namespace quorate {
 
@@ -48,8 +48,17 @@ class NodeTable {
 
   // Empty if the node is unreachable.
   [[nodiscard]] std::optional<Observation> observe_node(NodeId node) const;
-  // True if a quorum of `view` is reachable, has its voting incarnation and satisfies `predicate`.
-  [[nodiscard]] bool has_voter_quorum(const View& view, StatusPredicate predicate) const;
+  // A reachable node votes if it has its voting incarnation and satisfies `is_in_favor`. With
+  // another incarnation, it abstains if it satisfies `has_answered`.
+  [[nodiscard]] Quorum collect_votes(const View& view, StatusPredicate is_in_favor,
+                                     StatusPredicate has_answered) const;
+  [[nodiscard]] bool has_voter_quorum(const View& view, StatusPredicate predicate) const {
+    return collect_votes(view, predicate, predicate).is_complete();
+  }
+  // The values are the sequence numbers that the nodes, reachable or not, have acknowledged in
+  // `epoch`.
+  [[nodiscard]] Quorum collect_acknowledgements(const View& view, Epoch epoch,
+                                                const Acknowledgement& own_acknowledgement) const;
   // The sum of the round trips to the weighted nodes of `view`.
   [[nodiscard]] Duration compute_distance(const View& view) const;
   [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, WallTime own_time,
@@ -58,6 +67,10 @@ class NodeTable {
   void record_reference_time(const View& view, WallTime own_time, MonotonicTime current_time);
 
  private:
+  [[nodiscard]] bool is_reachable_with(NodeId node, StatusPredicate predicate) const;
+  // The kind of the vote that the process with `status` casts as a voter.
+  [[nodiscard]] VoteKind classify_vote(const View& view, NodeId node, const MemberStatus& status,
+                                       StatusPredicate has_answered) const;
   // Those of the reachable nodes with weight, sorted. Empty unless they are a majority.
   [[nodiscard]] std::vector<WallTime> list_clock_times(const View& view, WallTime own_time,
                                                        MonotonicTime current_time) const;

@@ -194,20 +194,10 @@ void ReplicatedLog::update_stability() {
     return;
   }
   const Epoch epoch = context_.get_promised_epoch();
-  const std::map<NodeId, Peer>& peers = context_.nodes.get_peers();
-  const auto get_acknowledged_sequence_number = [&](const ViewNode& node) {
-    const auto peer = peers.find(node.id);
-    const Acknowledgement& acknowledgement =
-        peer != peers.end()                 ? peer->second.get_acknowledgement()
-        : node.id == context_.identity.node ? acknowledgement_
-                                            : Acknowledgement{};
-    const bool is_counted = node.is_voter && acknowledgement.incarnation == node.incarnation &&
-                            acknowledgement.position.epoch == epoch;
-    return is_counted ? acknowledgement.position.sequence_number : SequenceNumber{};
-  };
-  const SequenceNumber acknowledged_sequence_number = std::min(
-      last_sequence_number,
-      context_.get_latest_view().find_quorum_sequence_number(get_acknowledged_sequence_number));
+  const Quorum quorum =
+      context_.nodes.collect_acknowledgements(context_.get_latest_view(), epoch, acknowledgement_);
+  const SequenceNumber acknowledged_sequence_number =
+      std::min(last_sequence_number, SequenceNumber{quorum.find_highest_value()});
   // Copies of an older epoch's entry count only together with this epoch's opening entry.
   if (context_.disk.get_log().contains({epoch, acknowledged_sequence_number})) {
     advance_stable_sequence_number(acknowledged_sequence_number);

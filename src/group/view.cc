@@ -1,8 +1,7 @@
 #include "group/view.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "common/codec.h"
+#include "group/quorum.h"
 
 namespace quorate {
 
@@ -17,6 +16,11 @@ void require_supported_cluster_version(ClusterVersion version) {
 const ViewNode* View::find_node(NodeId id) const {
   const auto node = std::ranges::find(nodes, id, &ViewNode::id);
   return node == nodes.end() ? nullptr : &*node;
+}
+
+const ViewNode* View::find_previous_node(NodeId id) const {
+  const auto node = std::ranges::find(previous_nodes, id, &ViewNode::id);
+  return node == previous_nodes.end() ? nullptr : &*node;
 }
 
 bool View::has_member(NodeId id, BootId boot) const {
@@ -34,58 +38,13 @@ bool View::has_weight(NodeId id) const {
   return node != nullptr && node->descriptor.weight > 0;
 }
 
-bool View::is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const {
-  std::uint64_t configured_weight = 0;
-  std::uint64_t configured_count = 0;
-  std::uint64_t selected_weight = 0;
-  std::uint64_t selected_count = 0;
-  for (const ViewNode& node : nodes) {
-    if (node.descriptor.weight == 0) {
-      continue;
-    }
-    configured_weight += node.descriptor.weight;
-    ++configured_count;
-    if (is_selected(node)) {
-      selected_weight += node.descriptor.weight;
-      ++selected_count;
-    }
-  }
-  return 2 * selected_weight > configured_weight && 2 * selected_count > configured_count;
-}
-
-std::uint64_t View::find_quorum_value(
-    absl::FunctionRef<std::uint64_t(const ViewNode&)> get_value) const {
-  absl::InlinedVector<std::uint64_t, max_weighted_node_count + 1> values;
-  for (const ViewNode& node : nodes) {
-    values.push_back(get_value(node));
-  }
-  std::uint64_t result = 0;
-  for (const std::uint64_t candidate : values) {
-    if (candidate > result && is_quorum([&](const ViewNode& node) {
-          return values[&node - nodes.data()] >= candidate;
-        })) {
-      result = candidate;
-    }
-  }
-  return result;
-}
-
-int View::count_tolerated_failures(absl::FunctionRef<bool(const ViewNode&)> is_available) const {
-  std::vector<const ViewNode*> survivors;
-  for (const ViewNode& node : nodes) {
-    if (is_available(node)) {
-      survivors.push_back(&node);
-    }
-  }
-  // Losing the heaviest nodes first is the worst case for both majorities.
-  std::ranges::sort(survivors, {}, [](const ViewNode* node) { return node->descriptor.weight; });
-  int failure_count = -1;
-  while (
-      is_quorum([&](const ViewNode& node) { return std::ranges::count(survivors, &node) > 0; })) {
-    survivors.pop_back();
-    ++failure_count;
-  }
-  return failure_count;
+bool View::is_sole_voter(NodeId id) const {
+  const auto has_only_weight = [&](const std::vector<ViewNode>& configuration) {
+    return !configuration.empty() && std::ranges::all_of(configuration, [&](const ViewNode& node) {
+      return (node.descriptor.weight > 0) == (node.id == id);
+    });
+  };
+  return has_only_weight(nodes) || has_only_weight(previous_nodes);
 }
 
 bool View::is_seed() const {
@@ -131,8 +90,8 @@ absl::Status validate_configuration_change(const View& current, const View& prop
       return current_node != nullptr &&
              ((subset >> (current_node - current.nodes.data())) & 1U) != 0;
     };
-    if (current.is_quorum(is_in_subset) &&
-        proposed.is_quorum([&](const ViewNode& node) { return !is_in_subset(node); })) {
+    if (Quorum::from_selection(current, is_in_subset).is_complete() &&
+        Quorum::from_selection(proposed, std::not_fn(is_in_subset)).is_complete()) {
       return absl::InvalidArgumentError(
           "a quorum of the current configuration and a quorum of the proposed one can be "
           "disjoint; change one node or one unit of weight at a time");
@@ -150,7 +109,12 @@ Batch encode_view_batch(const View& view, Epoch epoch, WallTime timestamp) {
 }
 
 View decode_view_batch(const Batch& batch) {
-  return decode<View>(batch.get_payload());
+  View view = decode<View>(batch.get_payload());
+  if (const std::size_t node_count = std::max(view.nodes.size(), view.previous_nodes.size());
+      node_count > max_weighted_node_count + 1) {
+    throw DecodeError(fmt::format("view_id={} has {} nodes", view.view_id, node_count));
+  }
+  return view;
 }
 
 }  // namespace quorate

@@ -6,12 +6,12 @@
 #include <string>
 #include <vector>
 
-#include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 
 #include "common/batch.h"
 #include "common/cluster_version.h"
 #include "common/identifiers.h"
+#include "common/tagged_fields.h"
 #include "group/epoch_history.h"
 
 namespace quorate {
@@ -62,7 +62,7 @@ struct View {
   // Counts view entries.
   std::uint64_t view_id = 0;
   SequenceNumber sequence_number;
-  // The last view entry that changed the nodes or their weights.
+  // The last view entry that started or ended a change of the nodes or their weights.
   SequenceNumber configuration_sequence_number;
   NodeId sequencer;
   std::vector<ViewNode> nodes;
@@ -72,28 +72,23 @@ struct View {
   ClusterVersion cluster_version = ClusterVersion::v1;
   // From cluster version 3 on.
   EpochHistory epoch_history;
+  // From cluster version 4 on, a configuration change takes two view entries. From the first until
+  // the second, these are the nodes before the change, and every decision needs their quorum too.
+  std::vector<ViewNode> previous_nodes;
 
   bool operator==(const View&) const = default;
   [[nodiscard]] const ViewNode* find_node(NodeId id) const;
+  [[nodiscard]] const ViewNode* find_previous_node(NodeId id) const;
+  // True if the node may receive the log: it is configured, or its removal is in progress.
+  [[nodiscard]] bool has_replica(NodeId id) const {
+    return find_node(id) != nullptr || find_previous_node(id) != nullptr;
+  }
   [[nodiscard]] bool has_member(NodeId id, BootId boot) const;
   [[nodiscard]] bool has_voter(NodeId id, Incarnation incarnation) const;
   // False for a learner, and for a node outside the configuration.
   [[nodiscard]] bool has_weight(NodeId id) const;
-  // True if the selected nodes hold a strict majority of the configured weight and of the
-  // configured nodes.
-  [[nodiscard]] bool is_quorum(absl::FunctionRef<bool(const ViewNode&)> is_selected) const;
-  // The highest value that a quorum has reached.
-  [[nodiscard]] std::uint64_t find_quorum_value(
-      absl::FunctionRef<std::uint64_t(const ViewNode&)> get_value) const;
-  [[nodiscard]] SequenceNumber find_quorum_sequence_number(
-      absl::FunctionRef<SequenceNumber(const ViewNode&)> get_sequence_number) const {
-    return {
-        find_quorum_value([&](const ViewNode& node) { return get_sequence_number(node).value; })};
-  }
-  // How many of the available nodes, whichever they are, can fail and leave a quorum. -1 if the
-  // available nodes are no quorum.
-  [[nodiscard]] int count_tolerated_failures(
-      absl::FunctionRef<bool(const ViewNode&)> is_available) const;
+  // True if no other node has weight, in the current or in the previous configuration.
+  [[nodiscard]] bool is_sole_voter(NodeId id) const;
   // A seed view starts a new cluster: it has no voters, so its first epoch needs every node.
   [[nodiscard]] bool is_seed() const;
 
@@ -109,6 +104,7 @@ struct View {
       for (ViewNode& node : nodes) {
         archive(node.index);
       }
+      serialize_trailing_tagged_fields(archive, tag_field<1>(previous_nodes));
     }
   }
 };

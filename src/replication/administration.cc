@@ -50,23 +50,23 @@ void Administration::change_configuration(Replica::ConfigurationEdit edit,
     callback(std::move(status));
     return;
   }
-  operations_.push_back({[this, last_sequence_number, nodes = std::move(nodes),
-                          epoch = group.get_promised_epoch()]() -> std::optional<absl::Status> {
-                           const View& view = applier_.get_view();
-                           if (view.configuration_sequence_number > last_sequence_number &&
-                               has_configuration(view, nodes)) {
-                             return absl::OkStatus();
-                           }
-                           if (applier_.get_state().position.epoch > epoch) {
-                             return absl::UnavailableError(
-                                 "the sequencer changed before the configuration did");
-                           }
-                           return std::nullopt;
-                         },
-                         compute_operation_deadline(),
-                         absl::DeadlineExceededError(
-                             "the configuration change is not stable, and may still become so"),
-                         std::move(callback)});
+  operations_.push_back(
+      {[this, last_sequence_number, nodes = std::move(nodes),
+        epoch = group.get_promised_epoch()]() -> std::optional<absl::Status> {
+         const View& view = applier_.get_view();
+         if (view.configuration_sequence_number > last_sequence_number &&
+             has_configuration(view, nodes)) {
+           return view.previous_nodes.empty() ? std::optional(absl::OkStatus()) : std::nullopt;
+         }
+         if (applier_.get_state().position.epoch > epoch) {
+           return absl::UnavailableError("the sequencer changed before the configuration did");
+         }
+         return std::nullopt;
+       },
+       compute_operation_deadline(),
+       absl::DeadlineExceededError(
+           "the configuration change is not stable, and may still become so"),
+       std::move(callback)});
 }
 
 void Administration::leave_group(StatusCallback callback) {

@@ -1,5 +1,6 @@
 #include "replication/cluster_load.h"
 
+#include "group/quorum.h"
 #include "group/view.h"
 
 namespace quorate {
@@ -36,14 +37,16 @@ ClusterLoad compute_cluster_load(const View& view, const std::map<NodeId, Member
                                  Duration max_lag) {
   ClusterLoad cluster;
   // Without a quorum, writes are refused for that reason.
-  if (!view.is_quorum([&](const ViewNode& node) { return members.contains(node.id); })) {
+  const auto is_member = [&](const ViewNode& node) { return members.contains(node.id); };
+  if (!Quorum::from_selection(view, is_member).is_complete()) {
     return cluster;
   }
   const auto find_quorum_capacity = [&](std::uint64_t NodeLoad::* capacity) {
-    return view.find_quorum_value([&](const ViewNode& node) {
+    const auto get_capacity = [&](const ViewNode& node) {
       const auto member = members.find(node.id);
       return member != members.end() ? member->second.load.*capacity : 0;
-    });
+    };
+    return Quorum::from_values(view, get_capacity).find_highest_value();
   };
   cluster.new_data_capacity = find_quorum_capacity(&NodeLoad::new_data_capacity);
   cluster.log_capacity = find_quorum_capacity(&NodeLoad::log_capacity);
@@ -64,7 +67,8 @@ ClusterLoad compute_cluster_load(const View& view, const std::map<NodeId, Member
     add_pressure(node.descriptor.name, member->second, max_lag, node_load);
     return node_load.pressure <= max_minority_pressure;
   };
-  if (cluster.pressure > max_minority_pressure && view.is_quorum(can_absorb_writes)) {
+  if (cluster.pressure > max_minority_pressure &&
+      Quorum::from_selection(view, can_absorb_writes).is_complete()) {
     cluster.pressure = max_minority_pressure;
   }
   return cluster;

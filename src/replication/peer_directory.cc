@@ -35,6 +35,11 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
       set_address(node.descriptor);
     }
   }
+  for (const ViewNode& node : view.previous_nodes) {
+    if (!peer_addresses_.contains(node.id)) {
+      set_address(node.descriptor);
+    }
+  }
   if (is_first_call) {
     std::ranges::for_each(parts_.options.nodes, set_address);
   }
@@ -45,7 +50,7 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   addresses.reserve(peer_addresses_.size());
   for (const auto& [id, address] : peer_addresses_) {
     // Only a synced node refuses removed nodes: an outdated view may lack one that a quorum needs.
-    if (!is_current || view.find_node(id) != nullptr || applied_view.find_node(id) != nullptr) {
+    if (!is_current || view.has_replica(id) || applied_view.has_replica(id)) {
       addresses.push_back(address);
     }
   }
@@ -83,7 +88,7 @@ void PeerDirectory::add_peer(const PeerAddress& address) {
 void PeerDirectory::forget_removed_peers(const View& applied_view) {
   for (const auto& [id, address] : peer_addresses_) {
     const bool is_configured =
-        addressed_view_.find_node(id) != nullptr || applied_view.find_node(id) != nullptr ||
+        addressed_view_.has_replica(id) || applied_view.has_replica(id) ||
         std::ranges::count(parts_.options.nodes, address.name, &NodeDescriptor::name) > 0;
     if (is_configured) {
       std::erase(peer_order_, id);

@@ -40,6 +40,26 @@ absl::StatusOr<DurableState> decode_durable_state(const std::string& metadata) {
   return decode<DurableState>(metadata);
 }
 
+enum class DiskAge : std::uint8_t { unknown, current, rolled_back };
+
+DiskAge compare_with_record(const DurableProgress& found,
+                            const std::optional<DurableProgress>& recorded) {
+  // An empty log has no cluster_id.
+  if (!recorded || recorded->incarnation != found.incarnation ||
+      (recorded->cluster_id && found.cluster_id && recorded->cluster_id != found.cluster_id)) {
+    return DiskAge::unknown;
+  }
+  if (found.promised_epoch >= recorded->promised_epoch &&
+      found.last_position >= recorded->last_position) {
+    return DiskAge::current;
+  }
+  spdlog::warn(
+      "the data directory was rolled back: the runtime record has promised_epoch={} "
+      "last_position={}, but it holds promised_epoch={} last_position={}; taking a new incarnation",
+      recorded->promised_epoch, recorded->last_position, found.promised_epoch, found.last_position);
+  return DiskAge::rolled_back;
+}
+
 }  // namespace
 
 bool contains_position(const LogState& state, LogPosition position) {
@@ -48,6 +68,7 @@ bool contains_position(const LogState& state, LogPosition position) {
 }
 
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
+                                           RuntimeRecord runtime_record,
                                            Incarnation new_incarnation) {
   const LogRecovery& recovery = log.get_recovery();
   absl::StatusOr<DurableState> state = decode_durable_state(recovery.metadata);
@@ -103,6 +124,8 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
 
   const DurableState stored_state = *state;
+  state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
+  std::string_view confirmation_reason = "its incarnation is new";
   if (recovery.condition != LogCondition::intact || !damage.empty() || !state->incarnation) {
     state->incarnation = new_incarnation;
     state->is_restored = recovery.condition == LogCondition::copied && damage.empty();
@@ -110,8 +133,24 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
       spdlog::warn("taking a new incarnation; this node votes again once it has caught up: {}",
                    damage.empty() ? recovery.description : damage);
     }
+  } else {
+    // A snapshot may have superseded a log that ends in a later, deposed epoch.
+    const DurableProgress found{index.get_latest_view().cluster_id, state->incarnation,
+                                state->promised_epoch,
+                                std::max(index.get_last_position(), log_state.last_position)};
+    switch (compare_with_record(found, runtime_record.read_progress())) {
+      case DiskAge::unknown:
+        confirmation_reason = {};
+        break;
+      case DiskAge::current:
+        confirmation_reason = "its disk has reached the runtime record";
+        break;
+      case DiskAge::rolled_back:
+        state->is_restored = true;
+        state->incarnation = new_incarnation;
+        break;
+    }
   }
-  state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
   SequenceNumber stable_sequence_number = applied.position.sequence_number;
   if (is_log_usable) {
     state->stable_position = start_position;
@@ -132,6 +171,12 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   if (*state != stored_state) {
     status = log.write_metadata(encode(*state));
   }
+  if (status.ok()) {
+    const DurableProgress progress{index.get_latest_view().cluster_id, state->incarnation,
+                                   state->promised_epoch, index.get_last_position()};
+    status = runtime_record.store_progress(confirmation_reason.empty() ? std::nullopt
+                                                                       : std::optional(progress));
+  }
   if (status.ok() && !is_log_usable) {
     status = log.reset(applied.position);
   } else if (status.ok() && index.get_last_position() != log_state.last_position) {
@@ -142,7 +187,8 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   spdlog::info("recovered: applied_position={} last_position={} promised_epoch={}",
                applied.position, index.get_last_position(), state->promised_epoch);
-  return RecoveredNode{*std::move(state), std::move(index), stable_sequence_number};
+  return RecoveredNode{*std::move(state), std::move(index), stable_sequence_number,
+                       confirmation_reason, std::move(runtime_record)};
 }
 
 }  // namespace quorate

@@ -4,6 +4,7 @@
 
 #include "group/durable_state.h"
 #include "group/log_index.h"
+#include "replication/runtime_record.h"
 
 namespace quorate {
 
@@ -15,6 +16,9 @@ struct RecoveredNode {
   DurableState state;
   LogIndex log;
   SequenceNumber stable_sequence_number;
+  // Why the process is confirmed from its start; empty if it is not.
+  std::string_view confirmation_reason;
+  RuntimeRecord runtime_record;
 };
 
 // True if `position` is the log's base or one of its entries. Comparing it with the last position
@@ -25,7 +29,9 @@ struct RecoveredNode {
 // Makes the log continue the storage's applied position, and reads the part that the storage lacks.
 // An intact log that starts after that position is kept, and the storage then awaits a checkpoint.
 // If the disk may have forgotten a promise or an acknowledgement, first stores `new_incarnation`.
+// Updates `runtime_record` if it confirms the process, and removes it otherwise.
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
+                                           RuntimeRecord runtime_record,
                                            Incarnation new_incarnation);
 
 }  // namespace quorate

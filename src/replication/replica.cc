@@ -12,7 +12,7 @@ namespace quorate {
 namespace {
 
 GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& environment,
-                       RecoveredNode recovered, std::mt19937_64& random) {
+                       RecoveredNode& recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
            .boot = generate_identifier<BootId>(random),
            .random_seed = random()},
@@ -44,7 +44,12 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                         [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
                   },
               .stop_replica = [this](absl::Status status) { stop_replica(std::move(status)); }},
-      group_(make_group(options, environment, std::move(recovered), random_)) {}
+      runtime_record_(std::move(recovered.runtime_record)),
+      group_(make_group(options, environment, recovered, random_)) {
+  if (!recovered.confirmation_reason.empty()) {
+    group_.confirm_process(recovered.confirmation_reason);
+  }
+}
 
 void Replica::Implementation::start() {
   group_.set_file_nodes(options_.nodes);
@@ -103,7 +108,9 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
     }
     // A removed node may neither write nor read. It is told so, because this node's view may be
     // the outdated one, and the sender then needs another donor.
-    const bool is_configured = group_.get_log().get_latest_view().find_node(sender) != nullptr;
+    const View& view = group_.get_log().get_latest_view();
+    const bool is_configured = view.find_node(sender) != nullptr;
+    const bool is_replica = view.has_replica(sender);
     std::visit(
         Overloaded{
             [](GroupMessage&) {},
@@ -125,14 +132,14 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
             },
             [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
             [&](FetchRequest& request) {
-              if (is_configured) {
+              if (is_replica) {
                 donor_.handle_request(sender, request);
               } else {
                 sender_.send_message(sender, FetchReply{.request = request, .is_refused = true});
               }
             },
             [&](ManifestRequest& request) {
-              if (is_configured && donor_.check_joiner_release(sender)) {
+              if (is_replica && donor_.check_joiner_release(sender)) {
                 donor_.handle_request(sender, request, applier_.get_sequence_number());
               } else {
                 sender_.send_message(sender, ManifestReply{});
@@ -162,6 +169,12 @@ void Replica::Implementation::run_step() {
     return;
   }
   read_clock();
+  // Before a client or a peer can learn of what the log has synced.
+  if (absl::Status status = runtime_record_.store_progress(group_.get_confirmed_progress());
+      !status.ok()) {
+    stop_replica(std::move(status));
+    return;
+  }
   applier_.apply_stable_batches();
   update_peers();
   update_sequencer();
@@ -304,7 +317,10 @@ absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& opt
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =
-      recover_node(environment.log, environment.storage, generate_identifier<Incarnation>(random));
+      recover_node(environment.log, environment.storage,
+                   RuntimeRecord(environment.runtime_directory, environment.kernel_boot_id,
+                                 make_node_id(options.node_name)),
+                   generate_identifier<Incarnation>(random));
   if (!recovered.ok()) {
     return recovered.status();
   }
@@ -398,6 +414,16 @@ void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callba
       [this, edit = std::move(edit), callback = std::move(callback)]() mutable {
         implementation_->administration_.change_configuration(std::move(edit), std::move(callback));
       });
+}
+
+void Replica::confirm_process(absl::AnyInvocable<void(bool)> callback) {
+  implementation_->thread_.post_event([this, callback = std::move(callback)]() mutable {
+    const bool was_confirmed = implementation_->group_.is_confirmed();
+    implementation_->group_.confirm_process("the operator attests that its disk was not restored");
+    implementation_->status_publisher_.publish_status(
+        implementation_->node_state_.get_reported_state());
+    callback(was_confirmed);
+  });
 }
 
 void Replica::leave_group(StatusCallback callback) {

@@ -16,6 +16,7 @@
 
 namespace quorate {
 
+class FileSystem;
 class Log;
 class Network;
 class Snapshot;
@@ -35,6 +36,9 @@ struct ReplicaEnvironment {
   Executor& background_executor;
   // Log eviction, and measuring the disk's free space and the storage's debt.
   Executor& maintenance_executor;
+  // For the RuntimeRecord. Without it, every start is unconfirmed.
+  FileSystem* runtime_directory = nullptr;
+  std::string kernel_boot_id;
 };
 
 using MarkerHandler =
@@ -121,6 +125,8 @@ class Replica {
   // a sequencer that first has to hand over because it loses its weight; retry on the current
   // sequencer. Add a node with weight 0, and raise that once the node is synced.
   void change_configuration(ConfigurationEdit edit, StatusCallback callback);
+  // Attests that the disk was not restored, which confirms this process under the restart rule.
+  void confirm_process(absl::AnyInvocable<void(bool was_confirmed)> callback);
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
   void leave_group(StatusCallback callback);

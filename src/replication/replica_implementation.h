@@ -54,6 +54,7 @@ class Replica::Implementation {
   const ReplicaOptions options_;
   const ReplicaEnvironment environment_;
   ProtocolThread thread_;
+  RuntimeRecord runtime_record_;
   GroupMember group_;
   MessageSender sender_{environment_.network, group_.get_identity().boot};
   BatchCache cache_{options_.batch_cache_byte_count};

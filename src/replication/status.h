@@ -9,6 +9,7 @@
 #include "common/identifiers.h"
 #include "common/time.h"
 #include "group/node_load.h"
+#include "group/quorum_wait.h"
 #include "group/view.h"
 #include "replication/commit_stages.h"
 
@@ -68,6 +69,9 @@ struct ReplicaStatus {
   BootId boot;
   Incarnation incarnation;
   bool is_sequencer = false;
+  // See Quorum.
+  bool is_confirmed = false;
+  std::optional<QuorumWait> quorum_wait;
   Epoch promised_epoch;
   // The latest view in this node's log; without nodes while uninitialized.
   View view;

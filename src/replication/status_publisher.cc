@@ -26,6 +26,8 @@ void StatusPublisher::publish_status(NodeState state) {
       .boot = group.get_identity().boot,
       .incarnation = group.get_incarnation(),
       .is_sequencer = group.get_role() == Role::sequencer,
+      .is_confirmed = group.is_confirmed(),
+      .quorum_wait = group.get_quorum_wait(),
       .promised_epoch = group.get_promised_epoch(),
       .view = log.get_latest_view(),
       .first_retained_sequence_number = log.get_base_position().sequence_number + 1,

@@ -78,7 +78,8 @@ bool TransferProgress::is_needed_for_quorum() const {
            peer->second.get_status().service.is_synced &&
            !peer->second.get_status().is_disk_stalled;
   };
-  return view.nodes.empty() ? !group.has_quorum() : !view.is_quorum(is_synced_peer);
+  return view.nodes.empty() ? !group.has_quorum()
+                            : !Quorum::from_selection(view, is_synced_peer).is_complete();
 }
 
 }  // namespace quorate

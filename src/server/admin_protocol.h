@@ -131,9 +131,16 @@ struct ResumeExpiryRequest : EmptyMessage {
   using Response = bool;
 };
 
-using AdminRequest = std::variant<StatusRequest, InitializeRequest, StartVerifyRequest,
-                                  ChecksumRequest, ChangeNodeRequest, ReloadCertificatesRequest,
-                                  BeginBackupRequest, ReadBackupRequest, ReadLogRequest,
-                                  BarrierRequest, ResetPasswordRequest, ResumeExpiryRequest>;
+// The operator attests that the node's disk was not restored. The response is whether the node was
+// already confirmed.
+struct ConfirmNodeRequest : EmptyMessage {
+  using Response = bool;
+};
+
+using AdminRequest =
+    std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
+                 ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
+                 ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest,
+                 ResumeExpiryRequest, ConfirmNodeRequest>;
 
 }  // namespace quorate

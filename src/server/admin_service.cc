@@ -198,6 +198,13 @@ void AdminService::serve_request(const ChangeNodeRequest& request, AdminResponde
       });
 }
 
+void AdminService::serve_request(const ConfirmNodeRequest& /*request*/,
+                                 AdminResponder responder) const {
+  node_.replica.confirm_process([responder = std::move(responder)](bool was_confirmed) mutable {
+    responder(encode(was_confirmed));
+  });
+}
+
 void AdminService::serve_request(const ReloadCertificatesRequest& /*request*/,
                                  AdminResponder responder) {
   run_blocking(std::move(responder), [this] { return reload_credentials(node_.credentials); });

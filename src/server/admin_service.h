@@ -45,6 +45,7 @@ class AdminService {
   void serve_request(const StartVerifyRequest& request, AdminResponder responder) const;
   void serve_request(const ChecksumRequest& request, AdminResponder responder) const;
   void serve_request(const ChangeNodeRequest& request, AdminResponder responder) const;
+  void serve_request(const ConfirmNodeRequest& request, AdminResponder responder) const;
   void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
   void serve_request(const BeginBackupRequest& request, const AdminConnectionToken& connection,
                      AdminResponder responder);

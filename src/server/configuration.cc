@@ -223,6 +223,10 @@ void check_conflicts(const TableReader& reader, const std::vector<NodeConfigurat
     if (&other != &node && other.data_directory == node.data_directory) {
       reader.reject_value("data_directory", fmt::format("already used by node {}", other.name));
     }
+    if (&other != &node && !node.runtime_directory.empty() &&
+        other.runtime_directory == node.runtime_directory) {
+      reader.reject_value("runtime_directory", fmt::format("already used by node {}", other.name));
+    }
     for (const auto& [key, member] : addresses) {
       for (const auto& [other_key, other_member] : addresses) {
         if (&(node.*member) != &(other.*other_member) &&
@@ -244,6 +248,7 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   reader.read_address("sql_address", node.sql_address);
   reader.read_address("http_address", node.http_address);
   reader.read_path("data_directory", node.data_directory);
+  reader.read_path("runtime_directory", node.runtime_directory);
   read_host_names(reader, node.host_names);
   read_settings(reader, node.settings);
   reader.check_keys(

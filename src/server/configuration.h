@@ -40,6 +40,8 @@ struct NodeConfiguration {
   HostAndPort sql_address;
   HostAndPort http_address;
   std::filesystem::path data_directory;
+  // Empty selects the default, which depends on the host and the user.
+  std::filesystem::path runtime_directory;
   // Further names for the node's certificate.
   std::vector<std::string> host_names;
   NodeSettings settings;

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "group/quorum.h"
 #include "server/node_report.h"
 
 namespace quorate {
@@ -74,15 +75,24 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
   metrics.add_value("quorate_epoch", "Epoch of the last entry", status.last_position.epoch.value);
   metrics.add_value("quorate_configured_nodes", "Nodes in the configuration",
                     status.view.nodes.size());
+  const auto is_member = [](const ViewNode& node) { return static_cast<bool>(node.member_boot); };
   metrics.add_value("quorate_member_nodes", "Members of the latest view",
-                    std::ranges::count_if(status.view.nodes, [](const ViewNode& node) {
-                      return static_cast<bool>(node.member_boot);
-                    }));
+                    std::ranges::count_if(status.view.nodes, is_member));
   metrics.add_value("quorate_tolerated_failures",
                     "Members of the latest view that can fail, whichever they are, without "
                     "stopping writes",
-                    status.view.count_tolerated_failures(
-                        [](const ViewNode& node) { return static_cast<bool>(node.member_boot); }));
+                    Quorum::from_selection(status.view, is_member).count_tolerated_failures());
+  metrics.add_value("quorate_is_confirmed", "1 once this process is known not to have an old disk",
+                    status.is_confirmed);
+  metrics.add_value("quorate_quorum_waiting",
+                    "1 while a bare quorum waits because a node is unconfirmed",
+                    status.quorum_wait.has_value());
+  if (const std::optional<QuorumWait>& wait = status.quorum_wait) {
+    metrics.add_value(
+        "quorate_quorum_wait_info", "The nodes that a bare quorum waits for", 1,
+        {{"absent_nodes", fmt::to_string(fmt::join(wait->absent_node_names, ","))},
+         {"unconfirmed_nodes", fmt::to_string(fmt::join(wait->unconfirmed_node_names, ","))}});
+  }
   metrics.add_value("quorate_durable_sequence_number", "Last entry synced to this node's log",
                     status.durable_sequence_number.value);
   metrics.add_value("quorate_stable_sequence_number", "Last entry known durable on a quorum",

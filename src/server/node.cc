@@ -5,9 +5,11 @@
 #include <spdlog/spdlog.h>
 
 #include "common/random.h"
+#include "group/quorum.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
+#include "server/runtime_directory.h"
 
 namespace quorate {
 namespace {
@@ -26,7 +28,8 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
       request_restart_(std::move(request_restart)),
       credentials_(require_value(TlsCredentials::load(
           get_node_credential_files(configuration.credentials_directory, node.name)))),
-      data_directory_(configuration, node) {
+      data_directory_(configuration, node),
+      runtime_directory_(open_runtime_directory(node)) {
   spdlog::info("starting: version={} node={} memory_budget={} sql_thread_count={}", QUORATE_VERSION,
                node.name, resources_.memory_budget, resources_.sql_thread_count);
   try {
@@ -88,7 +91,7 @@ void Node::handle_storage_damage() {
   const std::size_t synced_count = std::ranges::count_if(status.view.nodes, is_synced_peer);
   const bool are_all_peers_synced =
       synced_count > 0 && synced_count + 1 == status.view.nodes.size();
-  if ((are_all_peers_synced || status.view.is_quorum(is_synced_peer)) &&
+  if ((are_all_peers_synced || Quorum::from_selection(status.view, is_synced_peer).is_complete()) &&
       !is_damaged_.exchange(true)) {
     request_restart_();
   }
@@ -175,7 +178,9 @@ void Node::open_replica() {
                                           .log_executor = log_thread_,
                                           .apply_executor = apply_thread_,
                                           .background_executor = background_thread_,
-                                          .maintenance_executor = maintenance_thread_},
+                                          .maintenance_executor = maintenance_thread_,
+                                          .runtime_directory = runtime_directory_.get(),
+                                          .kernel_boot_id = read_kernel_boot_id()},
                                          std::move(hooks)));
 }
 

@@ -56,6 +56,7 @@ class Node {
   ThreadWatchdog thread_watchdog_;
   std::shared_ptr<TlsCredentials> credentials_;
   DataDirectory data_directory_;
+  std::unique_ptr<FileSystem> runtime_directory_;
   EpollLoop protocol_thread_{"protocol"};
   WorkerThread log_thread_{"log"};
   WorkerThread apply_thread_{"apply"};

@@ -23,6 +23,15 @@ Json describe_transfer(const std::optional<TransferStatus>& transfer) {
                                     : Json()}};
 }
 
+Json describe_quorum_wait(const std::optional<QuorumWait>& wait) {
+  if (!wait) {
+    return nullptr;
+  }
+  return {{"absent_nodes", wait->absent_node_names},
+          {"unconfirmed_nodes", wait->unconfirmed_node_names},
+          {"message", wait->format_message()}};
+}
+
 Json describe_admission(const AdmissionStatistics& admission) {
   return {{"pressure", admission.load.pressure},
           {"limiting_node", admission.load.limiting_node},
@@ -113,6 +122,8 @@ std::string format_status_json(const NodeReport& report) {
       {"cluster_version", fmt::underlying(status.view.cluster_version)},
       {"state", get_state_name(status.state)},
       {"is_sequencer", status.is_sequencer},
+      {"is_confirmed", status.is_confirmed},
+      {"quorum_wait", describe_quorum_wait(status.quorum_wait)},
       {"epoch", status.last_position.epoch.value},
       {"view_id", status.view.view_id},
       {"view_reason", status.view.reason},

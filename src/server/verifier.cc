@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "group/quorum.h"
 #include "server/errors.h"
 #include "sql/ddl/node_schema_service.h"
 
@@ -239,7 +240,7 @@ void Verifier::record_result(std::uint64_t comparison_id, const std::string& nod
       return iterator != results.end() && iterator->second.has_same_data(candidate);
     };
     if (comparison->is_decided || candidate.sequence_number != own_result.sequence_number ||
-        !view.is_quorum(agrees)) {
+        !Quorum::from_selection(view, agrees).is_complete()) {
       continue;
     }
     comparison->is_decided = true;

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import psycopg
+from runtime_records import create_runtime_parent
 from thread_stacks import save_stacks_if_unresponsive
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -41,6 +42,8 @@ _CRASH_MARKERS = ("Sanitizer:", "runtime error:", "assertion", "terminate called
 _MAX_CRASH_REPORT_LINE_COUNT = 150
 
 T = TypeVar("T")
+
+create_runtime_parent()
 
 
 def wait_until(condition: Callable[[], T], description: str, timeout: float = DEFAULT_TIMEOUT) -> T:

@@ -191,6 +191,7 @@ end:
        read_kinds(epoch, epochs[epoch].stable_length);
        is_complete = has_kind(STARTS_CHANGE);
        order_entry_once(ENDS_CHANGE, is_complete) }
+  :: d_step { epochs[epoch].is_open && phase == confirmed -> update_stability(epoch); skip }
   :: d_step { can_order && phase == unconfirmed -> order_entry_once(ADMITS_NEW_BOOT, true) }
   od
 }

@@ -34,6 +34,7 @@ void ClusterOperator::supervise_nodes() {
   const View& view = environment_.model.get_decided_view();
   for (const std::size_t index : list_node_indexes(provisioned_nodes_)) {
     SimulatedNode& node = *nodes_[index];
+    rolled_back_nodes_[index] = rolled_back_nodes_[index] && !node.is_synced();
     if (!node.is_running() && scheduler.get_time() >= restart_times_[index]) {
       node.start(make_configuration_file(index));
     } else if (recovering_nodes_[index] && node.is_synced()) {
@@ -91,18 +92,18 @@ void ClusterOperator::record_disk_loss(std::size_t node_index) {
   recovering_nodes_.set(node_index);
 }
 
-bool ClusterOperator::is_any_node_recovering() const {
+bool ClusterOperator::is_any_node_recovering(NodeSet nodes) const {
   return std::ranges::any_of(environment_.model.list_possible_configurations(),
                              [&](const Configuration& configuration) {
-                               return (configuration.nodes & recovering_nodes_).any();
+                               return (configuration.nodes & recovering_nodes_ & nodes).any();
                              });
 }
 
-bool ClusterOperator::is_voting_quorum(NodeSet nodes) const {
+bool ClusterOperator::is_voting_quorum(NodeSet nodes, NodeSet unconfirmed_nodes) const {
   const auto configurations = environment_.model.list_possible_configurations();
   return !configurations.empty() &&
          std::ranges::all_of(configurations, [&](const Configuration& configuration) {
-           return configuration.is_quorum(nodes & ~recovering_nodes_);
+           return configuration.is_quorum(nodes & ~recovering_nodes_, unconfirmed_nodes);
          });
 }
 

@@ -27,6 +27,9 @@ class ClusterOperator {
 
   // Call when the node's disk may have forgotten something.
   void record_disk_loss(std::size_t node_index);
+  // Call it too if the disk was rolled back in place, which nothing on the node may reveal.
+  void record_rollback(std::size_t node_index) { rolled_back_nodes_.set(node_index); }
+  [[nodiscard]] NodeSet get_rolled_back_nodes() const { return rolled_back_nodes_; }
   // The node may find out at any later time that this disk is damaged or rolled back, so it does
   // not count as recovered while it has this incarnation.
   void record_faulty_incarnation(Incarnation incarnation) {
@@ -34,8 +37,8 @@ class ClusterOperator {
   }
   // True if `nodes`, without those that are recovering from a disk loss, are a quorum of every
   // configuration that may take effect.
-  [[nodiscard]] bool is_voting_quorum(NodeSet nodes) const;
-  [[nodiscard]] bool is_any_node_recovering() const;
+  [[nodiscard]] bool is_voting_quorum(NodeSet nodes, NodeSet unconfirmed_nodes = {}) const;
+  [[nodiscard]] bool is_any_node_recovering(NodeSet nodes = NodeSet().set()) const;
   [[nodiscard]] NodeSet get_configured_nodes() const;
   [[nodiscard]] NodeSet get_recovering_nodes() const { return recovering_nodes_; }
   // The nodes that have ever been started.
@@ -53,6 +56,8 @@ class ClusterOperator {
   NodeSet provisioned_nodes_;
   // Until a node is a voter, and synced, on its current disk.
   NodeSet recovering_nodes_;
+  // Until a node is synced.
+  NodeSet rolled_back_nodes_;
   std::set<Incarnation> faulty_incarnations_;
   std::array<Duration, max_node_count> restart_times_{};
   Duration next_initialization_time_{0};

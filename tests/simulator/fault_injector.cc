@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "group/durable_state.h"
-#include "replication/batch_replay.h"
 #include "replication/recovery.h"
 
 namespace quorate::simulation {
@@ -15,7 +14,6 @@ using namespace std::chrono_literals;
 struct LogContents {
   DurableState durable_state;
   LogState log_state;
-  std::optional<Batch> last_view_batch;
 };
 
 LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
@@ -23,18 +21,7 @@ LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
   directory.restore_contents(files);
   const auto log = Log::open(directory).value();
   const std::string& metadata = log->get_recovery().metadata;
-  LogContents contents{metadata.empty() ? DurableState{} : decode<DurableState>(metadata),
-                       log->get_state()};
-  SequenceNumber last = contents.log_state.base_position.sequence_number;
-  for (absl::StatusOr<SharedBytes> bytes; (bytes = log->read(last + 1, 1 << 20)).ok();) {
-    for (const Batch& batch : parse_batches(*bytes)) {
-      last = batch.get_last_position().sequence_number;
-      if (batch.get_header().kind == BatchKind::view) {
-        contents.last_view_batch = batch;
-      }
-    }
-  }
-  return contents;
+  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata), log->get_state()};
 }
 
 }  // namespace
@@ -166,6 +153,9 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
       return degrade_network();
     case FaultKind::wrong_clock:
       return set_wrong_clock();
+    case FaultKind::runtime_directory_error:
+      spdlog::info("simulator: fail_runtime_directory node=n{}", node.get_index());
+      return node.fail_runtime_directory();
     case FaultKind::configuration_change:
       return operator_.change_configuration();
     case FaultKind::damaged_storage:
@@ -220,8 +210,10 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   if (!has_cluster || (!loses_any_disk_ && !operator_.is_voting_quorum(~NodeSet().set(index)))) {
     return;
   }
-  if (kind == FaultKind::rolled_back_disk &&
-      ((!loses_any_disk_ && !has_surviving_peer(index)) || !is_rollback_detectable(index))) {
+  // The fault model excludes a rollback in place while another disk lacks data.
+  const NodeSet other_nodes = ~NodeSet().set(index);
+  if ((operator_.get_rolled_back_nodes() & other_nodes).any() ||
+      (kind == FaultKind::rolled_back_disk && operator_.is_any_node_recovering(other_nodes))) {
     return;
   }
   if (kind != FaultKind::damaged_disk || random.draw_percent(70)) {
@@ -230,6 +222,12 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   operator_.record_disk_loss(index);
   if (kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk) {
     restore_backup(node, kind == FaultKind::rolled_back_disk);
+    if (kind == FaultKind::rolled_back_disk) {
+      operator_.record_rollback(index);
+    }
+    if (random.draw_percent(60)) {
+      node.reboot_host();
+    }
   } else if (kind == FaultKind::damaged_disk) {
     damage_log(node);
   } else if (const std::uint64_t choice = random.draw_below(10); choice == 0) {
@@ -255,8 +253,7 @@ void FaultInjector::damage_storage(SimulatedNode& node) {
 void FaultInjector::lose_storage(SimulatedNode& node) {
   crash_node(node, false);
   Disk& disk = node.get_disk();
-  const auto [state, log_state, view_batch] =
-      inspect_log(disk.log_directory->copy_durable_contents());
+  const auto [state, log_state] = inspect_log(disk.log_directory->copy_durable_contents());
   const auto can_donate = [&](std::size_t index) {
     return nodes_[index]->get_disk().storage->get_flushed_position() >= log_state.base_position;
   };
@@ -284,38 +281,6 @@ void FaultInjector::copy_all_disks() {
   }
 }
 
-// If every node of the backup's own configuration is rolled back in place, that old cluster starts
-// again.
-bool FaultInjector::has_surviving_peer(std::size_t node_index) const {
-  const Backup& backup = *backups_[node_index];
-  const std::optional<Batch> view_batch = inspect_log(backup.log_files).last_view_batch;
-  const View view = view_batch ? decode_view_batch(*view_batch)
-                               : decode_applied_view(backup.storage->get_applied_state());
-  return view.nodes.empty() || (Configuration::from_view(view).nodes.reset(node_index) &
-                                ~operator_.get_recovering_nodes())
-                                   .any();
-}
-
-// A rollback that keeps the files' identities is promised to be detected only if the peers have
-// durably recorded a later state of that disk.
-bool FaultInjector::is_rollback_detectable(std::size_t node_index) const {
-  const auto [backup_state, backup_log, view_batch] = inspect_log(backups_[node_index]->log_files);
-  const SequenceNumber backup_end = backup_log.last_position.sequence_number;
-  const NodeId id = make_node_id(get_node_name(node_index));
-  return std::ranges::all_of(list_node_indexes(operator_.get_provisioned_nodes()), [&](std::size_t
-                                                                                           index) {
-    const PeerRecord record =
-        inspect_log(nodes_[index]->get_disk().log_directory->copy_durable_contents())
-            .durable_state.peer_records[id];
-    return index == node_index ||
-           (record.incarnation == backup_state.incarnation &&
-            record.held_sequence_number >
-                std::max(
-                    backup_end,
-                    backups_[node_index]->storage->get_applied_state().position.sequence_number));
-  });
-}
-
 void FaultInjector::back_up_disk(const SimulatedNode& node) {
   spdlog::info("simulator: back_up node=n{}", node.get_index());
   const Disk& disk = node.get_disk();
@@ -339,6 +304,7 @@ void FaultInjector::restore_all_disks(bool keeps_identity, NodeSet skipped_nodes
   for (const std::size_t index :
        list_node_indexes(operator_.get_provisioned_nodes() & ~skipped_nodes)) {
     nodes_[index]->crash(false);
+    nodes_[index]->reboot_host();
     restore_backup(*nodes_[index], keeps_identity);
     // A heartbeat in flight would expose the rollback to some nodes, which then wait for the rest.
     operator_.set_restart_time(index, environment_.scheduler.get_time() + 1s);

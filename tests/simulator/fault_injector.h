@@ -51,8 +51,6 @@ class FaultInjector {
   void damage_storage(SimulatedNode& node);
   void lose_storage(SimulatedNode& node);
   void copy_all_disks();
-  [[nodiscard]] bool has_surviving_peer(std::size_t node_index) const;
-  [[nodiscard]] bool is_rollback_detectable(std::size_t node_index) const;
   void back_up_disk(const SimulatedNode& node);
   void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -36,8 +38,12 @@ inline std::vector<std::size_t> list_node_indexes(NodeSet nodes) {
 
 // The quorum rule is written again here, so that the model does not rely on the code under test.
 struct Configuration {
+  using Weights = std::array<std::uint32_t, max_node_count>;
+
   NodeSet nodes;
-  std::array<std::uint32_t, max_node_count> weights{};
+  Weights weights{};
+  // While a change is in progress.
+  std::optional<Weights> previous_weights;
 
   static Configuration from_view(const View& view) {
     Configuration configuration;
@@ -46,10 +52,28 @@ struct Configuration {
       configuration.nodes.set(index);
       configuration.weights[index] = node.descriptor.weight;
     }
+    if (!view.previous_nodes.empty()) {
+      configuration.previous_weights = from_view({.nodes = view.previous_nodes}).weights;
+    }
     return configuration;
   }
 
-  [[nodiscard]] bool is_quorum(NodeSet selected) const {
+  [[nodiscard]] bool is_quorum(NodeSet selected, NodeSet unconfirmed = {},
+                               bool exempts_sole_voter = false) const {
+    const auto is_quorum_of = [&](const Weights& counted_weights) {
+      const auto could_decide_with_absent_nodes = [&](std::size_t index) {
+        const bool is_sole_voter = is_majority(counted_weights, NodeSet().set(index));
+        return !(is_sole_voter && exempts_sole_voter) &&
+               is_majority(counted_weights, (~selected).set(index));
+      };
+      return is_majority(counted_weights, selected) &&
+             std::ranges::none_of(list_node_indexes(selected & unconfirmed),
+                                  could_decide_with_absent_nodes);
+    };
+    return is_quorum_of(weights) && (!previous_weights || is_quorum_of(*previous_weights));
+  }
+
+  [[nodiscard]] static bool is_majority(const Weights& weights, NodeSet selected) {
     std::int64_t weight_margin = 0;
     std::int64_t count_margin = 0;
     for (std::size_t index = 0; index < max_node_count; ++index) {

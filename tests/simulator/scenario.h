@@ -30,6 +30,7 @@ enum class FaultKind : std::uint8_t {
   flapping,
   degraded_network,
   wrong_clock,
+  runtime_directory_error,
   configuration_change,
   // The `mixed` scenario draws only the kinds above.
   damaged_storage,

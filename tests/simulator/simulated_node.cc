@@ -146,7 +146,7 @@ absl::Status SimulatedNode::open_replica() {
       options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_thread, *process.apply_thread, *process.background_thread,
-       *process.maintenance_thread},
+       *process.maintenance_thread, &runtime_directory_, fmt::to_string(reboot_count_)},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
        .abandon_waits = [this] { process_->lock_client->abandon_waiting_requests(); },
@@ -170,9 +170,9 @@ absl::Status SimulatedNode::open_replica() {
 
 void SimulatedNode::handle_fatal_error(const absl::Status& status) {
   spdlog::info("simulator: fatal error: {}", status.ToString());
-  QUORATE_EXPECT(
-      disk_.log_directory->has_failed() || process_->has_seen_full_disk || is_disk_damaged_,
-      "progress", "n{} stops without a disk fault: {}", index_, status.ToString());
+  QUORATE_EXPECT(disk_.log_directory->has_failed() || runtime_directory_.has_failed() ||
+                     process_->has_seen_full_disk || is_disk_damaged_,
+                 "progress", "n{} stops without a disk fault: {}", index_, status.ToString());
   Scheduler& scheduler = environment_.scheduler;
   scheduler.schedule(draw_duration(scheduler.get_random(), 0ms, 20ms),
                      [this, generation = generation_] {
@@ -188,6 +188,7 @@ void SimulatedNode::handle_state_change(NodeState state) {
   if (state != NodeState::synced) {
     return;
   }
+  must_be_confirmed_ = true;
   const auto snapshot = disk_.storage->get_snapshot();
   QUORATE_EXPECT(snapshot->get_sequence_number() >= process_->acknowledged_at_start, "P5",
                  "n{} is synced at entry {}, but entry {} was acknowledged before it started",
@@ -220,9 +221,35 @@ void SimulatedNode::crash(bool loses_power) {
   is_paused_ = false;
   disk_.table_files->crash(*disk_.storage, loses_power);
   disk_.log_directory->clear_failure();
+  runtime_directory_.clear_failure();
   if (loses_power) {
     disk_.log_directory->lose_power();
+    reboot_host();
   }
+  must_be_confirmed_ &= !is_runtime_directory_full_;
+}
+
+void SimulatedNode::reboot_host() {
+  ++reboot_count_;
+  must_be_confirmed_ = is_runtime_directory_full_ = false;
+  runtime_directory_.restore_contents({});
+  runtime_directory_.set_capacity(disk_capacity);
+}
+
+void SimulatedNode::confirm_process() {
+  if (is_running()) {
+    get_replica().confirm_process([this](bool) { must_be_confirmed_ = true; });
+  }
+}
+
+void SimulatedNode::fail_runtime_directory() {
+  if (environment_.scheduler.get_random().draw_percent(60)) {
+    runtime_directory_.fail_after(0);
+    return;
+  }
+  is_runtime_directory_full_ = true;
+  must_be_confirmed_ &= is_running();
+  runtime_directory_.set_capacity(0);
 }
 
 void SimulatedNode::set_paused(bool is_paused) {
@@ -261,9 +288,10 @@ void SimulatedNode::fail_disk_after(std::uint64_t operation_count) {
 }
 
 void SimulatedNode::clear_faults() {
-  if (disk_.log_directory->has_failed()) {
+  if (disk_.log_directory->has_failed() || runtime_directory_.has_failed()) {
     crash(true);
   }
+  runtime_directory_.clear_failure();
   disk_.log_directory->clear_failure();
   transfer_error_percent_ = 0;
   set_paused(false);

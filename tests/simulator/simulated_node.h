@@ -40,8 +40,10 @@ class SimulatedNode {
 
   // `configuration` is the configuration file. The process may exit at once if a disk fault is set.
   void start(const Configuration& configuration);
-  // Ends the process. Without a power loss, the page cache survives.
+  // Ends the process. Without a power loss, the page cache and the runtime directory survive.
   void crash(bool loses_power);
+  // An orderly reboot, which keeps all writes. Precondition: !is_running().
+  void reboot_host();
   void set_paused(bool is_paused);
   // Blocks every thread that uses the disk, or a random one of them.
   void set_disk_hung(bool is_hung);
@@ -66,6 +68,12 @@ class SimulatedNode {
   // Where one rollback could hide the commit from a quorum, this disk must record it as stable.
   void check_stable_position(SequenceNumber acknowledged_sequence_number) const;
   [[nodiscard]] bool is_synced() const;
+  // True if the product must count the node as confirmed, after a start if it is not running.
+  [[nodiscard]] bool must_be_confirmed() const { return must_be_confirmed_; }
+  // `quorate node confirm`. Does nothing unless the node is running.
+  void confirm_process();
+  // Fills it until the next reboot, or fails all of its modifications until the process ends.
+  void fail_runtime_directory();
   // Counts starts and crashes, so that a scheduled event can tell whether its process has ended.
   [[nodiscard]] std::uint64_t get_generation() const { return generation_; }
   [[nodiscard]] std::uint64_t get_state_change_count() const { return state_change_count_; }
@@ -86,6 +94,10 @@ class SimulatedNode {
   std::size_t index_;
   std::uint64_t transfer_error_percent_;
   Disk disk_;
+  SimulatedFileSystem runtime_directory_{0};
+  std::uint64_t reboot_count_ = 0;
+  bool is_runtime_directory_full_ = false;
+  bool must_be_confirmed_ = false;
   std::unique_ptr<Process> process_;
   std::uint64_t generation_ = 0;
   std::uint64_t state_change_count_ = 0;

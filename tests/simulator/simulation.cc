@@ -108,19 +108,42 @@ class Simulation {
   // With a repaired quorum the cluster must commit, whatever the other nodes do. The simulated
   // network does not relay, so a node of that quorum may be cut off from a working sequencer.
   // Unless the links allow that, each of them must commit.
+  // The operator confirms a node only while the restart rule requires that.
   void check_quorum_progress() {
+    Random& random = scheduler_.get_random();
     const auto configured = list_node_indexes(operator_.get_configured_nodes());
+    const NodeSet unconfirmed = random.draw_percent(50) ? find_unconfirmed_nodes() : NodeSet();
     NodeSet quorum;
-    for (int attempt = 0; attempt < 30 && !operator_.is_voting_quorum(quorum); ++attempt) {
-      quorum.set(scheduler_.get_random().draw_element(configured));
+    for (int attempt = 0; attempt < 30 && !operator_.is_voting_quorum(quorum, unconfirmed);
+         ++attempt) {
+      quorum.set(random.draw_element(configured));
     }
-    if (scheduler_.get_random().draw_percent(40) && operator_.is_voting_quorum(quorum)) {
-      fault_injector_.repair_nodes(quorum);
-      if (has_uniform_links(quorum)) {
-        wait_for_commits("each node of the repaired quorum commits", quorum, true);
-      } else {
-        wait_for_commits("any node commits", NodeSet().set(), false);
-      }
+    if (!random.draw_percent(40) || !operator_.is_voting_quorum(quorum)) {
+      return;
+    }
+    fault_injector_.repair_nodes(quorum);
+    const auto confirm_node = [&] { confirm_node_if_needed(quorum); };
+    if (has_uniform_links(quorum)) {
+      wait_for_commits("each node of the repaired quorum commits", quorum, true, confirm_node);
+    } else {
+      wait_for_commits("any node commits", NodeSet().set(), false, confirm_node);
+    }
+  }
+
+  [[nodiscard]] NodeSet find_unconfirmed_nodes() const {
+    NodeSet unconfirmed;
+    for (const auto& node : nodes_) {
+      unconfirmed[node->get_index()] = !node->must_be_confirmed();
+    }
+    return unconfirmed;
+  }
+
+  void confirm_node_if_needed(NodeSet quorum) {
+    const NodeSet candidates =
+        quorum & find_unconfirmed_nodes() & ~operator_.get_recovering_nodes();
+    if (candidates.any() && !operator_.is_voting_quorum(quorum, candidates)) {
+      const auto indexes = list_node_indexes(candidates);
+      nodes_[scheduler_.get_random().draw_element(indexes)]->confirm_process();
     }
   }
 
@@ -166,6 +189,10 @@ class Simulation {
   void check_second_history() {
     const auto wait_until_synced = [&](NodeSet skipped_nodes = {}) {
       wait_until("every node is synced", [&] {
+        // With few nodes, only a false attestation lets the rolled-back ones start.
+        if (skipped_nodes.any()) {
+          confirm_node_if_needed(~skipped_nodes & operator_.get_configured_nodes());
+        }
         return std::ranges::all_of(
             list_node_indexes(operator_.get_configured_nodes() & ~skipped_nodes),
             [&](std::size_t index) { return nodes_[index]->is_synced(); });
@@ -205,10 +232,13 @@ class Simulation {
     return storage.get_applied_state().position;
   }
 
-  void wait_for_commits(std::string_view goal, NodeSet nodes, bool requires_each_node) {
+  void wait_for_commits(
+      std::string_view goal, NodeSet nodes, bool requires_each_node,
+      absl::FunctionRef<void()> run_operator_step = [] {}) {
     const Duration start_time = scheduler_.get_time();
     bool has_intervened = false;
     wait_until(goal, [&] {
+      run_operator_step();
       // A node that missed a configuration change may know none of the current nodes, and the
       // smallest transfer limits allow less throughput than the load needs.
       if (scheduler_.get_time() > start_time + 10s && !std::exchange(has_intervened, true)) {

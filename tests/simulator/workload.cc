@@ -186,12 +186,18 @@ void Workload::record_connectivity() {
   const Duration now = environment_.scheduler.get_time();
   const std::vector<Configuration> configurations =
       environment_.model.list_possible_configurations();
+  NodeSet unconfirmed;
+  for (const auto& node : nodes_) {
+    unconfirmed[node->get_index()] = node->is_running() && !node->must_be_confirmed() &&
+                                     !node->get_replica().get_status().is_confirmed;
+  }
   for (const auto& node : nodes_) {
     const std::size_t index = node->get_index();
     if (!node->is_running() || node->is_paused() || configurations.empty() ||
-        std::ranges::any_of(configurations, [component = find_component(index)](const auto& each) {
-          return each.is_quorum(component);
-        })) {
+        std::ranges::any_of(
+            configurations, [&, component = find_component(index)](const auto& each) {
+              return each.is_quorum(component, unconfirmed, /*exempts_sole_voter=*/true);
+            })) {
       last_exempt_times_[index] = now;
     }
   }

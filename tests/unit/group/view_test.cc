@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "group/quorum.h"
+
 namespace quorate {
 namespace {
 
@@ -18,9 +20,10 @@ View make_view(const std::vector<int>& weights) {
 }
 
 bool is_quorum(const View& view, std::string_view names) {
-  return view.is_quorum([&](const ViewNode& node) {
+  const auto is_named = [&](const ViewNode& node) {
     return names.find(node.descriptor.name) != std::string_view::npos;
-  });
+  };
+  return Quorum::from_selection(view, is_named).is_complete();
 }
 
 bool is_valid_change(const std::vector<int>& current, const std::vector<int>& proposed) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/file_system.h"
+#include "server/configuration.h"
+
+namespace quorate {
+
+// Creates and locks the node's runtime_directory, or its default. Returns null, with a warning, if
+// none is configured and the host has no usable tmpfs. Throws OperationError.
+[[nodiscard]] std::unique_ptr<FileSystem> open_runtime_directory(const NodeConfiguration& node);
+
+// Changes with every boot of the host. Throws OperationError.
+[[nodiscard]] std::string read_kernel_boot_id();
+
+}  // namespace quorate
