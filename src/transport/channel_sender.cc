@@ -5,7 +5,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t max_retained_byte_count = 2 * CongestionWindow::max_byte_count;
 // Bounds the time for which one channel keeps the thread from other peers and from receiving.
 constexpr std::size_t max_byte_count_per_call = std::size_t{512} << 10U;
 // The receiver keeps the shards of every attempt, so random loss rarely defeats this many.
@@ -20,16 +19,16 @@ std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
 
 }  // namespace
 
-bool MessageQueue::push_message(SharedBytes message) {
+bool MessageQueue::push_message(SharedBytes message, MonotonicTime now) {
   const std::size_t largest_byte_count =
       std::max(messages_.empty() ? 0 : largest_message_byte_count_, message.size());
-  if (byte_count_ + message.size() + messages_.size() * sizeof(SharedBytes) >
-      max_byte_count + largest_byte_count) {
+  if (byte_count_ + message.size() + messages_.size() * sizeof(Message) >
+      byte_limit_ + largest_byte_count) {
     return false;
   }
   largest_message_byte_count_ = largest_byte_count;
   byte_count_ += message.size();
-  messages_.push_back(std::move(message));
+  messages_.push_back({std::move(message), now});
   return true;
 }
 
@@ -42,8 +41,9 @@ PackedBlock MessageQueue::take_block(std::size_t byte_limit, std::size_t datagra
       byte_limit,
       byte_count_ + messages_.size() * max_fragment_header_byte_count + max_data_shard_count));
   Encoder encoder(block);
+  const MonotonicTime enqueue_time = get_oldest_enqueue_time();
   while (!messages_.empty() && block.size() + max_fragment_header_byte_count < byte_limit) {
-    const std::string_view message = messages_.front().get_view();
+    const std::string_view message = messages_.front().bytes.get_view();
     const std::string_view bytes =
         message.substr(front_offset_, byte_limit - max_fragment_header_byte_count - block.size());
     const bool is_last_fragment = front_offset_ + bytes.size() == message.size();
@@ -59,7 +59,7 @@ PackedBlock MessageQueue::take_block(std::size_t byte_limit, std::size_t datagra
   }
   const std::size_t shard_count = divide_rounding_up(block.size(), shard_byte_limit);
   block.resize(shard_count * divide_rounding_up(block.size(), shard_count));
-  return {std::move(block), shard_count};
+  return {std::move(block), shard_count, enqueue_time};
 }
 
 void ControlSender::transmit_blocks(std::size_t datagram_byte_count,
@@ -160,6 +160,13 @@ void ReliableSender::discard_outstanding_blocks() {
   handle_acknowledgement({.next_block_number = first_block_number_ + blocks_.size()}, {});
 }
 
+MonotonicTime ReliableSender::get_oldest_enqueue_time(MonotonicTime now) const {
+  if (!blocks_.empty()) {
+    return blocks_.front().enqueue_time;
+  }
+  return queue_.is_empty() ? now : queue_.get_oldest_enqueue_time();
+}
+
 MonotonicTime ReliableSender::get_deadline() const {
   return has_sendable_block() && in_flight_byte_count_ < window_.get_byte_count()
              ? window_.get_release_time()
@@ -177,7 +184,7 @@ void ReliableSender::set_state(Block& block, BlockState state) {
 bool ReliableSender::has_sendable_block() const {
   return lost_block_count_ > 0 ||
          (!queue_.is_empty() && blocks_.size() < max_outstanding_block_count &&
-          retained_byte_count_ < max_retained_byte_count);
+          retained_byte_count_ < queue_.get_byte_limit() / 2);
 }
 
 }  // namespace quorate

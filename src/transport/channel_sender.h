@@ -24,25 +24,37 @@ using BlockTransmitter = absl::FunctionRef<void(const OutboundBlock&)>;
 struct PackedBlock {
   std::string bytes;  // A whole number of shards.
   std::size_t data_shard_count = 0;
+  MonotonicTime enqueue_time;  // Of its first message.
 };
 
 // Messages that wait to be packed into blocks.
 class MessageQueue {
  public:
   // The queue holds this much in addition to its largest message.
-  static constexpr std::size_t max_byte_count = std::size_t{64} << 20U;
+  void set_byte_limit(std::size_t byte_count) { byte_limit_ = byte_count; }
+  [[nodiscard]] std::size_t get_byte_limit() const { return byte_limit_; }
 
   // Returns false, dropping the message, if the queue is full.
-  bool push_message(SharedBytes message);
+  bool push_message(SharedBytes message, MonotonicTime now);
   // Precondition: !is_empty(). Only with `may_split` does a message continue in the next block.
   PackedBlock take_block(std::size_t byte_limit, std::size_t datagram_byte_count, bool may_split);
 
   [[nodiscard]] bool is_empty() const { return messages_.empty(); }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
   [[nodiscard]] std::size_t get_message_count() const { return messages_.size(); }
+  // Precondition: !is_empty().
+  [[nodiscard]] MonotonicTime get_oldest_enqueue_time() const {
+    return messages_.front().enqueue_time;
+  }
 
  private:
-  std::deque<SharedBytes> messages_;
+  struct Message {
+    SharedBytes bytes;
+    MonotonicTime enqueue_time;
+  };
+
+  std::deque<Message> messages_;
+  std::size_t byte_limit_ = max_queue_byte_count;
   std::size_t front_offset_ = 0;
   std::size_t byte_count_ = 0;
   std::size_t largest_message_byte_count_ = 0;  // Since the queue was last empty.
@@ -59,7 +71,8 @@ class ControlSender {
   std::uint64_t next_block_number_ = 0;
 };
 
-// The sending half of a reliable channel to one peer. Block numbers never restart.
+// The sending half of a reliable channel to one peer. Block numbers never restart. Its
+// unacknowledged blocks take up to half of the queue's limit.
 class ReliableSender {
  public:
   explicit ReliableSender(CongestionOptions options) : window_(options) {}
@@ -86,6 +99,8 @@ class ReliableSender {
   [[nodiscard]] bool is_stalled_since(MonotonicTime time) const;
 
   [[nodiscard]] bool has_outstanding_blocks() const { return !blocks_.empty(); }
+  // Of the oldest unacknowledged message; `now` if there is none.
+  [[nodiscard]] MonotonicTime get_oldest_enqueue_time(MonotonicTime now) const;
   // When transmit_blocks() can next send something without a further acknowledgement.
   [[nodiscard]] MonotonicTime get_deadline() const;
 

@@ -7,15 +7,17 @@ namespace {
 
 // Links between sites carry parity before any loss has been measured on them.
 constexpr double min_inter_site_loss_probability = 0.001;
+constexpr std::size_t max_full_queue_count = 4;
 
 }  // namespace
 
 DatagramProtocol::DatagramProtocol(PeerAddress local_node, BootId local_boot_id,
-                                   ProtocolOutput& output)
+                                   ProtocolOutput& output, std::size_t queue_byte_limit)
     : local_node_(std::move(local_node)),
       last_session_id_{local_boot_id.value},
       output_(output),
-      routes_(local_node_.site) {}
+      queue_byte_limit_(queue_byte_limit),
+      routes_(local_node_) {}
 
 void DatagramProtocol::set_peers(const std::vector<PeerAddress>& peers, MonotonicTime now) {
   routes_.set_peers(peers);
@@ -24,9 +26,13 @@ void DatagramProtocol::set_peers(const std::vector<PeerAddress>& peers, Monotoni
   });
   for (const PeerAddress& peer : peers) {
     last_session_id_ = last_session_id_ + 1;
-    sessions_.try_emplace(peer.id, local_node_.id, last_session_id_, peer.id, now, output_)
-        .first->second.set_min_loss_probability(
-            peer.site == local_node_.site ? 0 : min_inter_site_loss_probability);
+    PeerSession& session =
+        sessions_.try_emplace(peer.id, local_node_.id, last_session_id_, peer.id, now, output_)
+            .first->second;
+    session.set_queue_byte_limit(queue_byte_limit_ * max_full_queue_count /
+                                 std::max(peers.size(), max_full_queue_count));
+    session.set_min_loss_probability(
+        peer.site == local_node_.site ? 0 : min_inter_site_loss_probability);
   }
 }
 
@@ -47,6 +53,10 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
     return;
   }
   routes_.record_direct_packet(previous_hop, now);
+  if (header.source == previous_hop && header.type != PacketType::shard) {
+    routes_.record_transit(previous_hop, arrival_time - header.send_time);
+    host_meter_.record_packet(arrival_time, now);
+  }
   if (header.destination != local_node_.id) {
     if (header.source == previous_hop && sessions_.contains(header.destination)) {
       output_.send_packet(header.destination, packet, {});
@@ -58,7 +68,9 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
     return;
   }
   if (header.type == PacketType::probe) {
-    position->second.handle_probe(header, decoder);
+    if (auto delays = position->second.handle_probe(header, decoder)) {
+      routes_.record_inbound_delays(header.source, *std::move(delays));
+    }
     return;
   }
   if (std::optional<LinkState> link_state =
@@ -73,6 +85,13 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
       routes_.record_stalled_route(peer, now);
     }
   }
+  host_meter_.record_transmission(now);
+  std::optional<std::vector<InboundDelay>> announced_delays;
+  if (now >= next_announcement_time_) {
+    next_announcement_time_ = now + delay_interval;
+    finish_delay_interval(now);
+    announced_delays = routes_.list_inbound_delays(host_meter_.get_delay());
+  }
   const bool has_topology_changed = routes_.update_routes(now);
   MonotonicTime deadline = MonotonicTime::max();
   for (auto& [peer, session] : sessions_) {
@@ -81,9 +100,32 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
     if (has_topology_changed || now >= session.get_report_deadline()) {
       session.send_report(routes_.get_link_state(peer), now);
     }
+    if (announced_delays) {
+      session.send_announcement(*announced_delays, now);
+    }
     deadline = std::min({deadline, session.get_report_deadline(), session.get_transmit_deadline()});
   }
   return deadline;
+}
+
+void DatagramProtocol::finish_delay_interval(MonotonicTime now) {
+  host_meter_.finish_interval();
+  for (auto& [peer, session] : sessions_) {
+    session.finish_delay_interval();
+    routes_.set_queue_delay(peer, session.get_queue_delay());
+  }
+  routes_.compare_routes(now);
+}
+
+NodeDelays DatagramProtocol::get_delays(MonotonicTime now) const {
+  NodeDelays delays{.host_delay = host_meter_.get_delay()};
+  for (const auto& [peer, session] : sessions_) {
+    if (const std::optional<RouteDelay> route = session.get_route_delay();
+        route && !session.has_lost_contact(now)) {
+      delays.routes.push_back(*route);
+    }
+  }
+  return delays;
 }
 
 std::uint64_t DatagramProtocol::count_retransmitted_packets() const {

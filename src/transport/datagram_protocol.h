@@ -13,8 +13,10 @@ namespace quorate {
 // Performs no I/O and reads no clock. Not thread-safe.
 class DatagramProtocol {
  public:
-  // `output` must outlive the protocol.
-  DatagramProtocol(PeerAddress local_node, BootId local_boot_id, ProtocolOutput& output);
+  // `output` must outlive the protocol. `queue_byte_limit` applies to each peer and channel; more
+  // than four peers share four times as much.
+  DatagramProtocol(PeerAddress local_node, BootId local_boot_id, ProtocolOutput& output,
+                   std::size_t queue_byte_limit = max_queue_byte_count);
 
   // Precondition: `peers` excludes the local node and has at most max_peer_count elements.
   void set_peers(const std::vector<PeerAddress>& peers, MonotonicTime now);
@@ -29,17 +31,23 @@ class DatagramProtocol {
 
   // The round trip within which a majority of the nodes, this one included, can be reached.
   [[nodiscard]] Duration get_majority_round_trip_time() const;
+  [[nodiscard]] NodeDelays get_delays(MonotonicTime now) const;
   [[nodiscard]] std::uint64_t count_retransmitted_packets() const;
   [[nodiscard]] NodeId get_local_node() const { return local_node_.id; }
   [[nodiscard]] const PeerSession& get_session(NodeId peer) const { return sessions_.at(peer); }
   [[nodiscard]] const RouteTable& get_routes() const { return routes_; }
 
  private:
+  void finish_delay_interval(MonotonicTime now);
+
   PeerAddress local_node_;
   SessionId last_session_id_;
   ProtocolOutput& output_;
+  std::size_t queue_byte_limit_;
   RouteTable routes_;
   std::map<NodeId, PeerSession> sessions_;
+  HostDelayMeter host_meter_;
+  MonotonicTime next_announcement_time_;
 };
 
 }  // namespace quorate

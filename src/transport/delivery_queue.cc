@@ -12,7 +12,7 @@ constexpr std::size_t message_overhead_byte_count = 128;
 }  // namespace
 
 bool DeliveryQueue::is_full(Channel channel) const {
-  return byte_counts_[get_channel_index(channel)].load(std::memory_order_relaxed) >= max_byte_count;
+  return byte_counts_[get_channel_index(channel)].load(std::memory_order_relaxed) >= byte_limit_;
 }
 
 void DeliveryQueue::push_message(NodeId sender, Channel channel, SharedBytes message) {

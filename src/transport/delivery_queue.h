@@ -15,10 +15,9 @@ namespace quorate {
 // Must be owned by a shared_ptr.
 class DeliveryQueue : public std::enable_shared_from_this<DeliveryQueue> {
  public:
-  // The queue is full once one channel has this many bytes waiting.
-  static constexpr std::size_t max_byte_count = std::size_t{64} << 20U;
-
-  explicit DeliveryQueue(Executor& protocol_executor) : protocol_executor_(protocol_executor) {}
+  // The queue is full once one channel has `byte_limit` bytes waiting.
+  DeliveryQueue(Executor& protocol_executor, std::size_t byte_limit)
+      : protocol_executor_(protocol_executor), byte_limit_(byte_limit) {}
 
   // On the protocol thread. Without a receiver, messages are dropped.
   void set_receiver(Network::Receiver receiver) { receiver_ = std::move(receiver); }
@@ -38,6 +37,7 @@ class DeliveryQueue : public std::enable_shared_from_this<DeliveryQueue> {
   void deliver_messages();
 
   Executor& protocol_executor_;
+  const std::size_t byte_limit_;
   std::array<std::atomic<std::size_t>, channel_count> byte_counts_{};
   std::vector<Delivery> unflushed_;
   std::mutex mutex_;

@@ -16,6 +16,8 @@ constexpr char forwarded_message_tag = 3;
 constexpr std::size_t max_compressed_stream_message_size = std::size_t{1} << 20U;
 // The link timeout, and a round trip between distant sites.
 constexpr Duration retention_duration = RouteTable::link_timeout + 85ms;
+// Forwarding would save one of these copies, and delay a node that every quorum may then need.
+constexpr std::size_t max_direct_copy_count = 2;
 constexpr Duration rate_period = 250ms;
 // Forwarding continues down to this share of the rate that starts it, so routes do not oscillate.
 constexpr double min_continued_rate_fraction = 0.85;
@@ -50,7 +52,7 @@ void MessageRouter::send_message(std::span<const NodeId> destinations, Channel c
     message = compress_message(std::move(message));
   }
   if (channel == Channel::stream && peers.size() > 1) {
-    update_rate(byte_count, now);
+    update_rate(peers, peers.size() > max_direct_copy_count ? byte_count : 0, now);
     send_through_forwarders(peers, message, now);
     return;
   }
@@ -64,10 +66,10 @@ void MessageRouter::send_through_forwarders(std::span<const NodeId> destinations
   std::erase_if(forwarders_by_target_, [&](const auto& entry) {
     return std::ranges::count(destinations, entry.first) == 0 ||
            std::ranges::count(destinations, entry.second) == 0 ||
-           !is_forwarding_needed(entry.first);
+           !is_forwarding_needed(entry.first, now);
   });
   for (const NodeId target : destinations) {
-    if (is_forwarding_needed(target) && !forwarders_by_target_.contains(target)) {
+    if (is_forwarding_needed(target, now) && !forwarders_by_target_.contains(target)) {
       if (const NodeId forwarder = select_forwarder(target, destinations, now)) {
         forwarders_by_target_[target] = forwarder;
       }
@@ -133,7 +135,8 @@ void MessageRouter::forward_messages(MonotonicTime now) {
   }
 }
 
-void MessageRouter::update_rate(std::size_t byte_count, MonotonicTime now) {
+void MessageRouter::update_rate(std::span<const NodeId> destinations, std::size_t byte_count,
+                                MonotonicTime now) {
   if (const Duration elapsed = now - period_start_time_; elapsed >= rate_period) {
     const std::uint64_t retransmission_count = protocol_.count_retransmitted_packets();
     // A much longer period is the time before this node was the sequencer.
@@ -145,6 +148,14 @@ void MessageRouter::update_rate(std::size_t byte_count, MonotonicTime now) {
                     static_cast<double>(min_forwarded_bytes_per_second) *
                         (now < loss_expiry_time_ ? 0.5 : 1) *
                         (is_rate_high_ ? min_continued_rate_fraction : 1);
+    for (const NodeId destination : destinations) {
+      const std::string& site = routes_.get_site(destination);
+      if (protocol_.get_session(destination).get_queue_delay() > Duration::zero() &&
+          std::ranges::count_if(destinations,
+                                [&](NodeId node) { return routes_.get_site(node) == site; }) > 1) {
+        queue_expiry_times_by_site_[site] = now + loss_memory_duration;
+      }
+    }
     period_start_retransmission_count_ = retransmission_count;
     period_start_time_ = now;
     period_byte_count_ = 0;
@@ -153,8 +164,10 @@ void MessageRouter::update_rate(std::size_t byte_count, MonotonicTime now) {
 }
 
 // After a link has failed, every copy also loads the relay and two other links.
-bool MessageRouter::is_forwarding_needed(NodeId target) const {
-  return is_rate_high_ || routes_.get_next_hop(target) != target;
+bool MessageRouter::is_forwarding_needed(NodeId target, MonotonicTime now) const {
+  const auto expiry = queue_expiry_times_by_site_.find(routes_.get_site(target));
+  return is_rate_high_ || routes_.get_next_hop(target) != target ||
+         (expiry != queue_expiry_times_by_site_.end() && now < expiry->second);
 }
 
 bool MessageRouter::can_forward(NodeId forwarder, NodeId target, MonotonicTime now) const {
@@ -163,7 +176,8 @@ bool MessageRouter::can_forward(NodeId forwarder, NodeId target, MonotonicTime n
            protocol_.get_session(node).get_message_version() >= forwarded_message_version;
   };
   return is_supported(forwarder) && is_supported(target) && routes_.get_next_hop(forwarder) &&
-         routes_.has_advertised_neighbor(forwarder, target, now);
+         routes_.has_advertised_neighbor(forwarder, target, now) &&
+         routes_.estimate_forwarding_delay(forwarder, target) <= max_forwarding_delay;
 }
 
 NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> destinations,
@@ -188,6 +202,7 @@ NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> de
                (is_farthest_and_alone ? routes_.get_local_site() : site) &&
            !forwarders_by_target_.contains(candidate) && can_forward(candidate, target, now) &&
            now - routes_.get_reachable_time(candidate) >= min_route_age &&
+           routes_.estimate_forwarding_delay(candidate, target) <= max_forwarding_delay / 2 &&
            protocol_.get_session(candidate).get_queued_byte_count(Channel::stream) <
                max_compressed_stream_message_size;
   });

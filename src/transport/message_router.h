@@ -18,10 +18,13 @@ class MessageRouter {
  public:
   // Forwarding halves the sequencer's packets, and adds a hop within a site to some nodes' latency.
   static constexpr std::uint64_t min_forwarded_bytes_per_second = std::uint64_t{18} << 20U;
-  // After a burst of loss, half of that rate suffices for this long.
-  static constexpr Duration loss_memory_duration = std::chrono::minutes(2);
+  // For this long, half of that rate suffices after a burst of loss, and any rate for a site whose
+  // route has had a queue.
+  static constexpr Duration loss_memory_duration = std::chrono::minutes(15);
   // A node forwards only once it has been reachable for this long.
   static constexpr Duration min_route_age = std::chrono::seconds(1);
+  // A forwarder that adds more than this is bypassed. It is selected only below half of it.
+  static constexpr Duration max_forwarding_delay = std::chrono::milliseconds(20);
 
   struct Message {
     NodeId sender;
@@ -54,10 +57,10 @@ class MessageRouter {
 
   void send_through_forwarders(std::span<const NodeId> destinations, const SharedBytes& message,
                                MonotonicTime now);
-  void update_rate(std::size_t byte_count, MonotonicTime now);
+  void update_rate(std::span<const NodeId> destinations, std::size_t byte_count, MonotonicTime now);
   [[nodiscard]] NodeId select_forwarder(NodeId target, std::span<const NodeId> destinations,
                                         MonotonicTime now) const;
-  [[nodiscard]] bool is_forwarding_needed(NodeId target) const;
+  [[nodiscard]] bool is_forwarding_needed(NodeId target, MonotonicTime now) const;
   [[nodiscard]] bool can_forward(NodeId forwarder, NodeId target, MonotonicTime now) const;
 
   DatagramProtocol& protocol_;
@@ -71,6 +74,7 @@ class MessageRouter {
   std::uint64_t period_byte_count_ = 0;
   std::uint64_t period_start_retransmission_count_ = 0;
   MonotonicTime loss_expiry_time_;
+  std::map<std::string, MonotonicTime> queue_expiry_times_by_site_;
   bool is_rate_high_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include "common/cluster_version.h"
+#include "common/delays.h"
 #include "common/executor.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
@@ -32,6 +33,8 @@ constexpr std::size_t get_channel_index(Channel channel) {
 
 // Limit on one message of the stream or transfer channel.
 inline constexpr std::size_t max_message_byte_count = (std::size_t{256} + 16) << 20U;
+// Limit on one send or receive queue, whatever the memory budget.
+inline constexpr std::size_t max_queue_byte_count = std::size_t{64} << 20U;
 // Limit on one message of the control channel.
 inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} << 10U;
 
@@ -81,6 +84,8 @@ class Network {
   virtual void set_receiver(Receiver receiver) = 0;
   // True while no packet of `peer` has arrived, on any route, for unusually long.
   [[nodiscard]] virtual bool is_peer_silent(NodeId peer) const = 0;
+  // The current delays of this host and of its routes. sync_duration is zero.
+  [[nodiscard]] virtual NodeDelays get_delays() const { return {}; }
   // The latest message version that `peer` has announced, or base_message_version. After the peer
   // restarts, the value can briefly be that of its previous process.
   [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;

@@ -12,8 +12,10 @@ void require_range(std::string_view field_name, std::uint64_t value, std::uint64
 }
 
 // The bound keeps sums and differences of times from overflowing.
+constexpr std::uint64_t max_time = std::uint64_t{1} << 56U;
+
 void require_valid_time(MonotonicTime time) {
-  require_range("time", time.time_since_epoch().count(), 0, std::uint64_t{1} << 56U);
+  require_range("time", time.time_since_epoch().count(), 0, max_time);
 }
 
 }  // namespace
@@ -85,6 +87,17 @@ Report read_report(Decoder& decoder) {
   require_valid_time(report.feedback.latest_arrival_time);
   require_range("neighbor count", report.link_state.neighbors.size(), 0, max_peer_count);
   return report;
+}
+
+std::vector<InboundDelay> read_inbound_delays(Decoder& decoder) {
+  std::vector<InboundDelay> delays;
+  decoder(delays);
+  require_range("inbound delay count", delays.size(), 0, max_peer_count);
+  for (const InboundDelay& inbound : delays) {
+    const auto bits = static_cast<std::uint64_t>(inbound.delay.count());
+    require_range("absolute inbound delay", std::min(bits, -bits), 0, max_time);
+  }
+  return delays;
 }
 
 // The size is stored plus one, so that a zero byte marks the padding after the last fragment.

@@ -106,6 +106,16 @@ struct LinkState {
   void serialize(auto& archive) { archive(is_receiving_directly, neighbors); }
 };
 
+// A node announces this for each link on which it receives.
+struct InboundDelay {
+  NodeId source;
+  // From the send time on the source's clock to the processing on the receiver's. In a sum over a
+  // route, the relay's clock cancels out, so the routes between two nodes are comparable.
+  Duration delay{};
+
+  void serialize(auto& archive) { archive(source, delay); }
+};
+
 // Sent periodically to every peer, along the same route as the shards.
 struct Report {
   LinkState link_state;
@@ -125,6 +135,7 @@ void write_shard_header(Encoder& encoder, const ShardHeader& header);
 // The rest of the input is the shard, whose size this also checks.
 ShardHeader read_shard_header(Decoder& decoder);
 Report read_report(Decoder& decoder);
+std::vector<InboundDelay> read_inbound_delays(Decoder& decoder);
 void write_fragment(Encoder& encoder, const Fragment& fragment);
 // Empty at the end of the block or of its fragments.
 std::optional<Fragment> read_fragment(Decoder& decoder);

@@ -31,7 +31,8 @@ std::optional<PathSample> PathEstimator::handle_feedback(const Feedback& feedbac
       previous_time + (round_trip_time - previous_time) / round_trip_smoothing_divisor;
 
   PathSample sample{.send_time = feedback.latest_send_time,
-                    .one_way_delay = feedback.latest_arrival_time - feedback.latest_send_time};
+                    .one_way_delay = feedback.latest_arrival_time - feedback.latest_send_time,
+                    .round_trip_time = round_trip_time};
   const ShardCounts counts{feedback.expected_shard_count, feedback.received_shard_count};
   if (previous_counts_ && counts.expected >= previous_counts_->expected &&
       counts.received >= previous_counts_->received) {

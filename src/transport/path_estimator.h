@@ -13,6 +13,7 @@ struct PathSample {
   MonotonicTime send_time;
   // Includes the offset between the two clocks, so only differences are meaningful.
   Duration one_way_delay{};
+  Duration round_trip_time{};
   // Since the previous sample.
   std::int64_t sent_shard_count = 0;
   // Negative when reordered shards, counted as lost before, have arrived.

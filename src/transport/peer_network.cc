@@ -54,8 +54,8 @@ class UdpPeerNetwork final : public PeerNetwork,
       : local_node_(std::move(options.local_node)),
         protocol_executor_(protocol_executor),
         admin_handler_(std::make_shared<AdminHandler>(std::move(options.admin_handler))),
-        deliveries_(std::make_shared<DeliveryQueue>(protocol_executor)),
-        protocol_(local_node_, boot_id_, *this) {}
+        deliveries_(std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
+        protocol_(local_node_, boot_id_, *this, options.queue_byte_limit) {}
 
   ~UdpPeerNetwork() override {
     loop_.stop();
@@ -142,6 +142,11 @@ class UdpPeerNetwork final : public PeerNetwork,
     const auto position = shared_peers_.find(peer);
     return position == shared_peers_.end() ? base_message_version
                                            : position->second.message_version;
+  }
+
+  NodeDelays get_delays() const override {
+    const std::lock_guard lock(mutex_);
+    return delays_;
   }
 
   std::vector<LinkStatistics> get_link_statistics() const override {
@@ -459,6 +464,9 @@ class UdpPeerNetwork final : public PeerNetwork,
       cycle_limiter_.set_round_trip_time(protocol_.get_majority_round_trip_time());
     }
     const std::lock_guard lock(mutex_);
+    if (is_statistics_due) {
+      delays_ = protocol_.get_delays(now);
+    }
     for (const auto& [peer, link] : links_) {
       const auto position = shared_peers_.find(peer);
       if (position == shared_peers_.end()) {
@@ -521,6 +529,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   // Guarded by mutex_.
   mutable std::mutex mutex_;
   std::map<NodeId, SharedPeer> shared_peers_;
+  NodeDelays delays_;
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
   std::vector<PeerAddress> discovered_peers_;

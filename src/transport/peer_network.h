@@ -23,6 +23,8 @@ struct PeerNetworkOptions {
   std::shared_ptr<TlsCredentials> credentials;
   // Invoked on the protocol thread's executor.
   AdminHandler admin_handler;
+  // The memory budget's share for one queue. At most max_queue_byte_count.
+  std::size_t queue_byte_limit = max_queue_byte_count;
 };
 
 // Counters run from process start.

@@ -9,7 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration idle_report_interval = 20ms;
 constexpr Duration active_report_interval = 5ms;
-constexpr Duration announcement_interval = 100ms;
 constexpr std::size_t probe_overhead_byte_count =
     cipher_overhead_byte_count + packet_header_byte_count;
 // Control messages are cumulative, so at this rate the next block repairs a loss as well as parity.
@@ -51,10 +50,14 @@ void PeerSession::enqueue_message(Channel channel, SharedBytes message, Monotoni
   bool is_queued = false;
   if (channel == Channel::control) {
     is_queued = message.size() <= max_control_message_byte_count &&
-                control_sender_.get_queue().push_message(std::move(message));
-  } else if (next_hop_ || now < last_contact_time_ + unreachable_timeout) {
-    is_queued = message.size() <= max_message_byte_count &&
-                senders_[get_reliable_index(channel)].get_queue().push_message(std::move(message));
+                control_sender_.get_queue().push_message(std::move(message), now);
+  } else if (next_hop_ || !has_lost_contact(now)) {
+    if (channel == Channel::stream) {
+      queue_meter_.record_message(message.size(), now);
+    }
+    is_queued =
+        message.size() <= max_message_byte_count &&
+        senders_[get_reliable_index(channel)].get_queue().push_message(std::move(message), now);
   }
   counters_.dropped_message_count += is_queued ? 0 : 1;
 }
@@ -63,7 +66,7 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
                                                     MonotonicTime arrival_time, MonotonicTime now) {
   counters_.received_byte_count +=
       cipher_overhead_byte_count + packet_header_byte_count + body.get_remaining().size();
-  if (!next_hop_ && now >= last_contact_time_ + unreachable_timeout) {
+  if (!next_hop_ && has_lost_contact(now)) {
     discard_time_ = now + unreachable_timeout;
   }
   last_contact_time_ = now;
@@ -94,22 +97,24 @@ std::optional<LinkState> PeerSession::handle_packet(const PacketHeader& header, 
   return std::move(report.link_state);
 }
 
-void PeerSession::handle_probe(const PacketHeader& header, Decoder& body) {
+std::optional<std::vector<InboundDelay>> PeerSession::handle_probe(const PacketHeader& header,
+                                                                   Decoder& body) {
   if (body.is_at_end() || header.session_id != inbound_.feedback.session_id) {
-    return;
+    return std::nullopt;
   }
   const std::size_t byte_count = probe_overhead_byte_count + body.get_remaining().size();
   body(inbound_.message_version);
   if (body.is_at_end()) {
-    return;
+    return std::nullopt;
   }
   inbound_.path_mtu.record_confirmation(body.read_varint());
-  // Later versions may append fields, before the padding.
-  if (byte_count < min_datagram_byte_count) {
-    inbound_.path_mtu.record_announcement();
-  } else {
+  if (byte_count >= min_datagram_byte_count) {
     inbound_.path_mtu.record_probe(byte_count);
+    return std::nullopt;
   }
+  inbound_.path_mtu.record_announcement();
+  // Release 0.3.0 announces no delays. Later versions may append fields.
+  return body.is_at_end() ? std::vector<InboundDelay>() : read_inbound_delays(body);
 }
 
 void PeerSession::handle_shard(Decoder& body) {
@@ -145,6 +150,12 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
     }
     senders_[index].handle_acknowledgement(feedback.acknowledgements[index], loss_time);
   }
+  if (sample) {
+    round_trip_filter_.record_sample(sample->round_trip_time);
+    queue_meter_.record_acknowledgement(
+        senders_[get_reliable_index(Channel::stream)].get_oldest_enqueue_time(arrival_time),
+        sample->round_trip_time, arrival_time);
+  }
 }
 
 void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
@@ -161,6 +172,13 @@ void PeerSession::set_next_hop(NodeId next_hop, MonotonicTime now) {
   path_.exclude_outage(now);
   if (next_hop && std::exchange(measured_next_hop_, next_hop) != next_hop) {
     restart_path(now);
+  }
+}
+
+void PeerSession::set_queue_byte_limit(std::size_t byte_count) {
+  control_sender_.get_queue().set_byte_limit(byte_count);
+  for (ReliableSender& sender : senders_) {
+    sender.get_queue().set_byte_limit(byte_count);
   }
 }
 
@@ -242,18 +260,26 @@ void PeerSession::send_report(LinkState link_state, MonotonicTime now) {
     begin_header(PacketType::probe, now);
     send_packet(peer_, {});
   }
-  if (now >= next_announcement_time_) {
-    send_announcement(now);
-  }
   last_report_time_ = now;
   inbound_.unreported_byte_count = 0;
 }
 
-void PeerSession::send_announcement(MonotonicTime now) {
-  next_announcement_time_ = now + announcement_interval;
+void PeerSession::finish_delay_interval() {
+  round_trip_filter_.finish_interval();
+  queue_meter_.finish_interval();
+}
+
+std::optional<RouteDelay> PeerSession::get_route_delay() const {
+  const std::optional<Duration> round_trip_time = round_trip_filter_.get_delay();
+  return round_trip_time ? std::optional(RouteDelay{peer_, *round_trip_time, get_queue_delay()})
+                         : std::nullopt;
+}
+
+void PeerSession::send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now) {
   begin_header(PacketType::probe, now);
   const NodeId next_hop = next_hop_ ? next_hop_ : peer_;
-  std::string body = encode(latest_message_version, inbound_.path_mtu.get_received_byte_count());
+  std::string body =
+      encode(latest_message_version, inbound_.path_mtu.get_received_byte_count(), delays);
   send_packet(next_hop, body);
   for (const std::size_t byte_count : inbound_.path_mtu.list_probe_byte_counts()) {
     body.resize(byte_count - probe_overhead_byte_count);

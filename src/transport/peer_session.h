@@ -8,6 +8,7 @@
 
 #include "transport/channel_receiver.h"
 #include "transport/channel_sender.h"
+#include "transport/delay_meters.h"
 #include "transport/path_estimator.h"
 #include "transport/path_mtu.h"
 #include "transport/silence_detector.h"
@@ -46,18 +47,26 @@ class PeerSession {
   // Handles a shard or a report, and returns a current report's link state. Throws DecodeError.
   std::optional<LinkState> handle_packet(const PacketHeader& header, Decoder& body,
                                          MonotonicTime arrival_time, MonotonicTime now);
-  // Throws DecodeError.
-  void handle_probe(const PacketHeader& header, Decoder& body);
+  // Returns an announcement's delays. Throws DecodeError.
+  std::optional<std::vector<InboundDelay>> handle_probe(const PacketHeader& header, Decoder& body);
   // `next_hop` is none while the peer is unreachable.
   void set_next_hop(NodeId next_hop, MonotonicTime now);
   // Parity is sized for at least this probability of packet loss.
   void set_min_loss_probability(double probability) { min_loss_probability_ = probability; }
 
+  void set_queue_byte_limit(std::size_t byte_count);
+
   void transmit_blocks(MonotonicTime now);
   void send_report(LinkState link_state, MonotonicTime now);
+  // Call these two once per delay_interval.
+  void finish_delay_interval();
+  void send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now);
 
   // True if reports pass on the current route, but blocks have not for unreachable_timeout.
   [[nodiscard]] bool is_stalled(MonotonicTime now) const;
+  [[nodiscard]] bool has_lost_contact(MonotonicTime now) const {
+    return now >= last_contact_time_ + unreachable_timeout;
+  }
   [[nodiscard]] MonotonicTime get_report_deadline() const;
   [[nodiscard]] MonotonicTime get_transmit_deadline() const;
   [[nodiscard]] std::size_t get_queued_byte_count(Channel channel) const;
@@ -68,6 +77,9 @@ class PeerSession {
   }
   [[nodiscard]] const SilenceDetector& get_silence_detector() const { return silence_detector_; }
   [[nodiscard]] const PathEstimator& get_path() const { return path_; }
+  // Empty until the route has been measured.
+  [[nodiscard]] std::optional<RouteDelay> get_route_delay() const;
+  [[nodiscard]] Duration get_queue_delay() const { return queue_meter_.get_delay(); }
 
  private:
   // Everything that is known about one session of the peer.
@@ -88,7 +100,7 @@ class PeerSession {
                        MonotonicTime arrival_time, MonotonicTime now);
   void restart_path(MonotonicTime now);
   void transmit_block(Channel channel, const OutboundBlock& block, MonotonicTime now);
-  void send_announcement(MonotonicTime now);
+
   Encoder begin_header(PacketType type, MonotonicTime now);
   void send_packet(NodeId next_hop, std::string_view body);
   [[nodiscard]] bool has_outstanding_blocks() const;
@@ -102,10 +114,12 @@ class PeerSession {
   MonotonicTime discard_time_;  // Applies while there is no next hop.
   MonotonicTime last_contact_time_;
   MonotonicTime last_report_time_;
-  MonotonicTime next_announcement_time_;
+
   MonotonicTime last_control_time_;
   double min_loss_probability_ = 0;
   PathEstimator path_;
+  DelayFilter round_trip_filter_;
+  QueueDelayMeter queue_meter_;
   SilenceDetector silence_detector_;
   ControlSender control_sender_;
   std::array<ReliableSender, reliable_channels.size()> senders_;

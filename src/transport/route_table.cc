@@ -1,6 +1,7 @@
 #include "transport/route_table.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace quorate {
 namespace {
@@ -20,7 +21,12 @@ void RouteTable::set_peers(const std::vector<PeerAddress>& peers) {
 }
 
 void RouteTable::record_direct_packet(NodeId peer, MonotonicTime now) {
-  links_.at(peer).receiving_expiry_time = now + link_timeout;
+  Link& link = links_.at(peer);
+  // A link that returns may take another path.
+  if (now > link.receiving_expiry_time) {
+    link.transit = {};
+  }
+  link.receiving_expiry_time = now + link_timeout;
 }
 
 void RouteTable::record_link_state(NodeId peer, LinkState link_state, MonotonicTime now) {
@@ -29,11 +35,38 @@ void RouteTable::record_link_state(NodeId peer, LinkState link_state, MonotonicT
   link.advertisement_expiry_time = now + link_timeout;
 }
 
+void RouteTable::record_inbound_delays(NodeId peer, std::vector<InboundDelay> delays) {
+  Link& link = links_.at(peer);
+  link.inbound_delays = std::move(delays);
+  link.has_announced_as_neighbor = link.is_neighbor;
+}
+
 void RouteTable::record_stalled_route(NodeId peer, MonotonicTime now) {
   Link& link = links_.at(peer);
   link.direct_stall_end_time = now + stalled_route_hold_down_time;
   if (link.next_hop != peer) {
     link.relay_stall_end_time = link.direct_stall_end_time;
+  }
+}
+
+void RouteTable::compare_routes(MonotonicTime now) {
+  for (auto& [peer, link] : links_) {
+    link.transit.finish_interval();
+    find_faster_next_hop(peer, link, now);
+  }
+}
+
+void RouteTable::find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now) {
+  std::erase_if(link.gain_timers, [&](const auto& entry) { return !has_peer(entry.first); });
+  for (const auto& [candidate, candidate_link] : links_) {
+    const bool is_faster =
+        candidate != link.next_hop && is_preferable(peer, candidate, now).value_or(false);
+    if (link.gain_timers[candidate].has_persisted(is_faster, comparison_duration, now) &&
+        (candidate == peer ? link.is_neighbor : can_relay(candidate, peer, now)) &&
+        (!link.faster_next_hop ||
+         estimate_delay(peer, candidate, now) < estimate_delay(peer, link.faster_next_hop, now))) {
+      link.faster_next_hop = candidate;
+    }
   }
 }
 
@@ -56,9 +89,17 @@ bool RouteTable::update_routes(MonotonicTime now) {
     }
     if (!link.is_neighbor) {
       link.neighbor_start_time = now;
+      link.has_announced_as_neighbor = false;
       link.hold_down_end_time = now + std::min(now - link.relay_start_time, max_hold_down_time);
     }
-    update_value(link.next_hop, choose_next_hop(peer, link, now));
+    const NodeId next_hop = choose_next_hop(peer, link, now);
+    if (link.next_hop && next_hop != link.next_hop && link.queue_delay > Duration::zero()) {
+      RetainedQueue& queue = link.retained_queues[get_path_site(peer, link.next_hop)];
+      queue.delay = link.queue_delay;
+      queue.backoff.start_period(now);
+    }
+    link.faster_next_hop = {};
+    update_value(link.next_hop, next_hop);
   }
   return has_changed;
 }
@@ -71,6 +112,79 @@ LinkState RouteTable::get_link_state(NodeId peer) const {
     }
   }
   return link_state;
+}
+
+std::vector<InboundDelay> RouteTable::list_inbound_delays(Duration host_delay) const {
+  std::vector<InboundDelay> delays;
+  for (const auto& [peer, link] : links_) {
+    if (const std::optional<Duration> transit = link.transit.get_delay()) {
+      delays.push_back({peer, *transit + host_delay});
+    }
+  }
+  return delays;
+}
+
+const std::string& RouteTable::get_path_site(NodeId peer, NodeId next_hop) const {
+  return get_site(has_peer(next_hop) && get_site(next_hop) != local_site_ ? next_hop : peer);
+}
+
+std::optional<Duration> RouteTable::find_link_delay(NodeId source, NodeId destination) const {
+  const auto link = links_.find(destination);
+  if (link == links_.end()) {
+    return std::nullopt;
+  }
+  const std::vector<InboundDelay>& delays = link->second.inbound_delays;
+  const auto inbound = std::ranges::find(delays, source, &InboundDelay::source);
+  return inbound != delays.end() ? std::optional(inbound->delay) : std::nullopt;
+}
+
+std::optional<Duration> RouteTable::estimate_transit(NodeId peer, NodeId next_hop) const {
+  const std::optional<Duration> first = find_link_delay(local_node_, next_hop);
+  const std::optional<Duration> second =
+      next_hop == peer ? Duration::zero() : find_link_delay(next_hop, peer);
+  return first && second ? std::optional(*first + *second) : std::nullopt;
+}
+
+std::optional<Duration> RouteTable::estimate_delay(NodeId peer, NodeId next_hop,
+                                                   MonotonicTime now) const {
+  const std::optional<Duration> transit = estimate_transit(peer, next_hop);
+  if (!transit) {
+    return std::nullopt;
+  }
+  const Link& link = links_.at(peer);
+  const std::string& path_site = get_path_site(peer, next_hop);
+  if (path_site == get_path_site(peer, link.next_hop)) {
+    return *transit + link.queue_delay;
+  }
+  // The messages would join those that wait for the same link, whatever their destination.
+  Duration queue_delay{0};
+  for (const auto& [other_peer, other_link] : links_) {
+    if (other_link.next_hop && get_path_site(other_peer, other_link.next_hop) == path_site) {
+      queue_delay = std::max(queue_delay, other_link.queue_delay);
+    }
+  }
+  if (const auto queue = link.retained_queues.find(path_site);
+      queue != link.retained_queues.end() && queue->second.backoff.is_active(now)) {
+    queue_delay = std::max(queue_delay, queue->second.delay);
+  }
+  return *transit + queue_delay;
+}
+
+std::optional<bool> RouteTable::is_preferable(NodeId peer, NodeId next_hop,
+                                              MonotonicTime now) const {
+  const std::optional<Duration> current = estimate_delay(peer, get_next_hop(peer), now);
+  const std::optional<Duration> proposed = estimate_delay(peer, next_hop, now);
+  if (!current || !proposed) {
+    return std::nullopt;
+  }
+  return *current - *proposed > (next_hop == peer ? -min_relay_gain / 2 : min_relay_gain);
+}
+
+Duration RouteTable::estimate_forwarding_delay(NodeId forwarder, NodeId peer) const {
+  const std::optional<Duration> first = estimate_transit(forwarder, get_next_hop(forwarder));
+  const std::optional<Duration> second = find_link_delay(forwarder, peer);
+  const std::optional<Duration> unforwarded = estimate_transit(peer, get_next_hop(peer));
+  return first && second && unforwarded ? *first + *second - *unforwarded : Duration::zero();
 }
 
 bool RouteTable::has_advertised_neighbor(NodeId peer, NodeId node, MonotonicTime now) const {
@@ -89,28 +203,33 @@ NodeId RouteTable::choose_next_hop(NodeId peer, const Link& link, MonotonicTime 
     return {};
   }
   const bool is_direct_usable = link.is_neighbor && now >= link.direct_stall_end_time;
-  if (is_direct_usable && now >= link.hold_down_end_time) {
-    return peer;
+  if (link.faster_next_hop && (link.faster_next_hop != peer || is_direct_usable)) {
+    return link.faster_next_hop;
   }
   if (can_relay(link.next_hop, peer, now)) {
-    return link.next_hop;
+    // A link that has just returned need not prove its gain for comparison_duration.
+    const bool has_returned =
+        is_direct_usable && link.has_announced_as_neighbor && now >= link.hold_down_end_time;
+    const std::optional<bool> is_faster = has_returned ? is_preferable(peer, peer, now) : false;
+    const bool is_recent = now < link.hold_down_end_time + comparison_duration;
+    return !is_faster.has_value() || (*is_faster && is_recent) ? peer : link.next_hop;
   }
   if (is_direct_usable) {
     return peer;
   }
-  // A node in either end's site probably shares the failed link and has not noticed yet.
-  NodeId relay;
+  std::optional<std::tuple<bool, Duration, NodeId>> best_rank;
   for (const auto& [candidate, candidate_link] : links_) {
     // When this node's own links come back, near peers confirm them before distant ones do.
     if (now >= candidate_link.neighbor_start_time + link_timeout &&
         can_relay(candidate, peer, now)) {
-      relay = candidate;
-      if (candidate_link.site != local_site_ && candidate_link.site != link.site) {
-        break;
-      }
+      // A node in either end's site probably shares the failed link and has not noticed yet.
+      const std::tuple rank(get_path_site(peer, candidate) == link.site,
+                            estimate_delay(peer, candidate, now).value_or(Duration::max()),
+                            candidate);
+      best_rank = std::min(best_rank.value_or(rank), rank);
     }
   }
-  return relay;
+  return best_rank ? std::get<NodeId>(*best_rank) : NodeId{};
 }
 
 }  // namespace quorate

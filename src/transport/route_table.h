@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,21 +9,35 @@
 
 namespace quorate {
 
-// Chooses the next hop to each peer from the link states that peers advertise. Each direction of a
-// link is judged separately, and a route has at most one relay. Every `peer` must be in
-// set_peers().
+// Chooses the route with the lowest delay to each peer, from the link states and delays that peers
+// advertise. Each direction of a link is judged separately, and a route has at most one relay.
+// Every `peer` must be in set_peers().
 class RouteTable {
  public:
   // A link or a report that is silent for this long is stale. It covers three idle reports.
   static constexpr Duration link_timeout = std::chrono::milliseconds(65);
   // Longer than a node takes to notice that it has lost its quorum.
   static constexpr Duration stalled_route_hold_down_time = std::chrono::seconds(3);
+  // A working route is replaced by one that has been faster by min_relay_gain for this long.
+  static constexpr Duration comparison_duration = std::chrono::seconds(1);
+  // A relay loads a third node and two links. Below half of this gain, the route is direct again.
+  static constexpr Duration min_relay_gain = std::chrono::milliseconds(10);
+  // A route that was left because of its queue is first tried again after this long.
+  static constexpr Duration congested_route_retry_interval = std::chrono::seconds(30);
 
-  explicit RouteTable(std::string local_site) : local_site_(std::move(local_site)) {}
+  explicit RouteTable(const PeerAddress& local_node)
+      : local_node_(local_node.id), local_site_(local_node.site) {}
 
   void set_peers(const std::vector<PeerAddress>& peers);
   void record_direct_packet(NodeId peer, MonotonicTime now);
+  // A direct packet's arrival time minus its send time on the peer's clock.
+  void record_transit(NodeId peer, Duration delay) { links_.at(peer).transit.record_sample(delay); }
   void record_link_state(NodeId peer, LinkState link_state, MonotonicTime now);
+  void record_inbound_delays(NodeId peer, std::vector<InboundDelay> delays);
+  // Of the current route.
+  void set_queue_delay(NodeId peer, Duration delay) { links_.at(peer).queue_delay = delay; }
+  // Call it once per delay_interval, before update_routes().
+  void compare_routes(MonotonicTime now);
   // The current route to `peer` carries reports but no blocks. A direct route is then replaced by a
   // relay, and a relay by none, for stalled_route_hold_down_time.
   void record_stalled_route(NodeId peer, MonotonicTime now);
@@ -48,8 +63,16 @@ class RouteTable {
     return !link.next_hop && now < link.direct_stall_end_time;
   }
   [[nodiscard]] LinkState get_link_state(NodeId peer) const;
+  [[nodiscard]] std::vector<InboundDelay> list_inbound_delays(Duration host_delay) const;
+  // How much later a message reaches `peer` if `forwarder` passes it on, apart from queues. Zero if
+  // that is unknown.
+  [[nodiscard]] Duration estimate_forwarding_delay(NodeId forwarder, NodeId peer) const;
 
  private:
+  struct RetainedQueue {
+    Duration delay{0};
+    RetryBackoff backoff{congested_route_retry_interval};
+  };
   struct Link {
     std::string site;
     MonotonicTime receiving_expiry_time;
@@ -65,11 +88,35 @@ class RouteTable {
     MonotonicTime hold_down_end_time;
     MonotonicTime direct_stall_end_time;
     MonotonicTime relay_stall_end_time;
+    DelayFilter transit;
+    // As the peer has announced them.
+    std::vector<InboundDelay> inbound_delays;
+    // False while they may describe the direct link before its last outage.
+    bool has_announced_as_neighbor = false;
+    Duration queue_delay{0};
+    // Of abandoned routes, by get_path_site().
+    std::map<std::string, RetainedQueue> retained_queues;
+    // For how long the route through each next hop has been faster than the current one.
+    std::map<NodeId, ConditionTimer> gain_timers;
+    // Set by compare_routes() for the next update_routes().
+    NodeId faster_next_hop;
   };
 
   [[nodiscard]] bool can_relay(NodeId relay, NodeId peer, MonotonicTime now) const;
+  // Routes with the same result cross the same links between sites, so they share their capacity.
+  [[nodiscard]] const std::string& get_path_site(NodeId peer, NodeId next_hop) const;
+  [[nodiscard]] std::optional<Duration> find_link_delay(NodeId source, NodeId destination) const;
+  // These two include the offset of the peer's clock. Empty if a link has not been measured.
+  [[nodiscard]] std::optional<Duration> estimate_transit(NodeId peer, NodeId next_hop) const;
+  [[nodiscard]] std::optional<Duration> estimate_delay(NodeId peer, NodeId next_hop,
+                                                       MonotonicTime now) const;
+  // Whether `next_hop` should replace the current one. Empty if either route is unmeasured.
+  [[nodiscard]] std::optional<bool> is_preferable(NodeId peer, NodeId next_hop,
+                                                  MonotonicTime now) const;
+  void find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now);
   [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;
 
+  NodeId local_node_;
   std::string local_site_;
   std::map<NodeId, Link> links_;
 };

@@ -5,7 +5,7 @@
 #include <random>
 #include <set>
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "simulated_links.h"
 #include "test_environment.h"
@@ -14,6 +14,7 @@ namespace quorate {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 
 constexpr std::size_t megabyte = 1'000'000;
 
@@ -280,12 +281,35 @@ TEST(DatagramProtocolTest, StalledReceiverFillsABoundedQueue) {
     scenario.advance_time(2ms);
   }
   EXPECT_LE(scenario.get_sender().get_queued_byte_count(Channel::stream),
-            MessageQueue::max_byte_count + 2 * megabyte);
+            max_queue_byte_count + 2 * megabyte);
   scenario.set_accepting(1, true);
   scenario.advance_time(3s);
   const auto numbers = scenario.get_delivered_numbers(Channel::stream);
   EXPECT_TRUE(std::ranges::is_sorted(numbers));
   EXPECT_EQ(numbers.size() + scenario.get_sender().get_counters().dropped_message_count, 200U);
+}
+
+TEST(DatagramProtocolTest, StalledReceiversShareTheQueueLimit) {
+  constexpr std::size_t node_count = 9;
+  SimulatedLinks links(std::vector<std::string>(node_count, "east"), 1, 4 * megabyte);
+  links.advance_time(200ms);
+  const SharedBytes message{std::string(get_payload(0, megabyte / 10))};
+  for (int count = 0; count < 100; ++count) {
+    for (std::size_t index = 1; index < node_count; ++index) {
+      links.set_accepting(index, false);
+      links.send_message(0, index, Channel::stream, message);
+    }
+    links.advance_time(1ms);
+  }
+  for (std::size_t index = 1; index < node_count; ++index) {
+    links.set_accepting(index, true);
+  }
+  links.advance_time(2s);
+  // A queue of 2 MB, 1 MB of unacknowledged blocks, and one message beyond each.
+  for (std::size_t index = 1; index < node_count; ++index) {
+    EXPECT_GE(links.get_deliveries(index, Channel::stream).size(), 29U);
+    EXPECT_LE(links.get_deliveries(index, Channel::stream).size(), 32U);
+  }
 }
 
 TEST(DatagramProtocolTest, LargestMessageLeavesRoomForLaterOnes) {
@@ -337,6 +361,66 @@ TEST(SilenceTest, LateThreadsRaiseNoAlarm) {
       ASSERT_FALSE(scenario.get_sender().get_silence_detector().is_silent());
     }
   }
+}
+
+// Every link has a delay of 10 ms, so the relay in central adds as much.
+class RouteTest : public testing::Test, public Scenario {
+ public:
+  RouteTest() : Scenario({"east", "west", "central", "east"}) {
+    get_link(0, 3).delay = get_link(3, 0).delay = 0ms;
+  }
+
+  // The indexes of node 0's successive next hops to node 1, without the periods in which it has
+  // none.
+  std::vector<std::size_t> record_next_hops(Duration duration, std::size_t bytes_per_second) {
+    std::vector<std::size_t> indexes;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      const NodeId next_hop = get_protocol(0).get_routes().get_next_hop(get_id(1));
+      if (next_hop && (indexes.empty() || get_id(indexes.back()) != next_hop)) {
+        indexes.push_back(next_hop.value - 1);
+      }
+      run_stream(10ms, bytes_per_second);
+    }
+    return indexes;
+  }
+};
+
+TEST_F(RouteTest, DelayedLinkIsBypassedUntilItRecovers) {
+  for (const Duration delay : {40ms, 150ms, 400ms, 2000ms}) {
+    SCOPED_TRACE(delay.count());
+    get_link(0, 1).delay = get_link(1, 0).delay = get_link(3, 1).delay = delay;
+    EXPECT_THAT(record_next_hops(6s, 100'000), ElementsAre(1, 2));
+    get_link(0, 1).delay = get_link(1, 0).delay = get_link(3, 1).delay = 10ms;
+    EXPECT_THAT(record_next_hops(3s, 100'000), ElementsAre(2, 1));
+  }
+  advance_time(100ms);
+  EXPECT_TRUE(is_delivered_exactly_once_in_order(Channel::stream));
+}
+
+TEST_F(RouteTest, LimitedLinkIsBypassedAndRetriedAtGrowingIntervals) {
+  get_link(0, 1).bytes_per_second = 100'000;
+  get_link(0, 1).max_queue_delay = 10ms;
+  EXPECT_THAT(record_next_hops(3s, 200'000), ElementsAre(1, 2));
+  const MonotonicTime start_time = get_time();
+  EXPECT_THAT(record_next_hops(25s, 200'000), ElementsAre(2));
+  EXPECT_LT(get_latency_quantile(1, start_time), 25ms);
+  EXPECT_THAT(record_next_hops(8s, 200'000), ElementsAre(2, 1, 2));
+  get_link(0, 1).bytes_per_second = 0;
+  EXPECT_THAT(record_next_hops(50s, 0), ElementsAre(2));
+  EXPECT_THAT(record_next_hops(15s, 0), ElementsAre(2, 1));
+}
+
+TEST_F(RouteTest, LossLateThreadsAndBulkMessagesChangeNoRoute) {
+  get_link(0, 1).loss_probability = 0.001;
+  get_link(0, 1).bytes_per_second = 10 * megabyte;
+  get_link(0, 1).max_queue_delay = 15ms;
+  set_max_wake_interval(30ms);
+  EXPECT_THAT(record_next_hops(10s, megabyte), ElementsAre(1));
+  set_max_wake_interval(0ms);
+  for (int count = 0; count < 30; ++count) {
+    send_numbered(Channel::stream, megabyte);
+  }
+  EXPECT_THAT(record_next_hops(8s, 100'000), ElementsAre(1));
 }
 
 TEST(PathMtuTest, DatagramSizeFollowsThePathInBothDirections) {

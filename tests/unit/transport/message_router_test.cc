@@ -124,6 +124,17 @@ TEST(MessageRouterTest, ForwarderThatCannotReachItsTargetIsBypassedWithoutLosing
   EXPECT_TRUE(broadcast.has_received_all(4));
 }
 
+TEST(MessageRouterTest, SlowForwarderIsBypassedWithoutLosingMessages) {
+  Broadcast broadcast;
+  broadcast.run_stream(600ms, large_message_size);
+  for (std::size_t index = 0; index < node_count; ++index) {
+    broadcast.get_link(3, index).delay += 30ms;
+  }
+  broadcast.run_stream(800ms, large_message_size);
+  EXPECT_EQ(broadcast.get_previous_hops()[1], 0U);
+  EXPECT_TRUE(broadcast.has_received_all(2));
+}
+
 TEST(MessageRouterTest, OneCopyTakesTheRelayedRouteToASite) {
   Broadcast broadcast;
   for (const std::size_t index : {0, 1, 2, 3}) {

@@ -31,7 +31,9 @@ class SimulatedLinks {
   };
 
   // Node i has identifier i + 1 and is in sites[i].
-  SimulatedLinks(const std::vector<std::string>& sites, std::uint64_t seed) : generator_(seed) {
+  SimulatedLinks(const std::vector<std::string>& sites, std::uint64_t seed,
+                 std::size_t queue_byte_limit = max_queue_byte_count)
+      : queue_byte_limit_(queue_byte_limit), generator_(seed) {
     for (const std::string& site : sites) {
       addresses_.push_back({.id = get_id(addresses_.size()), .site = site});
     }
@@ -97,7 +99,9 @@ class SimulatedLinks {
 
   struct Node final : ProtocolOutput {
     Node(SimulatedLinks& owner, std::size_t node_index, BootId boot_id)
-        : links(owner), index(node_index), protocol(owner.addresses_[index], boot_id, *this) {}
+        : links(owner),
+          index(node_index),
+          protocol(owner.addresses_[index], boot_id, *this, owner.queue_byte_limit_) {}
 
     void send_packet(NodeId next_hop, std::string_view header, std::string_view body) override {
       links.send_packet({index, next_hop.value - 1, std::string(header).append(body)});
@@ -154,6 +158,7 @@ class SimulatedLinks {
     return std::bernoulli_distribution(probability)(generator_);
   }
 
+  std::size_t queue_byte_limit_;
   std::mt19937_64 generator_;
   MonotonicTime now_{std::chrono::hours(1)};
   std::vector<PeerAddress> addresses_;
