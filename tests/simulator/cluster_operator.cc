@@ -155,19 +155,26 @@ void ClusterOperator::change_configuration() {
   }
   const auto changed = draw_changed_configuration(
       Configuration::from_view(sequencer->get_replica().get_status().view));
-  if (!changed) {
+  if (changed) {
+    request_configuration(*changed);
+  }
+}
+
+void ClusterOperator::request_configuration(const Configuration& changed) {
+  SimulatedNode* sequencer = find_sequencer();
+  if (sequencer == nullptr) {
     return;
   }
   spdlog::info("simulator: change_configuration node=n{} nodes={} weights={}",
-               sequencer->get_index(), fmt::join(list_node_indexes(changed->nodes), ","),
-               fmt::join(changed->weights, ","));
-  provisioned_nodes_ |= changed->nodes;
+               sequencer->get_index(), fmt::join(list_node_indexes(changed.nodes), ","),
+               fmt::join(changed.weights, ","));
+  provisioned_nodes_ |= changed.nodes;
   // A removed node is no longer a voter when it is added again.
-  recovering_nodes_ |= ~changed->nodes;
+  recovering_nodes_ |= ~changed.nodes;
   const std::uint64_t request_id = environment_.model.add_configuration_request(
-      *changed, sequencer->get_replica().get_status().promised_epoch);
+      changed, sequencer->get_replica().get_status().promised_epoch);
   sequencer->get_replica().change_configuration(
-      [descriptors = changed->make_descriptors()](auto& nodes) { nodes = descriptors; },
+      [descriptors = changed.make_descriptors()](auto& nodes) { nodes = descriptors; },
       [this, request_id](const absl::Status& status) {
         spdlog::info("simulator: change_configuration status={}", status.ToString());
         if (!absl::IsDeadlineExceeded(status)) {

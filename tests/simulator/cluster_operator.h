@@ -22,13 +22,17 @@ class ClusterOperator {
   }
   // Asks the sequencer for one random change of nodes or weights.
   void change_configuration();
+  void request_configuration(const Configuration& changed);
   // Restarts the nodes whose configuration file lacks a configured node.
   void update_configuration_files();
 
   // Call when the node's disk may have forgotten something.
   void record_disk_loss(std::size_t node_index);
-  // Call it too if the disk was rolled back in place, which nothing on the node may reveal.
-  void record_rollback(std::size_t node_index) { rolled_back_nodes_.set(node_index); }
+  // The same if the disk was rolled back in place, which nothing on the node may reveal.
+  void record_rollback(std::size_t node_index) {
+    record_disk_loss(node_index);
+    rolled_back_nodes_.set(node_index);
+  }
   [[nodiscard]] NodeSet get_rolled_back_nodes() const { return rolled_back_nodes_; }
   // The node may find out at any later time that this disk is damaged or rolled back, so it does
   // not count as recovered while it has this incarnation.

@@ -221,10 +221,7 @@ void FaultInjector::lose_disk(SimulatedNode& node, FaultKind kind) {
   }
   operator_.record_disk_loss(index);
   if (kind == FaultKind::restored_disk || kind == FaultKind::rolled_back_disk) {
-    restore_backup(node, kind == FaultKind::rolled_back_disk);
-    if (kind == FaultKind::rolled_back_disk) {
-      operator_.record_rollback(index);
-    }
+    kind == FaultKind::rolled_back_disk ? roll_back_disk(node) : restore_backup(node, false);
     if (random.draw_percent(60)) {
       node.reboot_host();
     }
@@ -286,6 +283,11 @@ void FaultInjector::back_up_disk(const SimulatedNode& node) {
   const Disk& disk = node.get_disk();
   backups_[node.get_index()] = {disk.log_directory->copy_contents(),
                                 disk.storage->copy_flushed_state()};
+}
+
+void FaultInjector::roll_back_disk(SimulatedNode& node) {
+  restore_backup(node, true);
+  operator_.record_rollback(node.get_index());
 }
 
 void FaultInjector::back_up_all_disks() {

@@ -24,6 +24,9 @@ class FaultInjector {
   void freeze();
   // Ends the faults of `nodes` and of the links among them.
   void repair_nodes(NodeSet nodes);
+  void back_up_disk(const SimulatedNode& node);
+  // Restores that backup in place. Precondition: the node is not running.
+  void roll_back_disk(SimulatedNode& node);
   // Both stop every node. The second puts back what the first has copied.
   void back_up_all_disks();
   void restore_all_disks(bool keeps_identity, NodeSet skipped_nodes = {});
@@ -51,7 +54,6 @@ class FaultInjector {
   void damage_storage(SimulatedNode& node);
   void lose_storage(SimulatedNode& node);
   void copy_all_disks();
-  void back_up_disk(const SimulatedNode& node);
   void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);
   void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);

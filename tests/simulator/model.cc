@@ -117,11 +117,20 @@ void Model::advance_decided_view(LogPosition position) {
 
 std::vector<Configuration> Model::list_possible_configurations() const {
   std::vector<Configuration> configurations;
+  // Once both quorums hold a change, the sequencer may have ended it with an unwritten entry.
+  const auto add_view = [&](const View& view, NodeSet durable_nodes) {
+    Configuration configuration = Configuration::from_view(view);
+    configurations.push_back(configuration);
+    if (configuration.previous_weights && configuration.is_quorum(durable_nodes)) {
+      configuration.previous_weights.reset();
+      configurations.push_back(configuration);
+    }
+  };
   if (!decided_view_.nodes.empty()) {
-    configurations.push_back(Configuration::from_view(decided_view_));
+    add_view(decided_view_, NodeSet().set());
   }
   for (const auto& [position, view] : undecided_views_) {
-    configurations.push_back(Configuration::from_view(view));
+    add_view(view, find_durable_nodes(position));
   }
   for (const auto& [request_id, request] : configuration_requests_) {
     if (request.second >= decided_position_.epoch) {

@@ -94,6 +94,7 @@ const std::vector<Scenario>& list_scenarios() {
       {"rollback",
        {rolled_back_disk, rolled_back_disk, rolled_back_disk, partition, partition, cut_links,
         pause, crash, total_power_loss, runtime_directory_error}},
+      {.name = "targeted-rollback", .max_node_count = 6, .has_targeted_rollback = true},
       {.name = "reconfiguration-rollback",
        .fault_kinds = {configuration_change, configuration_change, rolled_back_disk,
                        rolled_back_disk, partition, partition},

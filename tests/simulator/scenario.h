@@ -54,6 +54,8 @@ struct Scenario {
   bool starts_second_history = false;
   // The same in place, but one node keeps its disk, and returns later.
   bool keeps_one_disk = false;
+  // A TargetedRollback replaces the random faults.
+  bool has_targeted_rollback = false;
 };
 
 const std::vector<Scenario>& list_scenarios();

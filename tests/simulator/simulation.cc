@@ -10,6 +10,7 @@
 #include "fault_injector.h"
 #include "lock_workload.h"
 #include "replication/message_codec.h"
+#include "targeted_rollback.h"
 #include "violation.h"
 #include "workload.h"
 
@@ -79,8 +80,15 @@ class Simulation {
                  [&] { return !model_.get_decided_view().nodes.empty(); });
       scheduler_.run_for(200ms);
     }
-    fault_injector_.start();
-    scheduler_.run_for(parameters_.fault_phase_duration);
+    if (scenario_.has_targeted_rollback) {
+      wait_until("every node is a voter", [&] {
+        return !operator_.is_any_node_recovering() && operator_.is_voting_quorum(NodeSet().set());
+      });
+      TargetedRollback(environment_, nodes_, operator_, workload_, fault_injector_).run_faults();
+    } else {
+      fault_injector_.start();
+      scheduler_.run_for(parameters_.fault_phase_duration);
+    }
     fault_injector_.freeze();
     // Long enough for the deadline of P3.
     if (scheduler_.get_random().draw_percent(10)) {
