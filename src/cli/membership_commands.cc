@@ -26,10 +26,10 @@ void require_cluster_node(const NodeStatus& status, const std::string& node_name
 
 // The other nodes would ignore such a node for ever.
 void require_supported_release(const NodeStatus& status, const NodeStatus& cluster_status) {
-  // Release 0.2 reports itself as 0.1.0, but also has the field cluster_version.
-  const int supported_version = status.contains("cluster_version") ? 2 : 1;
-  if (const int cluster_version = cluster_status.value("cluster_version", 1);
-      status["version"] == "0.1.0" && supported_version < cluster_version) {
+  const std::string release = status.value("version", "");
+  const int cluster_version = cluster_status.value("cluster_version", 1);
+  // Release 0.2 reports itself as 0.1.0.
+  if (release == "0.1.0" || (release == "0.3.0" && cluster_version > 3)) {
     throw OperationError("the release of node {} does not support cluster_version={}; upgrade it",
                          status.value("name", ""), cluster_version);
   }

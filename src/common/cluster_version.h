@@ -14,6 +14,8 @@ enum class ClusterVersion : std::uint32_t {
   v4 = 4,  // Release 0.4.
 };
 
+// Data of earlier versions can be opened, but no process that lacks this one can be a member.
+inline constexpr ClusterVersion min_member_cluster_version = ClusterVersion::v3;
 inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v4;
 
 }  // namespace quorate

@@ -214,18 +214,6 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
       });
 }
 
-bool Donor::check_joiner_release(NodeId joiner) {
-  const Peer& peer = parts_.group.get_peers().at(joiner);
-  if (peer.get_supported_version() >= parts_.options.min_snapshot_joiner_version) {
-    return true;
-  }
-  if (std::exchange(outdated_joiner_boots_[joiner], peer.get_boot()) != peer.get_boot()) {
-    spdlog::error("refusing a snapshot that release 0.1 cannot read; upgrade the node: joiner={}",
-                  parts_.group.get_node_name(joiner));
-  }
-  return false;
-}
-
 Donor::Pin* Donor::find_pin(NodeId joiner, std::uint64_t checkpoint_id) {
   const auto pin = pins_.find(joiner);
   return pin != pins_.end() && pin->second.checkpoint &&

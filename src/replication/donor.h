@@ -42,8 +42,6 @@ class Donor {
   void handle_request(NodeId joiner, const ManifestRequest& request,
                       SequenceNumber applied_sequence_number);
   void handle_request(NodeId joiner, const ChunkRequest& request);
-  // Returns false, and logs why once per process of `joiner`, if it cannot read a checkpoint.
-  [[nodiscard]] bool check_joiner_release(NodeId joiner);
   // Releases the pins of silent joiners, and returns the first entry that the others still need.
   [[nodiscard]] std::optional<SequenceNumber> update_pins();
 
@@ -73,7 +71,6 @@ class Donor {
 
   Dependencies parts_;
   std::map<NodeId, Pin> pins_;
-  std::map<NodeId, BootId> outdated_joiner_boots_;
 };
 
 }  // namespace quorate

@@ -49,10 +49,10 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
   const std::scoped_lock lock(mutex_);
   const auto advance_timestamp = [&] {
     const ClusterTime time = group.estimate_cluster_time();
-    timestamp_ = std::max(timestamp_, time.earliest);
-    const bool is_uncertain =
-        time.latest - timestamp_ > max_clock_disagreement &&
-        group.get_log().get_latest_view().cluster_version >= ClusterVersion::v3;
+    if (release_key_.empty()) {
+      timestamp_ = std::max(timestamp_, time.earliest);
+    }
+    const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
   };
   std::size_t byte_count = 0;
@@ -128,7 +128,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
 
 void EntryOrderer::update_locks(const GroupMember& group, MonotonicTime current_time) {
   const View& view = group.get_log().get_latest_view();
-  if (view.view_id != lock_view_id_ && view.cluster_version >= ClusterVersion::v2) {
+  if (view.view_id != lock_view_id_) {
     lock_view_id_ = view.view_id;
     MemberNames members;
     for (const ViewNode& node : view.nodes) {
@@ -181,6 +181,13 @@ void EntryOrderer::append_commit(SubmissionId id, const SharedBytes& mutations,
   if (!mutations.empty()) {
     conflict_index_.record(mutations.get_view(), last_sequence_number_);
     commits_.push_back({last_sequence_number_, mutations});
+  }
+  if (!release_key_.empty()) [[unlikely]] {
+    for (const Mutation& mutation : MutationReader(mutations.get_view())) {
+      if (mutation.key == release_key_) {
+        release_key_.clear();
+      }
+    }
   }
 }
 

@@ -40,6 +40,8 @@ class EntryOrderer final : public OrderingService {
   // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
   std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
                     MonotonicTime current_time);
+  // See TimestampFreeze. Call before the first flush().
+  void freeze_timestamp(std::string release_key) { release_key_ = std::move(release_key); }
   [[nodiscard]] bool has_unflushed_entries() const;
   void discard_applied_commits(SequenceNumber applied_sequence_number);
   void deactivate();
@@ -88,6 +90,8 @@ class EntryOrderer final : public OrderingService {
   SequenceNumber last_sequence_number_;
   // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
   WallTime timestamp_;
+  // Empty unless timestamp_ is frozen.
+  std::string release_key_;
   // While the clocks disagree, the latest that the time can be; else empty.
   std::string encoded_latest_time_;
   std::vector<OpenBatch> open_batches_;

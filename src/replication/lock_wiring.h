@@ -5,7 +5,6 @@
 #include <string>
 #include <utility>
 
-#include "common/cluster_version.h"
 #include "locking/lock_client.h"
 #include "replication/status.h"
 #include "replication/submission.h"
@@ -23,10 +22,10 @@ namespace quorate {
 }
 
 // Call from ReplicaHooks::handle_state_change.
-inline void report_state_change(LockClient& client, NodeState state, ClusterVersion version) {
+inline void report_state_change(LockClient& client, NodeState state) {
   if (state == NodeState::non_primary) {
     client.abandon_locks();
-  } else if (state == NodeState::synced && version >= ClusterVersion::v2) {
+  } else if (state == NodeState::synced) {
     client.request_listing();
   }
 }

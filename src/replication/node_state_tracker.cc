@@ -52,7 +52,10 @@ NodeState NodeStateTracker::compute_state() {
   if (state_ != NodeState::catching_up && !group.has_quorum() && is_lagging()) {
     return NodeState::non_primary;
   }
-  const bool is_synced = is_member && !is_lagging() && !parts_.joiner.is_receiving_snapshot() &&
+  // Only a sequencer of release 0.3 can keep the cluster below that version.
+  const bool is_supported = view.cluster_version >= min_member_cluster_version;
+  const bool is_synced = is_member && is_supported && !is_lagging() &&
+                         !parts_.joiner.is_receiving_snapshot() &&
                          !parts_.applier.get_checkpoint_floor() && !is_draining_;
   return is_synced ? NodeState::synced : NodeState::catching_up;
 }

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,6 +11,13 @@
 #include "group/view.h"
 
 namespace quorate {
+
+// While the storage has `trigger_key` and lacks `release_key`, a sequencer does not advance the
+// log's timestamp, so no row expires. The commit that writes `release_key` must not be staged.
+struct TimestampFreeze {
+  std::string trigger_key;
+  std::string release_key;
+};
 
 struct ReplicaOptions {
   std::string node_name;
@@ -19,6 +27,7 @@ struct ReplicaOptions {
   // The source of boot, incarnation and cluster identifiers. Must differ on every start.
   std::uint64_t random_seed = 0;
   GroupOptions group;
+  std::optional<TimestampFreeze> timestamp_freeze;
 
   Duration tick_interval = std::chrono::milliseconds(5);
   // Work that arrives sooner after the previous batch or submission message waits for the next
@@ -46,8 +55,6 @@ struct ReplicaOptions {
   // Of log eviction, and of measuring the node's load.
   Duration maintenance_interval = std::chrono::milliseconds(25);
 
-  // A release that does not support this version cannot read the storage's checkpoints.
-  ClusterVersion min_snapshot_joiner_version = ClusterVersion::v2;
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;
   // Per joiner. Lifted while the quorum needs the joiner.
   std::uint64_t transfer_bytes_per_second = std::uint64_t{200} << 20U;

@@ -11,7 +11,8 @@ namespace quorate {
 
 void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
   const View& view = parts_.group.get_log().get_latest_view();
-  parts_.network.set_cluster_version(applied_view.cluster_version);
+  parts_.network.set_cluster_version(
+      std::max(applied_view.cluster_version, min_member_cluster_version));
   const bool is_first_call = peer_addresses_.empty();
   const auto enforced_configuration =
       is_current ? std::optional(applied_view.configuration_sequence_number) : std::nullopt;

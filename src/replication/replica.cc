@@ -139,7 +139,7 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
               }
             },
             [&](ManifestRequest& request) {
-              if (is_replica && donor_.check_joiner_release(sender)) {
+              if (is_replica) {
                 donor_.handle_request(sender, request, applier_.get_sequence_number());
               } else {
                 sender_.send_message(sender, ManifestReply{});

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/status_macros.h"
+
 namespace quorate {
 namespace {
 
@@ -67,14 +69,17 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     return std::nullopt;
   }
   if (!orderer_) {
-    if (applied_state.position < opening_position_ || !has_read_stored_locks()) {
+    if (applied_state.position < opening_position_ || !has_read_opening_state()) {
       group.order_view_change();
       return std::nullopt;
     }
     orderer_ = std::make_shared<EntryOrderer>(
         options, group, opening_position_.sequence_number, applied_state.timestamp,
-        stored_locks_->value(), parts_.absences,
+        opening_state_->value().locks, parts_.absences,
         [&thread = parts_.thread] { thread.post_event([] {}); });
+    if (opening_state_->value().is_timestamp_frozen) {
+      orderer_->freeze_timestamp(options.timestamp_freeze->release_key);
+    }
   }
   const MonotonicTime current_time = parts_.thread.current_time;
   if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {
@@ -93,21 +98,32 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   return may_admit && !accepted_.empty() ? std::optional(current_time) : std::nullopt;
 }
 
-bool Sequencer::has_read_stored_locks() {
-  if (!stored_locks_) {
-    stored_locks_ = std::make_shared<std::optional<StoredLocks>>();
+bool Sequencer::has_read_opening_state() {
+  if (!opening_state_) {
+    opening_state_ = std::make_shared<std::optional<OpeningState>>();
     parts_.thread.run_async(
         parts_.apply_executor,
-        [&storage = parts_.storage] { return read_stored_locks(*storage.get_snapshot()); },
-        [&thread = parts_.thread, stored_locks = stored_locks_](absl::StatusOr<StoredLocks> locks) {
-          if (locks.ok()) {
-            *stored_locks = *std::move(locks);
+        [&storage = parts_.storage,
+         &freeze = parts_.options.timestamp_freeze]() -> absl::StatusOr<OpeningState> {
+          const std::shared_ptr<const Snapshot> snapshot = storage.get_snapshot();
+          QUORATE_DECLARE_OR_RETURN(locks, read_stored_locks(*snapshot));
+          if (!freeze) {
+            return OpeningState{std::move(locks)};
+          }
+          QUORATE_DECLARE_OR_RETURN(trigger, snapshot->get(freeze->trigger_key, nullptr));
+          QUORATE_DECLARE_OR_RETURN(release, snapshot->get(freeze->release_key, nullptr));
+          return OpeningState{std::move(locks), trigger.is_present() && !release.is_present()};
+        },
+        [&thread = parts_.thread,
+         opening_state = opening_state_](absl::StatusOr<OpeningState> state) {
+          if (state.ok()) {
+            *opening_state = *std::move(state);
           } else {
-            thread.stop_replica(locks.status());
+            thread.stop_replica(state.status());
           }
         });
   }
-  return stored_locks_->has_value();
+  return opening_state_->has_value();
 }
 
 bool Sequencer::is_blocked_by_peers() const {

@@ -51,8 +51,14 @@ class Sequencer {
     std::size_t byte_count = 0;
   };
 
-  // Starts to read them at the first call. Precondition: the opening entry is applied.
-  [[nodiscard]] bool has_read_stored_locks();
+  // What the orderer needs from the storage.
+  struct OpeningState {
+    StoredLocks locks;
+    bool is_timestamp_frozen = false;
+  };
+
+  // Starts to read it at the first call. Precondition: the opening entry is applied.
+  [[nodiscard]] bool has_read_opening_state();
   [[nodiscard]] bool has_capacity();
   void flush(bool may_admit);
 
@@ -63,8 +69,8 @@ class Sequencer {
   // storage holds all that earlier epochs committed, so the conflict index needs nothing from the
   // log.
   std::shared_ptr<EntryOrderer> orderer_;
-  // Shared with the task that reads them, which may outlive the sequencer.
-  std::shared_ptr<std::optional<StoredLocks>> stored_locks_;
+  // Shared with the task that reads it, which may outlive the sequencer.
+  std::shared_ptr<std::optional<OpeningState>> opening_state_;
   std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
   // Bounded by the origins' max_outstanding_byte_count.
   std::deque<AcceptedSubmission> accepted_;

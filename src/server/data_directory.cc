@@ -195,9 +195,13 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
   }
   storage_ = require_value(std::move(storage));
   // Opening has converted the storage, which an earlier release would take for damage.
-  if (read_identity() != format_identity(directory_format)) {
+  if (needs_conversion()) {
     write_identity();
   }
+}
+
+bool DataDirectory::needs_conversion() const {
+  return read_identity() != format_identity(directory_format);
 }
 
 bool DataDirectory::has_stores() const {

@@ -54,6 +54,8 @@ class DataDirectory {
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
 
+  // Whether opening the stores will convert them from the format of an earlier release.
+  [[nodiscard]] bool needs_conversion() const;
   [[nodiscard]] bool has_stores() const;
   // Moves the log and the storage to quarantine. Precondition: they are not open.
   void quarantine_stores();

@@ -10,6 +10,9 @@
 #include "server/errors.h"
 #include "server/nodes_view.h"
 #include "server/runtime_directory.h"
+#include "server/upgrade_check.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/upgrade_keys.h"
 
 namespace quorate {
 namespace {
@@ -66,6 +69,9 @@ void Node::open_data_directory() {
         "data_directory={} holds an unfinished restore or recovery; run that command again",
         node_.data_directory.string());
   }
+  if (data_directory_.needs_conversion()) {
+    refuse_unsupported_rolling_upgrade(configuration_, node_, *credentials_);
+  }
   if (data_directory_.has_flag(DirectoryFlag::diverged)) {
     data_directory_.quarantine_storage();
     data_directory_.clear_flag(DirectoryFlag::diverged);
@@ -118,6 +124,8 @@ ReplicaOptions Node::make_replica_options() const {
                          .random_seed = generate_random_id(),
                          .log_retention_byte_count = node_.settings.log_retention_size,
                          .transfer_bytes_per_second = node_.settings.transfer_rate_limit};
+  options.timestamp_freeze = {.trigger_key = sql::make_descriptor_key(sql::catalog_header_oid),
+                              .release_key = std::string(sql::upgrade_prepared_key)};
   for (std::size_t* byte_count :
        {&options.max_outstanding_byte_count, &options.max_unstable_byte_count,
         &options.batch_cache_byte_count, &options.conflict_index_byte_count}) {

@@ -79,8 +79,7 @@ bool TransactionManager::handle_marker(std::string_view payload) {
 }
 
 void TransactionManager::handle_state_change(NodeState node_state) {
-  report_state_change(services_->lock_client, node_state,
-                      services_->channel->get_cluster_version());
+  report_state_change(services_->lock_client, node_state);
 }
 
 void TransactionManager::abandon_lock_waits() {
@@ -103,6 +102,11 @@ std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client
 std::optional<WallTime> TransactionManager::read_entry_timestamp(
     SequenceNumber sequence_number) const {
   return services_->channel->read_entry_timestamp(sequence_number);
+}
+
+std::optional<OrderedTail> TransactionManager::read_applied_commits(SequenceNumber after,
+                                                                    SequenceNumber through) const {
+  return services_->channel->read_applied_commits(after, through);
 }
 
 AdmissionQueue& TransactionManager::get_admission_queue() const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "locking/lock_queues.h"
+#include "replication/submission.h"
 #include "transaction/statistics.h"
 #include "transaction/transaction.h"
 
@@ -54,6 +55,9 @@ class TransactionManager {
   [[nodiscard]] std::vector<QueuedLock> list_locks(TransactionClient* client = nullptr);
   // As Replica::read_entry_timestamp().
   [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
+  // As Replica::read_applied_commits().
+  [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
+                                                                SequenceNumber through) const;
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.

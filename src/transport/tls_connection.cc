@@ -63,8 +63,8 @@ void TlsConnection::close(absl::Status reason) {
   std::ignore = stream_.next_layer().close(ignored);
 }
 
-asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
-                                              Hello local_hello, HostResolver* resolver) {
+asio::awaitable<void> TlsConnection::authenticate_node(std::string node_name, std::string address,
+                                                       HostResolver* resolver) {
   co_await connect_socket(std::move(address), resolver);
   const Identity identity = co_await run_handshake(asio::ssl::stream_base::client);
   if (identity.role != CertificateRole::node || identity.name != node_name) {
@@ -72,6 +72,11 @@ asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string
         fmt::format(R"(the certificate identifies {} "{}", expected node "{}")",
                     get_role_name(identity.role), absl::CEscape(identity.name), node_name)));
   }
+}
+
+asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
+                                              Hello local_hello, HostResolver* resolver) {
+  co_await authenticate_node(std::move(node_name), std::move(address), resolver);
   const std::string hello = encode_hello(std::move(local_hello));
   co_await write_frame(hello);
   const std::string reply = co_await read_frame(max_hello_byte_count);

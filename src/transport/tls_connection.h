@@ -53,8 +53,11 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   // Pending and later operations fail with `reason`.
   void close(absl::Status reason);
 
-  // Connects to `address`, checks that it is the node `node_name`, and returns its hello.
-  // `resolver` must outlive the call.
+  // Connects to `address`, and checks that it is the node `node_name`. `resolver` must outlive the
+  // call.
+  Awaitable<void> authenticate_node(std::string node_name, std::string address,
+                                    HostResolver* resolver);
+  // The same, followed by an exchange of hellos.
   Awaitable<Hello> connect(std::string node_name, std::string address, Hello local_hello,
                            HostResolver* resolver);
   // True if the result of connect(), or its error, is the authenticated node's own answer.

@@ -26,8 +26,7 @@ void LockWorkload::run_step() {
     advance_client(client);
   }
   SimulatedNode& node = *nodes_[random.draw_below(nodes_.size())];
-  if (!is_stopped_ && clients_.size() < max_client_count && node.is_synced() && !node.is_paused() &&
-      node.get_replica().get_cluster_version() >= ClusterVersion::v2) {
+  if (!is_stopped_ && clients_.size() < max_client_count && node.is_synced() && !node.is_paused()) {
     start_client(node);
   }
   environment_.scheduler.schedule(draw_duration(random, 0s, 80ms), [this] { run_step(); });

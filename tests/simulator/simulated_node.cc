@@ -137,8 +137,6 @@ absl::Status SimulatedNode::open_replica() {
   }
   process.log = *std::move(log);
   ReplicaOptions options = environment_.parameters.replica_options;
-  // Every release shares the memory storage's format.
-  options.min_snapshot_joiner_version = ClusterVersion::v1;
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();
@@ -183,7 +181,7 @@ void SimulatedNode::handle_fatal_error(const absl::Status& status) {
 }
 
 void SimulatedNode::handle_state_change(NodeState state) {
-  report_state_change(*process_->lock_client, state, process_->replica->get_cluster_version());
+  report_state_change(*process_->lock_client, state);
   ++state_change_count_;
   if (state != NodeState::synced) {
     return;

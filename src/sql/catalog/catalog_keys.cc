@@ -6,11 +6,7 @@
 #include "common/mutation.h"
 
 namespace quorate::sql {
-namespace {
-
-constexpr std::string_view name_key_prefix = "\x01n";
-
-}  // namespace
+namespace {}  // namespace
 
 std::string make_descriptor_key(Oid oid) {
   std::string key(1, catalog_key_prefix);

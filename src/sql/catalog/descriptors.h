@@ -189,11 +189,10 @@ struct Constraint {
 
 // A row expires `duration` after the value of `column` or, without one, after its last write.
 struct RowExpiry {
-  // Duration::max() if release 0.1 reset the option, which left the existing deadlines in force.
+  // The option ttl, or suspended_ttl (upgrade_keys.h).
   Duration duration{};
   std::optional<ColumnIndex> column;
 
-  [[nodiscard]] bool is_enabled() const { return duration != Duration::max(); }
   friend bool operator==(const RowExpiry&, const RowExpiry&) = default;
   void serialize(auto& archive) { archive(duration, column); }
 };

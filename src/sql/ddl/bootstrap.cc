@@ -4,7 +4,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/scram_verifier.h"
-#include "sql/ddl/upgrade_repair.h"
+#include "sql/catalog/upgrade_keys.h"
 
 namespace quorate::sql {
 
@@ -13,7 +13,8 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
     return false;
   }
   write_catalog_header(transaction, CatalogHeader{.version = generate_random_id()});
-  skip_upgrade_repair(transaction);
+  transaction.put(repair_position_key, encode_end_of_repair());
+  transaction.put(upgrade_prepared_key, {});
   write_descriptor(
       transaction,
       Schema{.oid = public_schema_oid,

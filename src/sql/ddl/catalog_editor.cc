@@ -5,6 +5,7 @@
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/catalog/upgrade_keys.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
@@ -50,6 +51,31 @@ bool only_loses_referencing_tables(const Relation& old_table, Relation new_table
          encode(new_table) == encode(old_table);
 }
 
+// A rewrite copies the current deadlines, and an upgrade cannot wait for it.
+bool only_suspends_expiry(const Relation& old_table, Relation new_table) {
+  return std::exchange(new_table.expiry, old_table.expiry) != old_table.expiry &&
+         encode(new_table) == encode(old_table);
+}
+
+bool contains_prefix(Transaction& transaction, const std::string& prefix) {
+  return transaction
+      .scan_prefix(prefix, ScanDirection::forward, {ReadIntent::uncertified, Visibility::latest})
+      .next();
+}
+
+// An online rewrite takes unique keys for granted, so it would lose the record of duplicates.
+void inherit_index_verification(Transaction& transaction, const Relation& old_table,
+                                const Relation& new_table) {
+  for (const Index& old_index : old_table.indexes) {
+    if (old_index.next_storage_id &&
+        std::ranges::count(new_table.indexes, old_index.next_storage_id, &Index::storage_id) != 0 &&
+        (contains_prefix(transaction, make_unverified_index_key(old_index.storage_id)) ||
+         contains_prefix(transaction, make_duplicate_row_prefix(old_index.storage_id)))) {
+      transaction.put(make_unverified_index_key(old_index.next_storage_id), {});
+    }
+  }
+}
+
 void discard_unreferenced_storage(Transaction& transaction, const Relation& relation,
                                   const Relation* replacement) {
   for (const StorageId storage_id : list_storage_ids(relation)) {
@@ -58,11 +84,9 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
       const std::string prefix = make_storage_prefix(storage_id);
       discard_prefix(transaction, prefix);
       for (const std::string& state_prefix :
-           {make_ttl_change_prefix(prefix), make_index_zone_prefix(storage_id)}) {
-        if (transaction
-                .scan_prefix(state_prefix, ScanDirection::forward,
-                             {ReadIntent::uncertified, Visibility::latest})
-                .next()) {
+           {make_ttl_change_prefix(prefix), make_index_zone_prefix(storage_id),
+            make_duplicate_row_prefix(storage_id)}) {
+        if (contains_prefix(transaction, state_prefix)) {
           discard_prefix(transaction, state_prefix);
         }
       }
@@ -131,13 +155,15 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&
-          !only_loses_referencing_tables(*old_relation, *relation)) {
+          !only_loses_referencing_tables(*old_relation, *relation) &&
+          !only_suspends_expiry(*old_relation, *relation)) {
         throw SqlError(SqlState::lock_not_available,
                        fmt::format("could not obtain lock on relation \"{}\"", relation->name))
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
       cancel_invalid_reclustering(*old_relation, *relation);
+      inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
   }
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),

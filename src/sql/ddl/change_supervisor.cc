@@ -7,7 +7,6 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
-#include "sql/ddl/upgrade_repair.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_manager.h"
 
@@ -61,9 +60,7 @@ void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) 
 }  // namespace
 
 ChangeSupervisor::ChangeSupervisor(SchemaService& service)
-    : service_(service),
-      thread_([this] { supervise_changes(); }),
-      repair_thread_([this] { repair_upgraded_tables(); }) {}
+    : service_(service), thread_([this] { supervise_changes(); }) {}
 
 void ChangeSupervisor::set_session_emulator(SessionEmulator emulator) {
   const std::lock_guard lock(mutex_);
@@ -93,7 +90,6 @@ void ChangeSupervisor::stop_threads() {
   stop_requested_.notify_all();
   if (thread_.joinable()) {
     thread_.join();
-    repair_thread_.join();
   }
   takeovers_.clear();
 }
@@ -106,26 +102,6 @@ bool ChangeSupervisor::wait_unless_stopping(Duration duration) {
 void ChangeSupervisor::throw_if_stopping() const {
   if (is_stopping_) {
     throw NotSyncedError();
-  }
-}
-
-// Every node tries. Those that lose a step to another wait longer, so one does most of the work.
-void ChangeSupervisor::repair_upgraded_tables() {
-  CommitTimeCache commit_times(service_.get_transaction_manager());
-  for (Duration pause = inspection_interval; wait_unless_stopping(pause);) {
-    const MonotonicTime start_time = SystemClock().get_monotonic_time();
-    try {
-      if (!run_upgrade_repair_step(service_, commit_times, [&] { throw_if_stopping(); })) {
-        spdlog::info("no table is left for this node to repair after an upgrade");
-        return;
-      }
-      pause = SystemClock().get_monotonic_time() - start_time;
-    } catch (const TransactionError&) {
-      pause = 2 * inspection_interval;
-    } catch (const std::exception& error) {
-      spdlog::warn("the repair of upgraded tables has stopped: error={}", error.what());
-      return;
-    }
   }
 }
 

@@ -54,7 +54,6 @@ class ChangeSupervisor {
   [[nodiscard]] bool wait_unless_stopping(Duration duration);
   void throw_if_stopping() const;
   void supervise_changes();
-  void repair_upgraded_tables();
   void inspect_changes();
   // Updates `observation`, which is that of the previous call.
   void inspect_change(Oid table_oid, Oid pending_oid, Observation& observation);
@@ -72,7 +71,6 @@ class ChangeSupervisor {
   std::map<Oid, Observation> observations_;
   std::list<std::future<void>> takeovers_;
   std::thread thread_;
-  std::thread repair_thread_;
 };
 
 // Appends the mutations that make supervisors remove, instead of continue, the changes that are

@@ -67,9 +67,7 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options);
 // Runs all SET and RESET `commands` of one statement, as one change of the row expiry.
 void alter_table_options(DdlContext& ddl, const Relation& table,
                          std::span<const PgQuery__AlterTableCmd* const> commands);
-// Lengthens a ttl that release 0.1 read as a shorter one, or reset without an effect on the rows.
-// Returns whether it has changed the table.
-[[nodiscard]] bool try_update_stored_ttl(StatementContext& context, const Relation& table);
+[[nodiscard]] Duration parse_ttl(const std::string& text, const EvaluationContext& context);
 // Accepts the options that only tune PostgreSQL's own storage.
 void require_ignorable_option(const PgQuery__DefElem& option);
 void require_default_storage(std::string_view tablespace, std::string_view access_method,

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/table_elements.h"
@@ -11,21 +12,6 @@
 
 namespace quorate::sql {
 namespace {
-
-Duration parse_lifetime(const std::string& text, const EvaluationContext& context) {
-  constexpr __int128 microseconds_per_day = 86'400'000'000;
-  constexpr __int128 max_day_count = 366'000;
-  const Interval interval = parse_text_value(text, types::interval, context).get_interval();
-  // The longest year and month, so that no row expires before its calendar date.
-  const __int128 day_count = __int128{366} * (interval.months / 12) +
-                             __int128{31} * (interval.months % 12) + interval.days;
-  const __int128 microseconds = interval.microseconds + day_count * microseconds_per_day;
-  if (microseconds < 0 || microseconds > max_day_count * microseconds_per_day) {
-    throw_sql_error(SqlState::invalid_parameter_value,
-                    "value \"{}\" for option \"ttl\" is not between 0 and 1000 years", text);
-  }
-  return Duration(static_cast<std::int64_t>(microseconds));
-}
 
 void derive_expiry(Relation& table, const EvaluationContext& context) {
   const auto lifetime = table.options.find("ttl");
@@ -41,7 +27,7 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
   if (!table.referencing_table_oids.empty()) {
     throw_unsupported("row expiry on a table that a foreign key references");
   }
-  table.expiry = RowExpiry{.duration = parse_lifetime(lifetime->second, context)};
+  table.expiry = RowExpiry{.duration = parse_ttl(lifetime->second, context)};
   if (column_name != table.options.end()) {
     table.expiry->column = resolve_column(table, column_name->second);
     const Type type = table.columns[*table.expiry->column].type;
@@ -74,7 +60,35 @@ void apply_options(Relation& table, NodeList options, bool is_reset) {
   }
 }
 
+// A new ttl counts from the start times that the deadlines imply, so it must wait until those are
+// verified. Any other change replaces every deadline.
+void keep_unverified_expiry_suspended(DdlContext& ddl, const Relation& table, Relation& new_table) {
+  if (!table.expiry || !new_table.expiry || new_table.expiry->column != table.expiry->column ||
+      !ddl.context.transaction->contains(make_unverified_deadlines_key(table.oid),
+                                         {ReadIntent::existence})) {
+    return;
+  }
+  new_table.expiry->duration = suspended_ttl;
+  ddl.send_notice(fmt::format(
+      "no row of table \"{}\" expires until the upgrade has verified its deadlines", table.name));
+}
+
 }  // namespace
+
+Duration parse_ttl(const std::string& text, const EvaluationContext& context) {
+  constexpr __int128 microseconds_per_day = 86'400'000'000;
+  constexpr __int128 max_day_count = 366'000;
+  const Interval interval = parse_text_value(text, types::interval, context).get_interval();
+  // The longest year and month, so that no row expires before its calendar date.
+  const __int128 day_count = __int128{366} * (interval.months / 12) +
+                             __int128{31} * (interval.months % 12) + interval.days;
+  const __int128 microseconds = interval.microseconds + day_count * microseconds_per_day;
+  if (microseconds < 0 || microseconds > max_day_count * microseconds_per_day) {
+    throw_sql_error(SqlState::invalid_parameter_value,
+                    "value \"{}\" for option \"ttl\" is not between 0 and 1000 years", text);
+  }
+  return Duration(static_cast<std::int64_t>(microseconds));
+}
 
 void require_ignorable_option(const PgQuery__DefElem& option) {
   constexpr std::array names = {
@@ -109,29 +123,6 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
   }
 }
 
-bool try_update_stored_ttl(StatementContext& context, const Relation& table) {
-  if (!table.expiry) {
-    return false;
-  }
-  Relation new_table = table;
-  TtlChange change{.old_ttl = table.expiry->duration};
-  if (table.expiry->is_enabled()) {
-    new_table.expiry->duration = change.new_ttl =
-        parse_lifetime(table.options.at("ttl"), *context.evaluation);
-    if (change.new_ttl <= change.old_ttl) {
-      return false;
-    }
-  } else {
-    new_table.expiry.reset();
-    change = {.common_deadline = no_expiry};
-  }
-  CatalogEditor editor(context);
-  editor.change_ttl(table, change);
-  editor.put_descriptor(std::move(new_table));
-  editor.finish();
-  return true;
-}
-
 void alter_table_options(DdlContext& ddl, const Relation& table,
                          std::span<const PgQuery__AlterTableCmd* const> commands) {
   Relation new_table = table;
@@ -140,13 +131,13 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
                   command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
   }
   derive_expiry(new_table, *ddl.context.evaluation);
+  keep_unverified_expiry_suspended(ddl, table, new_table);
   const std::optional<RowExpiry> expiry = new_table.expiry;
   if (expiry == table.expiry) {
     ddl.editor.put_descriptor(std::move(new_table));
     return;
   }
-  const bool had_ttl = table.expiry && table.expiry->is_enabled();
-  if (expiry && had_ttl && expiry->column == table.expiry->column) {
+  if (expiry && table.expiry && expiry->column == table.expiry->column) {
     ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration,
                                   .new_ttl = expiry->duration,
                                   .requires_live_writes = !expiry->column});

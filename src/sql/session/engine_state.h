@@ -14,6 +14,7 @@
 #include "sql/session/session_registry.h"
 #include "sql/session/settings.h"
 #include "sql/session/statement_statistics.h"
+#include "sql/upgrade/upgrade_service.h"
 
 namespace quorate::sql {
 
@@ -52,6 +53,7 @@ struct Engine::State {
   NodeMemory memory;
   SessionRegistry sessions{options.get_node_index};
   NodeSchemaService schema_service;
+  UpgradeService upgrade_service{schema_service};
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
   std::unique_ptr<StatementReplayer> replayer;

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <string_view>
+
+#include <absl/functional/function_ref.h>
+
 #include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
 
@@ -11,5 +15,12 @@ namespace quorate::sql {
 // session holds a lock.
 [[noreturn]] void retry_after_pending_change(const StatementContext& context, const Relation& table,
                                              Oid pending_oid);
+
+// The same for other background work on `table`. `is_pending` receives the latest snapshot, and
+// `detail` explains the 55P03.
+[[noreturn]] void retry_after_background_work(const StatementContext& context,
+                                              const Relation& table,
+                                              absl::FunctionRef<bool(Transaction&)> is_pending,
+                                              std::string_view detail);
 
 }  // namespace quorate::sql

@@ -40,7 +40,7 @@ WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
 
 WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<const Value> row,
                               const StatementContext& context) {
-  if (!expiry || !expiry->is_enabled()) {
+  if (!expiry) {
     return no_expiry;
   }
   if (!expiry->column) {

@@ -8,6 +8,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/row_mirror.h"
@@ -152,17 +153,17 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
   // Of an index that is being built, and has the key.
   Oid pending_oid = 0;
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
-    std::string clustered_key;
-    if (is_arbiter(index.get_index()) &&
-        index.encode_key(entry_key_, row, {}, *context_->evaluation) == EntryKind::unique &&
-        transaction.get(entry_key_, clustered_key, constraint_read_mode) &&
-        !is_orphaned_entry(index, {})) {
+    if (!is_arbiter(index.get_index()) ||
+        index.encode_key(entry_key_, row, {}, *context_->evaluation) != EntryKind::unique) {
+      continue;
+    }
+    if (const std::optional<std::string> clustered_key = find_duplicate_row(index, {})) {
       if (!index.get_index().is_ready) {
         pending_oid = index.get_index().oid;
         continue;
       }
       if (!existing_row.empty() &&
-          !read_existing_row(make_storage_prefix(clustered_index.storage_id) + clustered_key)) {
+          !read_existing_row(make_storage_prefix(clustered_index.storage_id) + *clustered_key)) {
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                         index.get_index().name);
       }
@@ -379,9 +380,10 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   if (kind == EntryKind::absent) {
     return;
   }
-  // During a build, the entry may belong to a duplicate of this row. An absent entry is removed
-  // nonetheless, so that this transaction conflicts with a concurrent step that adds it.
-  if (kind == EntryKind::unique && !index.get_index().is_ready) {
+  // During a build or in an inherited index, the entry may belong to a duplicate of this row. An
+  // absent entry is removed nonetheless, so that this transaction conflicts with a concurrent step
+  // that adds it.
+  if (kind == EntryKind::unique && (!index.get_index().is_ready || index.depends_on_settings())) {
     std::string owner_key;
     if (context_->transaction->get(entry_key_, owner_key, constraint_read_mode) &&
         owner_key != clustered_key) {
@@ -391,20 +393,17 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   context_->transaction->remove(entry_key_);
 }
 
-// Until the upgrade's pass has corrected an entry that release 0.1 computed under other settings,
-// the deletion of its row misses it.
-bool RowWriter::is_orphaned_entry(const IndexEntryEncoder& index,
-                                  std::string_view new_clustered_key) {
-  Transaction& transaction = *context_->transaction;
-  std::string owner_key;
-  if (!index.depends_on_settings() || !index.get_index().is_ready ||
-      !transaction.get(entry_key_, owner_key, constraint_read_mode)) {
-    return false;
+std::optional<std::string> RowWriter::find_duplicate_row(const IndexEntryEncoder& index,
+                                                         std::string_view own_clustered_key) {
+  if (index.depends_on_settings() && index.get_index().is_ready) [[unlikely]] {
+    return InheritedIndex(*plan_->table, index, *context_)
+        .find_row(entry_key_, own_clustered_key, scanned_row_count_);
   }
-  const StorageId storage_id = plan_->table->get_clustered_index().storage_id;
-  return owner_key == new_clustered_key ||
-         !transaction.contains(make_storage_prefix(storage_id) + owner_key,
-                               {ReadIntent::uncertified, Visibility::latest});
+  if (std::string clustered_key;
+      context_->transaction->get(entry_key_, clustered_key, constraint_read_mode)) {
+    return clustered_key;
+  }
+  return std::nullopt;
 }
 
 void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row,
@@ -414,9 +413,7 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
   if (kind == EntryKind::absent) {
     return;
   }
-  if (kind == EntryKind::unique && !is_known_unique &&
-      context_->transaction->contains(entry_key_, constraint_read_mode) &&
-      !is_orphaned_entry(index, clustered_key)) {
+  if (kind == EntryKind::unique && !is_known_unique && find_duplicate_row(index, clustered_key)) {
     throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
   }
   context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);

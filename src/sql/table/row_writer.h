@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -77,9 +78,9 @@ class RowWriter {
   void put_row(std::span<const Value> row, WallTime expiry);
   void put_mirrored_row(std::span<const Value> row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
-  // Whether the unique entry at entry_key_ names an absent row, or the row that is being written.
-  [[nodiscard]] bool is_orphaned_entry(const IndexEntryEncoder& index,
-                                       std::string_view new_clustered_key);
+  // The clustered key of the row, other than `own_clustered_key`, that has the unique entry_key_.
+  [[nodiscard]] std::optional<std::string> find_duplicate_row(const IndexEntryEncoder& index,
+                                                              std::string_view own_clustered_key);
   void put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row, WallTime expiry,
                        bool is_known_unique);
 
@@ -88,6 +89,8 @@ class RowWriter {
   std::span<const Oid> changed_table_oids_;
   RowWriter* event_queue_owner_ = nullptr;
   std::size_t insert_count_ = 0;
+  // See InheritedIndex::find_row().
+  std::size_t scanned_row_count_ = 0;
   std::string row_key_;
   std::string old_row_key_;
   std::string entry_key_;

@@ -44,7 +44,6 @@ def test_stale_entry_refuses_no_row_directly_after_upgrade(start_cluster):
 
 
 def start_cluster_with_stale_entries(start_cluster):
-    """Returns a cluster in which only node 0 is upgraded, so the upgrade's pass does not start."""
     cluster = start_release(start_cluster, 1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8)",
@@ -89,7 +88,6 @@ def test_one_of_two_transactions_replaces_entry_of_deleted_row(start_cluster):
     assert second_connection.execute("SELECT id FROM parcels").fetchall() == [(1,)]
 
 
-@pytest.mark.known_bug("a live row keeps its entry until the repair pass has reached it")
 @pytest.mark.parametrize(
     ("weight", "expected_sqlstate"),
     [("10", SUCCESS), ("10 + 1e-14::float8", "23505")],

@@ -1,7 +1,7 @@
 """A ttl that the first release lengthened applies to existing rows after the upgrade."""
 
 import shutil
-import signal
+import subprocess
 import time
 
 import pytest
@@ -9,13 +9,20 @@ from cluster import get_release_directory
 from node_operations import (
     get_data_directory,
     get_log_path,
+    restart_until_synced,
+    restore_backup,
     run_command,
     signal_until_exit,
-    start_node,
-    wait_until_synced,
 )
 from outcomes import fetch_value, poll_until
-from release_upgrades import start_release, upgrade_nodes, upgrade_with_full_stop
+from release_upgrades import (
+    PREVIOUS_RELEASE,
+    start_release,
+    start_stopped_nodes,
+    upgrade_nodes,
+    upgrade_with_full_stop,
+    wait_until_verified,
+)
 from sql_workloads import load_keyed_rows, read_linearizable
 
 INITIAL_TTL_S = 25
@@ -71,17 +78,6 @@ def test_upgrade_gives_each_row_the_deadline_of_its_current_ttl(start_cluster):
     assert count_rows_at(new_ttl_s + 2, "lengthened") == 0
 
 
-def wait_until_repaired(cluster):
-    """Returns the running processes' concatenated logs once their repair threads have ended."""
-
-    def read_logs():
-        paths = [get_log_path(cluster, node) for node in range(len(cluster.nodes))]
-        return [path.read_text().rpartition("starting: version=")[2] for path in paths]
-
-    assert poll_until(lambda: all("no table is left" in log for log in read_logs()), 120)
-    return "".join(read_logs())
-
-
 def evict_first_segment(cluster):
     load_keyed_rows(cluster, 100)
     assert poll_until(
@@ -93,7 +89,7 @@ def evict_first_segment(cluster):
     )
 
 
-def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
+def test_node_without_commits_verifies_deadlines(start_cluster):
     row_count = 100_000
     cluster = start_release(start_cluster, 1, memory_budget_mib=256, log_retention_size="1MiB")
     evict_first_segment(cluster)
@@ -104,83 +100,145 @@ def test_node_without_commits_leaves_ttl_repair_to_its_peers(start_cluster):
     )
     signal_until_exit(cluster, 0)
     shutil.rmtree(get_data_directory(cluster, 0))
-    start_node(cluster, 0)
-    assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
-    upgrade_nodes(cluster, [1])
-    upgrade_nodes(cluster, [2])
-    wait_until_repaired(cluster)
+    start_stopped_nodes(cluster, 1)
+    upgrade_with_full_stop(cluster)
+    wait_until_verified(cluster)
 
-    # Subtracts 22 hours from each deadline, which expires the rows that were not repaired.
+    # Subtracts 22 hours from each deadline, which expires the rows that were not corrected.
     cluster.execute_setup("ALTER TABLE sessions SET (ttl = '2 hours')")
 
     assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(row_count,)]
 
 
-def test_rescan_after_schema_change_keeps_corrected_deadlines(start_cluster):
-    """Only node 2 has the commit of row 0, and it is down while its peers correct the others."""
-    cluster = start_release(start_cluster, 1, memory_budget_mib=256, log_retention_size="1MiB")
-    evict_first_segment(cluster)
-    cluster.execute_setup(
-        "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 hour')",
-        "INSERT INTO sessions VALUES (0)",
-    )
-    for node in (0, 1):
-        signal_until_exit(cluster, node)
-        shutil.rmtree(get_data_directory(cluster, node))
-        start_node(cluster, node, get_release_directory(1))
-        assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
-    cluster.execute_setup("INSERT INTO sessions SELECT generate_series(1, 100)")
-    write_time = time.monotonic()
-    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '2 hours')")
-    upgrade_nodes(cluster, [2])
-    upgrade_nodes(cluster, [1])
-    # A row that counts from the repair is then at least 25 s too young.
-    time.sleep(max(0, write_time + 25 - time.monotonic()))
-    signal_until_exit(cluster, 0)
-    start_node(cluster, 0)
-    assert poll_until(lambda: cluster.get_status(1).get("cluster_version") == 4, 60)
-    signal_until_exit(cluster, 2, signal.SIGKILL)
-    log_paths = [get_log_path(cluster, node) for node in (0, 1)]
-    assert poll_until(
-        lambda: all("no table is left" in path.read_text() for path in log_paths), 120
-    )
-    cluster.open_connection(1).execute("ALTER TABLE sessions ADD COLUMN note text")
-    start_node(cluster, 2)
-    assert wait_until_synced(cluster, range(3), 120), cluster.get_states()
-    wait_until_repaired(cluster)
-
-    # Every row is older than this ttl by more than the rounding of its deadline.
-    ttl_s = int(time.monotonic() - write_time) - 18
-    cluster.open_connection(1).execute(f"ALTER TABLE sessions SET (ttl = '{ttl_s} s')")
-
-    assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(0,)]
-
-
-def test_ttl_repair_ends_and_names_table_whose_commits_no_node_has(start_cluster):
+def test_row_whose_commit_has_left_the_log_counts_from_before_the_upgrade(start_cluster):
     cluster = start_release(
         start_cluster, 1, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
     )
-    tables = ("early_change", "late_change")
-    for table in tables:
-        cluster.execute_setup(
-            f"CREATE TABLE {table} (id int PRIMARY KEY) WITH (ttl = '1 hour')",
-            f"INSERT INTO {table} VALUES (1)",
-        )
-    cluster.execute_setup("ALTER TABLE early_change SET (ttl = '1 day')")
+    cluster.execute_setup(
+        "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 hour')",
+        "INSERT INTO sessions VALUES (1)",
+        "ALTER TABLE sessions SET (ttl = '2 hours')",
+    )
     evict_first_segment(cluster)
-    cluster.execute_setup("ALTER TABLE late_change SET (ttl = '1 day')")
+    cluster.run_dev("down")
+    time.sleep(6)
+    upgrade_with_full_stop(cluster)
+    wait_until_verified(cluster)
+
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '5 s')")
+
+    assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(0,)]
+
+
+def create_lengthened_tables(cluster, initial_ttl, row_count):
+    """Their ttl is 365 days. `logins` has a ttl_column, and `sessions` has none."""
+    for table, options in [("sessions", ""), ("logins", ", ttl_column = 'start_time'")]:
+        cluster.execute_setup(
+            f"CREATE TABLE {table} (id int PRIMARY KEY, code int UNIQUE, start_time timestamptz)"
+            f" WITH (ttl = '{initial_ttl}'{options})",
+            f"INSERT INTO {table} SELECT i, i, now() FROM generate_series(1, {row_count}) i",
+            f"ALTER TABLE {table} SET (ttl = '365 days')",
+        )
+
+
+def assert_row_counts(cluster, expected_count):
+    query = "SELECT (SELECT count(*) FROM sessions), (SELECT count(*) FROM logins)"
+    for node in range(len(cluster.nodes)):
+        assert read_linearizable(cluster, node, query) == [(expected_count, expected_count)]
+
+
+@pytest.mark.parametrize("last_release", [1, 2, 3])
+def test_row_survives_deadline_that_passes_before_the_first_start(
+    start_cluster, tmp_path, last_release
+):
+    """Node 0 stays on the first release, so release 0.3.0 never starts its own repair."""
+    cluster = start_release(start_cluster, 1, memory_budget_mib=256)
+    for node in (1, 2):
+        restart_until_synced(cluster, node, binary_directory=get_release_directory(last_release))
+    create_lengthened_tables(cluster, f"{INITIAL_TTL_S} s", 10)
+    deadline = time.monotonic() + INITIAL_TTL_S + 1
+    name = cluster.nodes[1]["name"]
+    run_command(cluster, "backup", "--node", name, "--directory", tmp_path / "backup")
+    cluster.run_dev("down")
+    shutil.copytree(get_data_directory(cluster, 1), tmp_path / "survivor")
+    time.sleep(max(0, deadline - time.monotonic()))
+
+    def check_rows():
+        assert_row_counts(cluster, 10)
+        wait_until_verified(cluster)
+        assert_row_counts(cluster, 10)
+        run_command(cluster, "verify")
+
+    upgrade_with_full_stop(cluster)
+    check_rows()
+
+    restore_backup(cluster, tmp_path / "backup")
+    run_command(cluster, "expiry", "resume")
+    check_rows()
+
+    cluster.run_dev("down")
+    shutil.rmtree(cluster.directory / "data")
+    shutil.copytree(tmp_path / "survivor", get_data_directory(cluster, 1))
+    run_command(cluster, "recover", "--node", name, "--confirm", "dev")
+    start_stopped_nodes(cluster)
+    check_rows()
+
+
+@pytest.mark.parametrize(
+    "action", ["SET (fillfactor = 90)", "ALTER code TYPE bigint", "ADD UNIQUE (code, id)"]
+)
+def test_shorter_ttl_and_schema_change_during_verification_keep_rows(start_cluster, action):
+    cluster = start_release(start_cluster, 1, node_count=1)
+    create_lengthened_tables(cluster, "30 days", 50_000)
     upgrade_with_full_stop(cluster)
 
-    log = wait_until_repaired(cluster)
+    for table in ("logins", "sessions"):
+        cluster.execute_setup(
+            f"ALTER TABLE {table} SET (ttl = '90 days')", f"ALTER TABLE {table} {action}"
+        )
 
-    for table in tables:
-        assert log.count(f'release 0.1 lengthened: table="{table}"') == 1
-    assert "has checked the remaining deadlines" not in log
+    wait_until_verified(cluster)
+    assert_row_counts(cluster, 50_000)
+    run_command(cluster, "verify")
+    cluster.execute_setup("UPDATE logins SET start_time = now() - interval '91 days' WHERE id = 1")
+    assert read_linearizable(cluster, 0, "SELECT min(id) FROM logins") == [(2,)]
 
 
-@pytest.mark.known_bug(
-    "a late commit leaves the same data as a ttl that release 0.1 lengthened", strict=False
-)
+@pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
+def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
+    start_cluster, is_repair_complete
+):
+    """A recovery discards the log, which that release needs to repair `sessions`."""
+    cluster = start_release(start_cluster, 1, memory_budget_mib=256)
+    create_lengthened_tables(cluster, "30 days", 50_000)
+    cluster.run_dev("down")
+    for node in (1, 2):
+        shutil.rmtree(get_data_directory(cluster, node))
+    command = [get_release_directory(PREVIOUS_RELEASE) / "quorate", "recover", "--confirm", "dev"]
+    command += ["--config", cluster.config_path, "--node", cluster.nodes[0]["name"]]
+    subprocess.run(command, check=True, capture_output=True)
+    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    cluster.execute_setup("SELECT")
+    if is_repair_complete:
+        wait_until_verified(cluster)
+
+    upgrade_nodes(cluster, [0])
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
+    wait_until_verified(cluster)
+    cluster.open_connection(1).execute("ALTER TABLE logins SET (ttl = '90 days')")
+
+    assert_row_counts(cluster, 50_000)
+    run_command(cluster, "verify")
+
+
+def test_table_of_previous_release_needs_no_verification(start_cluster):
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
+    create_lengthened_tables(cluster, "30 days", 10)
+    upgrade_nodes(cluster, [0])
+    wait_until_verified(cluster)
+    assert "inherited table" not in get_log_path(cluster, 0).read_text()
+
+
 def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
     cluster = start_release(start_cluster, 2, node_count=1)
     connection = cluster.execute_setup(
@@ -192,7 +250,7 @@ def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
     connection.execute("COMMIT")
     connection.execute("CREATE INDEX ON sessions (owner)")
     upgrade_with_full_stop(cluster)
-    wait_until_repaired(cluster)
+    wait_until_verified(cluster)
 
     # The row's age exceeds this ttl if it counts from the statement, but not from the commit.
     ttl_s = int(time.monotonic() - write_time) - 4
@@ -201,7 +259,6 @@ def test_upgrade_keeps_deadline_of_row_from_long_block(start_cluster):
     assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(0,)]
 
 
-@pytest.mark.known_bug("only the log has the time at which a row was written")
 def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
     cluster = start_release(start_cluster, 1, node_count=1, log_retention_size="1MiB")
     connection = cluster.execute_setup(
@@ -226,15 +283,7 @@ def test_lengthened_ttl_keeps_row_whose_commit_has_left_the_log(start_cluster):
     assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(1,)]
 
 
-@pytest.mark.parametrize(
-    "initial_ttl",
-    [
-        pytest.param("365 days", id="control"),
-        pytest.param(
-            "30 days", marks=pytest.mark.known_bug("a shorter ttl moves an uncorrected deadline")
-        ),
-    ],
-)
+@pytest.mark.parametrize("initial_ttl", [pytest.param("365 days", id="control"), "30 days"])
 def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, initial_ttl):
     cluster = start_release(
         start_cluster, 1, node_count=1, memory_budget_mib=256, log_retention_size="1MiB"
@@ -246,14 +295,13 @@ def test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log(start_cluster, 
     )
     evict_first_segment(cluster)
     upgrade_with_full_stop(cluster)
-    wait_until_repaired(cluster)
+    wait_until_verified(cluster)
 
     cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
 
     assert read_linearizable(cluster, 0, "SELECT count(*) FROM sessions") == [(1,)]
 
 
-@pytest.mark.known_bug("a row expires until the repair pass has reached it", strict=False)
 def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
     cluster = start_release(start_cluster, 1)
     cluster.execute_setup(
@@ -271,8 +319,8 @@ def test_lengthened_ttl_with_column_keeps_row_during_upgrade(start_cluster):
     assert fetch_value(connection, "SELECT count(*) FROM sessions") == 1
 
 
-@pytest.mark.known_bug("the upgrade shortens no deadline")
-def test_shortened_ttl_expires_row_after_upgrade(start_cluster):
+def test_shortened_ttl_applies_to_old_rows_only_once_it_is_set_again(start_cluster):
+    """The first release promised that existing rows keep their deadlines."""
     cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE sessions (id int PRIMARY KEY) WITH (ttl = '1 day')",
@@ -280,5 +328,11 @@ def test_shortened_ttl_expires_row_after_upgrade(start_cluster):
         "ALTER TABLE sessions SET (ttl = '1 second')",
     )
     upgrade_with_full_stop(cluster)
+    wait_until_verified(cluster)
+    connection = cluster.execute_setup("INSERT INTO sessions VALUES (2)")
+    assert poll_until(lambda: read_linearizable(cluster, 0, "TABLE sessions") == [(1,)], 30)
+
+    connection.execute("ALTER TABLE sessions RESET (ttl)")
+    connection.execute("ALTER TABLE sessions SET (ttl = '1 second')")
 
     assert poll_until(lambda: not read_linearizable(cluster, 0, "SELECT id FROM sessions"), 10)

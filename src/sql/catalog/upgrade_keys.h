@@ -1,0 +1,43 @@
+#pragma once
+
+// The keys that record which inherited data has yet to be verified. See docs/formats/rows.md.
+
+#include <string>
+#include <string_view>
+
+#include "common/codec.h"
+#include "sql/catalog/descriptors.h"
+
+namespace quorate::sql {
+
+// Exists once every inherited table and index has its key below, and in every new cluster.
+inline constexpr std::string_view upgrade_prepared_key = "\001w";
+
+// Release 0.3 repairs inherited tables in a pass of its own, while their rows expire. It stores
+// its position here.
+inline constexpr std::string_view repair_position_key = "\001u";
+[[nodiscard]] inline std::string encode_end_of_repair() {
+  return encode(Oid{UINT32_MAX}, StorageId{}, Oid{0}, std::string());
+}
+
+// Takes the place of a table's ttl while its deadlines are unverified, so that no row expires.
+inline constexpr Duration suspended_ttl = std::chrono::years(2000);
+
+// Exists while the deadlines of the table's rows may be too early.
+inline constexpr std::string_view unverified_deadlines_prefix = "\001d";
+[[nodiscard]] inline std::string make_unverified_deadlines_key(Oid table_oid) {
+  return std::string(unverified_deadlines_prefix) + encode(table_oid);
+}
+
+// Exists while the index may have wrong entries, or lack those of any rows.
+inline constexpr std::string_view unverified_index_prefix = "\001i";
+[[nodiscard]] inline std::string make_unverified_index_key(StorageId storage_id) {
+  return std::string(unverified_index_prefix) + encode(storage_id);
+}
+
+// Starts the keys that name the rows which share one entry of a unique index.
+[[nodiscard]] inline std::string make_duplicate_row_prefix(StorageId storage_id) {
+  return "\001j" + encode(storage_id);
+}
+
+}  // namespace quorate::sql

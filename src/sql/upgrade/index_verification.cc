@@ -1,0 +1,120 @@
+#include "sql/upgrade/index_verification.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sql/catalog/catalog.h"
+#include "sql/catalog/upgrade_keys.h"
+#include "sql/table/index_zones.h"
+#include "sql/table/inherited_index.h"
+#include "sql/upgrade/bindable_indexes.h"
+#include "sql/upgrade/step_scanner.h"
+
+namespace quorate::sql {
+namespace {
+
+// The value of the index's key, which is empty before the first step.
+struct IndexProgress {
+  // The entries are visited first, and then the rows.
+  bool has_visited_entries = false;
+  std::string next_key;
+  std::uint64_t duplicate_count = 0;
+
+  void serialize(auto& archive) { archive(has_visited_entries, next_key, duplicate_count); }
+};
+
+void remove_stale_entry(Transaction& transaction, InheritedIndex& rows, const Index& index,
+                        const Cursor& entry) {
+  std::string_view clustered_key = strip_storage_prefix(entry.get_key());
+  for (const IndexKey& key : index.keys) {
+    skip_key(clustered_key, key.order);
+  }
+  clustered_key = clustered_key.empty() ? entry.get_value() : clustered_key;
+  if (!rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::uncertified) &&
+      !rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::certified)) {
+    transaction.remove(entry.get_key());
+  }
+}
+
+// Returns false if the entry belongs to a duplicate of `row`.
+bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cursor& row) {
+  std::string entry_key;
+  const EntryKind kind = rows.compute_entry(row.get_key(), row.get_value(), entry_key);
+  if (kind == EntryKind::absent) {
+    return true;
+  }
+  const std::string_view clustered_key = strip_storage_prefix(row.get_key());
+  const std::string_view value = get_entry_value(kind, clustered_key);
+  if (std::string stored_value; transaction.get(entry_key, stored_value, step_read_mode)) {
+    if (stored_value == value) {
+      return true;
+    }
+    if (rows.is_entry_of_row(entry_key, stored_value)) {
+      rows.record_duplicate(entry_key, clustered_key);
+      return false;
+    }
+  }
+  std::ignore = transaction.contains(row.get_key(), {ReadIntent::certified});
+  transaction.put(entry_key, value, row.get_expiry());
+  return true;
+}
+
+// Returns whether entries or rows remain.
+bool advance_verification(StatementContext& context, const Relation& table, const Index& index,
+                          IndexProgress& progress) {
+  Transaction& transaction = *context.transaction;
+  transaction.certify_key(make_descriptor_key(table.oid));
+  const IndexEntryEncoder encoder(table, index, context);
+  InheritedIndex rows(table, encoder, context);
+  if (progress.has_visited_entries) {
+    return scan_one_step(
+        context, table.get_clustered_index(), progress.next_key, [&](const Cursor& row) {
+          progress.duplicate_count += add_missing_entry(transaction, rows, row) ? 0 : 1;
+        });
+  }
+  if (!scan_one_step(context, index, progress.next_key, [&](const Cursor& entry) {
+        remove_stale_entry(transaction, rows, index, entry);
+      })) {
+    progress = {.has_visited_entries = true};
+  }
+  return true;
+}
+
+}  // namespace
+
+void request_index_verification(StatementContext& context, const Relation& table) {
+  for (const IndexEntryEncoder& encoder : bind_valid_indexes(context, table)) {
+    const Index& index = encoder.get_index();
+    pin_constant_zones(context, table, index, index.storage_id);
+    if (encoder.depends_on_settings()) {
+      context.transaction->put(make_unverified_index_key(index.storage_id), {});
+    }
+  }
+}
+
+void commit_index_step(StatementContext& context, std::string_view key) {
+  Transaction& transaction = *context.transaction;
+  std::string value;
+  std::ignore = transaction.get(key, value);
+  auto progress = value.empty() ? IndexProgress{} : decode<IndexProgress>(value);
+  transaction.remove(key);
+  const Catalog uncertified_catalog(*context.catalog, nullptr);
+  for (const auto& [oid, table] : uncertified_catalog.get_relations()) {
+    for (const Index& index : table->indexes) {
+      if (!index.has_expressions() || make_unverified_index_key(index.storage_id) != key) {
+        continue;
+      }
+      context.role_oid = table->access.owner;
+      if (advance_verification(context, *table, index, progress)) {
+        transaction.put(key, encode(progress));
+      } else if (progress.duplicate_count > 0) {
+        spdlog::warn(
+            "an earlier release admitted duplicates to a unique index; delete them and create the "
+            "index again: table={:?} index={:?} duplicate_count={}",
+            table->name, index.name, progress.duplicate_count);
+      }
+    }
+  }
+  transaction.commit();
+}
+
+}  // namespace quorate::sql

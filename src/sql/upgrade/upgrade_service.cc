@@ -1,0 +1,137 @@
+#include "sql/upgrade/upgrade_service.h"
+
+#include <condition_variable>
+#include <mutex>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "runtime/fiber.h"
+#include "runtime/thread_name.h"
+#include "sql/catalog/catalog_store.h"
+#include "sql/catalog/standalone_context.h"
+#include "sql/catalog/upgrade_keys.h"
+#include "sql/upgrade/deadline_verification.h"
+#include "sql/upgrade/index_verification.h"
+#include "sql/upgrade/preparation.h"
+#include "sql/upgrade/step_scanner.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr Duration poll_interval = std::chrono::milliseconds(5);
+constexpr Duration initial_delay = std::chrono::milliseconds(500);
+// A node that loses a step waits longer than the winner, so one node does most of the work.
+constexpr Duration retry_delay = std::chrono::seconds(1);
+constexpr Duration idle_delay = std::chrono::seconds(5);
+constexpr Duration error_delay = std::chrono::seconds(30);
+
+// Returns false if the thread must stop.
+bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
+  return !stop_token.stop_requested();
+}
+
+std::vector<std::string> list_unverified_keys(Transaction& transaction) {
+  std::vector<std::string> keys;
+  // Indexes come first, because writers may be waiting for them.
+  for (const std::string_view prefix : {unverified_index_prefix, unverified_deadlines_prefix}) {
+    for (Cursor cursor = transaction.scan_prefix(prefix, ScanDirection::forward, step_read_mode);
+         cursor.next();) {
+      keys.emplace_back(cursor.get_key());
+    }
+  }
+  return keys;
+}
+
+}  // namespace
+
+UpgradeService::UpgradeService(SchemaService& schema_service)
+    : schema_service_(schema_service),
+      thread_([this](const std::stop_token& stop_token) { verify_inherited_tables(stop_token); }) {}
+
+void UpgradeService::prepare_inherited_tables() {
+  while (!is_prepared_) {
+    Transaction transaction =
+        schema_service_.get_transaction_manager().begin({.allows_stale_reads = true});
+    if (transaction.contains(upgrade_prepared_key)) {
+      is_prepared_ = true;
+      return;
+    }
+    if (!read_catalog_header(transaction)) {
+      return;
+    }
+    if (is_preparing_.exchange(true)) {
+      sleep_for(poll_interval);
+      continue;
+    }
+    const absl::Cleanup end_step = [this] { is_preparing_ = false; };
+    try {
+      StandaloneContext standalone(schema_service_, nullptr);
+      standalone.context.transaction = &transaction;
+      standalone.session.refresh_catalog();
+      commit_preparation_step(standalone.context);
+    } catch (const ConflictError&) {
+      sleep_for(poll_interval);
+    }
+  }
+}
+
+void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) {
+  set_thread_name("upgrade");
+  CommitHistory history(schema_service_.get_transaction_manager());
+  std::size_t failure_count = 0;
+  bool has_logged_completion = false;
+  for (Duration delay = initial_delay; sleep_unless_stopped(delay, stop_token);) {
+    const MonotonicTime start_time = SystemClock().get_monotonic_time();
+    try {
+      prepare_inherited_tables();
+      if (!is_prepared_) {
+        continue;
+      }
+      if (commit_verification_step(history, failure_count, stop_token)) {
+        delay = std::min(SystemClock().get_monotonic_time() - start_time, retry_delay);
+        continue;
+      }
+      // An online rewrite can make an index with duplicates unverified again.
+      delay = idle_delay;
+      if (!std::exchange(has_logged_completion, true)) {
+        spdlog::info("no table is left to verify after an upgrade");
+      }
+    } catch (const TransactionError&) {
+      ++failure_count;
+      delay = retry_delay;
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot verify an inherited table: error={:?}", std::string_view(error.what()));
+      ++failure_count;
+      delay = error_delay;
+    }
+  }
+}
+
+bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_t failure_count,
+                                              const std::stop_token& stop_token) {
+  Transaction transaction = schema_service_.get_transaction_manager().begin();
+  const std::vector<std::string> keys = list_unverified_keys(transaction);
+  if (keys.empty()) {
+    return false;
+  }
+  StandaloneContext standalone(schema_service_, [&stop_token] {
+    if (stop_token.stop_requested()) {
+      throw NotSyncedError();
+    }
+  });
+  standalone.context.transaction = &transaction;
+  standalone.session.refresh_catalog();
+  const std::string& key = keys[failure_count % keys.size()];
+  if (key.starts_with(unverified_index_prefix)) {
+    commit_index_step(standalone.context, key);
+  } else {
+    commit_deadline_step(standalone.context, key, history);
+  }
+  return true;
+}
+
+}  // namespace quorate::sql
