@@ -128,7 +128,8 @@ ReplicaOptions Node::make_replica_options() const {
                               .release_key = std::string(sql::upgrade_prepared_key)};
   for (std::size_t* byte_count :
        {&options.max_outstanding_byte_count, &options.max_unstable_byte_count,
-        &options.batch_cache_byte_count, &options.conflict_index_byte_count}) {
+        &options.batch_cache_byte_count, &options.conflict_index_byte_count,
+        &options.group.max_buffered_byte_count}) {
     *byte_count = std::min(*byte_count, resources_.get_buffer_limit());
   }
   return options;
@@ -144,13 +145,14 @@ void Node::open_replica() {
       responder(absl::UnavailableError("the node is starting or stopping"));
     }
   };
-  network_ = require_value(
-      PeerNetwork::start({.cluster_name = configuration_.cluster_name,
-                          .local_node = {make_node_id(node_.name), node_.name, node_.site,
-                                         format_address(node_.peer_address)},
-                          .credentials = credentials_,
-                          .admin_handler = handle_admin_request},
-                         protocol_thread_));
+  network_ = require_value(PeerNetwork::start(
+      {.cluster_name = configuration_.cluster_name,
+       .local_node = {make_node_id(node_.name), node_.name, node_.site,
+                      format_address(node_.peer_address)},
+       .credentials = credentials_,
+       .admin_handler = handle_admin_request,
+       .queue_byte_limit = std::min(max_queue_byte_count, resources_.get_buffer_limit())},
+      protocol_thread_));
 
   ReplicaHooks hooks;
   hooks.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); };
