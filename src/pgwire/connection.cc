@@ -100,7 +100,7 @@ void Connection::handle_events(std::uint32_t events) {
 void Connection::queue_handshake_step() {
   LoginQueue& queue = loop_.get_login_queue();
   // The step of a client that has left is short, and frees its socket.
-  if (stream_.has_peer_closed() && queue.remove_new_login(id_)) {
+  if (stream_.has_peer_closed() && queue.remove_new_login(id_, accept_time_)) {
     is_handshake_queued_ = false;
   }
   if (std::exchange(is_handshake_queued_, true)) {
@@ -239,7 +239,10 @@ void Connection::close_connection() {
     loop_.get_context().record_closed_session();
   }
   if (handshake_) {
-    loop_.get_login_queue().remove_new_login(id_);
+    loop_.get_login_queue().remove_new_login(id_, accept_time_);
+    if (stream_.has_peer_closed()) {
+      loop_.get_login_queue().record_abandoned_login(accept_time_);
+    }
     loop_.get_context().record_handshake_end(is_handshake_stalled_);
   }
   stream_.abort_waits();

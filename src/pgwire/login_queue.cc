@@ -8,12 +8,14 @@
 namespace quorate::pgwire {
 namespace {
 
-// No login starts while the TLS thread has this many steps. They keep it busy between two
-// iterations of a loaded loop, and delay a started login by about 10 ms.
-constexpr std::size_t max_tls_step_count = 16;
+// No login starts while the TLS thread has this much work. It lasts between two iterations of a
+// loaded loop, and delays each step of a started login.
+constexpr Duration max_tls_backlog = std::chrono::milliseconds(10);
 // Steps that wait in the loop together, behind the slices of long statements.
 constexpr std::size_t max_scheduled_step_count = 256;
-constexpr Duration max_arrival_order_delay = std::chrono::milliseconds(100);
+// A client that leaves sooner is a health check, or has to ask its user for a password.
+constexpr Duration min_client_timeout = std::chrono::milliseconds(200);
+constexpr Duration client_timeout_lifetime = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -21,7 +23,7 @@ LoginQueue::LoginQueue(EpollLoop& loop, std::function<void(std::uint64_t)> run_s
     : loop_(loop), run_step_(std::move(run_step)) {}
 
 void LoginQueue::add_new_login(std::uint64_t connection_id, MonotonicTime accept_time) {
-  new_logins_.emplace(connection_id, accept_time);
+  new_logins_.emplace(accept_time, connection_id);
   schedule_steps();
 }
 
@@ -30,19 +32,35 @@ void LoginQueue::add_started_login(std::uint64_t connection_id) {
   schedule_steps();
 }
 
-bool LoginQueue::remove_new_login(std::uint64_t connection_id) {
-  return new_logins_.erase(connection_id) > 0;
+bool LoginQueue::remove_new_login(std::uint64_t connection_id, MonotonicTime accept_time) {
+  return new_logins_.erase({accept_time, connection_id}) > 0;
+}
+
+void LoginQueue::record_abandoned_login(MonotonicTime accept_time) {
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  if (current_time - accept_time >= min_client_timeout) {
+    client_timeout_ = current_time - accept_time;
+    client_timeout_expiry_time_ = current_time + client_timeout_lifetime;
+  }
 }
 
 void LoginQueue::run_tls_step(absl::FunctionRef<void()> step) {
   ++tls_step_count_;
-  run_offloaded([this](Task task) { tls_thread_.post(std::move(task)); }, step);
+  Duration step_duration{};
+  run_offloaded([this](Task task) { tls_thread_.post(std::move(task)); },
+                [&] {
+                  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+                  step();
+                  step_duration = SystemClock().get_monotonic_time() - start_time;
+                });
+  mean_tls_step_duration_ += (step_duration - mean_tls_step_duration_) / 8;
   --tls_step_count_;
   schedule_steps();
 }
 
 std::size_t LoginQueue::count_runnable_steps() const {
-  return started_logins_.size() + (tls_step_count_ < max_tls_step_count ? new_logins_.size() : 0);
+  const bool can_start_login = tls_step_count_ * mean_tls_step_duration_ < max_tls_backlog;
+  return started_logins_.size() + (can_start_login ? new_logins_.size() : 0);
 }
 
 std::uint64_t LoginQueue::take_next_connection() {
@@ -51,10 +69,12 @@ std::uint64_t LoginQueue::take_next_connection() {
     started_logins_.pop_front();
     return connection_id;
   }
-  const auto oldest_login = new_logins_.begin();
-  const bool is_overloaded =
-      SystemClock().get_monotonic_time() - oldest_login->second > max_arrival_order_delay;
-  return new_logins_.extract(is_overloaded ? std::prev(new_logins_.end()) : oldest_login).key();
+  auto login = new_logins_.begin();
+  if (const MonotonicTime current_time = SystemClock().get_monotonic_time();
+      current_time < client_timeout_expiry_time_) {
+    login = new_logins_.lower_bound({current_time - client_timeout_ / 2, 0});
+  }
+  return new_logins_.extract(login == new_logins_.end() ? std::prev(login) : login).value().second;
 }
 
 // A task chooses its connection only when it runs. As a long task, it yields to the requests of
