@@ -118,6 +118,15 @@ void Node::handle_fatal_error(const absl::Status& status) {
   std::_Exit(EXIT_FAILURE);
 }
 
+void Node::handle_apply_stall() {
+  if (stall_exit_policy_.should_exit(replica_->get_status(), clock_.get_monotonic_time())) {
+    spdlog::critical(
+        "exiting for a restart: the apply thread has stalled, and a quorum of other nodes is "
+        "committing");
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
 ReplicaOptions Node::make_replica_options() const {
   ReplicaOptions options{.node_name = node_.name,
                          .nodes = configuration_.get_descriptors(),
@@ -239,8 +248,9 @@ void Node::start_services() {
        .forward_cancel_request =
            [this](const sql::CancellationKey& key) { cancel_forwarder_->forward_request(key); }}));
   std::vector<Executor*> watched_executors = sql_server_->list_session_executors();
-  watched_executors.push_back(&apply_thread_);
-  thread_watchdog_.start_watching(watched_executors);
+  watched_executors.push_back(&protocol_thread_);
+  thread_watchdog_.start_watching(watched_executors, apply_thread_,
+                                  [this] { handle_apply_stall(); });
   http_server_ = std::make_unique<HttpServer>(
       node_.http_address, [this](std::string_view path) { return handle_http_request(path); });
 }

@@ -11,6 +11,7 @@
 #include "server/data_directory.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
+#include "server/stall_exit_policy.h"
 #include "server/thread_watchdog.h"
 
 namespace quorate {
@@ -32,6 +33,7 @@ class Node {
   void open_data_directory();
   void handle_storage_damage();
   [[noreturn]] void handle_fatal_error(const absl::Status& status);
+  void handle_apply_stall();
   void open_replica();
   void start_services();
   void stop_threads();
@@ -53,6 +55,7 @@ class Node {
 
   // Members depend only on those above them.
   BootClock clock_;
+  StallExitPolicy stall_exit_policy_;
   ThreadWatchdog thread_watchdog_;
   std::shared_ptr<TlsCredentials> credentials_;
   DataDirectory data_directory_;

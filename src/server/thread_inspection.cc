@@ -110,6 +110,15 @@ std::string read_thread_file(pid_t thread_id, std::string_view name) {
 
 }  // namespace
 
+std::vector<pid_t> list_thread_ids() {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", error)) {
+    thread_ids.push_back(std::stoi(entry.path().filename()));
+  }
+  return thread_ids;
+}
+
 std::string get_thread_name(pid_t thread_id) {
   return read_thread_file(thread_id, "comm");
 }

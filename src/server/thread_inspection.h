@@ -1,11 +1,13 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include <sys/types.h>
 
 namespace quorate {
 
+[[nodiscard]] std::vector<pid_t> list_thread_ids();
 [[nodiscard]] std::string get_thread_name(pid_t thread_id);
 
 // Returns `key=value` fields with the scheduler state, the kernel function, the processor time and

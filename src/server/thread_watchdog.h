@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
 #include <thread>
@@ -15,7 +16,9 @@ namespace quorate {
 class ThreadWatchdog {
  public:
   // Call once. The executors must run until stop(), and stop before the watchdog is destroyed.
-  void start_watching(std::span<Executor* const> executors);
+  // Once `apply_executor` has stalled for 60 s, `handle_apply_stall` is called twice a second.
+  void start_watching(std::span<Executor* const> executors, Executor& apply_executor,
+                      std::function<void()> handle_apply_stall);
   void stop() { thread_ = {}; }
 
   [[nodiscard]] bool has_stalled_thread() const { return stalled_thread_count_ > 0; }
@@ -23,6 +26,7 @@ class ThreadWatchdog {
  private:
   struct WatchedThread;
 
+  WatchedThread& watch_executor(Executor& executor);
   void record_heartbeat(Executor& executor, WatchedThread& thread);
   void check_threads();
 

@@ -42,18 +42,22 @@ ssize_t send(int descriptor, const void* bytes, size_t size, int flags) {
 """
 
 
-@pytest.fixture
-def node(create_cluster, tmp_path):
-    """The only node of a cluster, with two SQL threads and the stalling library."""
+def start_stallable_node(create_cluster, tmp_path, node_count):
+    """Returns the first node of a cluster, with two SQL threads and the stalling library."""
     (tmp_path / "flags").mkdir()
     library_path = tmp_path / "stall.so"
     compile_library(STALLING_LIBRARY_SOURCE, library_path, FLAG_DIRECTORY=tmp_path / "flags")
-    cluster = create_cluster(node_count=1)
+    cluster = create_cluster(node_count=node_count)
     cluster.nodes[0].environment = {
         "LD_PRELOAD": str(library_path),
         "ASAN_OPTIONS": "verify_asan_link_order=0",
     }
     return cluster.initialize_cluster().nodes[0]
+
+
+@pytest.fixture
+def node(create_cluster, tmp_path):
+    return start_stallable_node(create_cluster, tmp_path, node_count=1)
 
 
 @contextlib.contextmanager
@@ -135,3 +139,26 @@ def test_threads_of_unresponsive_node_are_saved(node, tmp_path):
         save_stacks_if_unresponsive(node.process.pid, node.host, node.sql_port, path)
 
     assert "sql-0" in path.read_text()
+
+
+@pytest.mark.mostly_idle
+@pytest.mark.parametrize("thread_name", ["apply", pytest.param("sql-0", id="control_sql")])
+def test_lasting_stall_logs_all_stacks_and_only_the_applier_exits(
+    create_cluster, tmp_path, thread_name
+):
+    node = start_stallable_node(create_cluster, tmp_path, node_count=3)
+    peer = node.cluster.nodes[1]
+    peer.execute_sql("CREATE TABLE parcels (id int)")
+
+    def has_ended_or_repeated_report():
+        with contextlib.suppress(psycopg.Error):
+            peer.execute_sql("INSERT INTO parcels VALUES (1)")
+        return node.process.poll() is not None or "duration_s=70" in node.read_log()
+
+    with stall_threads(node, [thread_name]):
+        wait_until(has_ended_or_repeated_report, "the stall has lasted 60 s", timeout=150)
+
+    assert re.search("thread stack: thread=protocol .*EpollLoop", node.read_log())
+    assert node.process.poll() == (1 if thread_name == "apply" else None)
+    if thread_name == "apply":
+        assert node.wait_for_exit() == 1
