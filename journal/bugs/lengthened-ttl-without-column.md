@@ -13,3 +13,4 @@
 - **Cost:** One scan of each table with a `ttl` whose last schema change is in the log. A repaired row counts
   from its commit or online rewrite instead of its statement, even if that change was not one of `ttl`.
 - **Tests:** `test_ttl_of_first_release.py`, `LogTest.TimestampIsThatOfTheContainingBatch`.
+- **Since release 0.4:** see [inherited tables](../inherited-tables.md).

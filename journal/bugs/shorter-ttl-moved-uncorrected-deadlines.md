@@ -1,4 +1,4 @@
-# Shortening a `ttl` that release 0.1 had lengthened deletes new rows (open)
+# Shortening a `ttl` that release 0.1 had lengthened deletes new rows
 
 - **Found by:** Independent testing of operator procedures (a model).
 - **Symptom:** Release 0.1 wrote rows under 30 days and then set 365 days. After `restore` or `recover` with this release,
@@ -11,3 +11,4 @@
 - **Unconfirmed:** One of three random runs that lost such rows logged no warning about unchecked deadlines. Its `ttl` was
   probably shortened before the pass reached the table, which a plain upgrade permits too.
 - **Test:** `test_shorter_ttl_keeps_new_row_whose_commit_has_left_the_log`, an expected failure.
+- **Since release 0.4:** see [inherited tables](../inherited-tables.md).

@@ -10,3 +10,4 @@
 - **Rejected:** building such an index again. Uniqueness would lapse meanwhile, and a duplicate would drop the index.
 - **Cost:** one scan of each table with a `ttl_column` or such an index, on half a core, also for clusters that release 0.1 never ran.
 - **Tests:** `test_ttl_set_by_previous_release_applies_after_upgrade`, `test_index_of_previous_release_has_no_entry_for_deleted_row`.
+- **Since release 0.4:** see [inherited tables](../inherited-tables.md).

@@ -1,4 +1,4 @@
-# The upgrade extends a row that a long block wrote (open)
+# The upgrade extends a row that a long block wrote
 
 - **Found by:** Independent testing of upgrades from release 0.2 (a model).
 - **Symptom:** A row outlives its `ttl`, once, by the time between its statement and its commit, if its table's
@@ -11,3 +11,4 @@
   A late expiry is the lesser harm.
 - **Not tried:** Searching the log for the table's earlier descriptors, or for the view that raised the cluster version.
 - **Test:** `test_upgrade_keeps_deadline_of_row_from_long_block`, an expected failure.
+- **Since release 0.4:** see [inherited tables](../inherited-tables.md).
