@@ -212,6 +212,9 @@ class Node:
         status_code, body = self.fetch_http("/status", timeout)
         return json.loads(body) if status_code == 200 else {"state": "unreachable"}
 
+    def is_live(self) -> bool:
+        return self.fetch_http("/live")[0] == 200
+
     def get_metrics(self) -> dict[str, float]:
         lines = self.fetch_http("/metrics")[1].splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
@@ -346,6 +349,12 @@ class Cluster:
             node.start_process()
         for node in selected:
             node.wait_for_state(state)
+
+    def confirm_nodes(self, nodes: Iterable[Node]) -> None:
+        """Runs `quorate node confirm` for each of the started nodes, once it answers."""
+        for node in nodes:
+            wait_until(node.is_live, f"node {node.name} answers")
+            self.run_command("node", "confirm", "--node", node.name)
 
     def initialize_cluster(self) -> "Cluster":
         """Starts all nodes and runs `quorate init`."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 
 from dev_cluster import require_root
@@ -62,3 +63,11 @@ def damage_table_file(cluster, node):
 
 def list_table_files(cluster, node):
     return sorted(get_data_directory(cluster, node).glob("storage/database-*/*.table"))
+
+
+def roll_back_in_place(data_directory, copy_directory):
+    """Overwrites the files with an old copy and keeps their inodes, as a disk snapshot does."""
+    for path in list(data_directory.rglob("*")):
+        if path.is_file() and not (copy_directory / path.relative_to(data_directory)).exists():
+            path.unlink()
+    shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)

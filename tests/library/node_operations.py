@@ -64,6 +64,12 @@ def run_command(cluster, *arguments, **options):
     return cluster.run_quorate(*arguments, "--config", cluster.config_path, **options)
 
 
+def confirm_node(cluster, node):
+    """Runs `quorate node confirm` until the started node accepts it."""
+    arguments = ["node", "confirm", "--node", cluster.nodes[node]["name"]]
+    assert poll_until(lambda: run_command(cluster, *arguments, check=False).returncode == 0, 60)
+
+
 def evict_closed_segments(cluster, node=0):
     """Restarts the cluster, which flushes its storage, and waits for the eviction on node."""
     cluster.run_dev("down")

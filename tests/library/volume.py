@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 from cluster import wait_until
+from runtime_records import drop_runtime_record
 
 # From linux/ext4.h: stop the file system without writing its journal or any cached data.
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -58,6 +59,7 @@ class Volume:
 
     def lose_power(self, generator):
         """Keeps a random part of the unsynced pages, which tears writes, and discards the rest."""
+        drop_runtime_record(self.mount_point)
         for path in self.mount_point.rglob("*"):
             if path.is_file() and generator.random() < 0.5:
                 with path.open("rb") as file:

@@ -26,7 +26,8 @@ def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_path):
     assert contents.count(b"b") < 65536
 
 
-def test_total_power_loss_keeps_every_acknowledged_commit(cluster):
+@pytest.mark.parametrize("node_count", [3, 4], ids=["three_confirmed", "four_unattended"])
+def test_total_power_loss_keeps_every_acknowledged_commit(cluster, node_count):
     generator = cluster.generator
     for _ in range(4 * SCALE):
         # Some losses strike during a view change, or while a node catches up.
@@ -42,9 +43,14 @@ def test_total_power_loss_keeps_every_acknowledged_commit(cluster):
         cluster.cut_power(cluster.nodes)
         # Any quorum must do, with whichever nodes held the last commits still absent.
         order = generator.sample(cluster.nodes, 5)
-        cluster.restart_nodes(order[:3])
-        cluster.wait_for_commits(order[:3])
-        cluster.restart_nodes(order[3:])
+        cluster.restart_nodes(order[:node_count])
+        if node_count == 3:
+            wait_until(
+                lambda node=order[0]: node.get_status().get("quorum_wait"), "the bare quorum waits"
+            )
+            cluster.confirm_nodes(order[:3])
+        cluster.wait_for_commits(order[:node_count])
+        cluster.restart_nodes(order[node_count:])
         cluster.wait_for_commits()
     cluster.check_history()
 

@@ -14,10 +14,12 @@ from typing import Any
 
 import psycopg
 from cluster import BINARY_DIRECTORY, SITES, Cluster, Node, wait_until
+from disk_damage import roll_back_in_place
 from promise_checks import REFUSAL_SECONDS
 from promise_record import Client, QuorumLoss, Record
 from promise_workloads import read_counters
 from release_upgrades import LATEST_CLUSTER_VERSION
+from runtime_records import drop_runtime_record
 from volume import Volume
 
 
@@ -150,6 +152,8 @@ class Faults:
         self._kill_nodes(self.cluster.nodes)
         nodes = self._choose_order()
         self._start_nodes(nodes[:3])
+        if self._volumes:
+            self.cluster.confirm_nodes(nodes[:3])
         self.cluster.wait_until_synced()
         self._sleep_randomly(2)
         self._start_nodes(nodes[3:])
@@ -221,11 +225,9 @@ class Faults:
         self.cluster.wait_until_synced()
         time.sleep(3)
         self._kill_nodes([node])
-        for path in list(node.data_directory.rglob("*")):
-            relative_path = path.relative_to(node.data_directory)
-            if path.is_file() and not (copy_directory / relative_path).exists():
-                path.unlink()
-        shutil.copytree(copy_directory, node.data_directory, dirs_exist_ok=True)
+        roll_back_in_place(node.data_directory, copy_directory)
+        # With its record, the node would detect the rollback without its peers.
+        drop_runtime_record(node.data_directory)
         shutil.rmtree(copy_directory)
         self._start_nodes([node])
 

@@ -7,8 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 from dev_cluster import require_root
-from disk_damage import flip_bit
+from disk_damage import flip_bit, roll_back_in_place
 from node_operations import (
+    confirm_node,
     get_data_directory,
     get_log_path,
     get_sequencer_and_followers,
@@ -18,6 +19,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import poll_until
+from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
 from volume import Volume
 
@@ -78,6 +80,8 @@ def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupte
 
     start_node(cluster, follower)
     start_node(cluster, stale_node)
+    if loses_power:
+        confirm_node(cluster, follower)
     timeout_s = 5 if is_corrupted else 20
     assert bool(wait_until_synced(cluster, [follower, stale_node], timeout_s)) != is_corrupted
     assert poll_until(lambda: cluster.get_status(sequencer)["state"] == "exited", 20)
@@ -94,22 +98,16 @@ def copy_data_directory(cluster, node, copy_directory):
     return data_directory
 
 
-def roll_back_in_place(data_directory, copy_directory):
-    for path in filter(lambda path: path.is_file(), data_directory.rglob("*")):
-        if not (copy_directory / path.relative_to(data_directory)).exists():
-            path.unlink()
-    shutil.copytree(copy_directory, data_directory, dirs_exist_ok=True)
-
-
 @pytest.mark.parametrize(
     ("sequencer_signal", "is_epoch_forgotten"),
     [(signal.SIGKILL, False), (signal.SIGTERM, False), (signal.SIGKILL, True)],
     ids=["killed", "stopped", "forgotten_epoch"],
 )
+@pytest.mark.parametrize("is_falsely_confirmed", [False, True], ids=["unattended", "confirmed"])
 def test_commit_survives_rollback_in_place(
-    start_cluster, tmp_path, sequencer_signal, is_epoch_forgotten
+    start_cluster, tmp_path, sequencer_signal, is_epoch_forgotten, is_falsely_confirmed
 ):
-    """Two nodes commit a row. One of them is rolled back, and forms a quorum with the third."""
+    """Two nodes commit a row. One is rolled back; only an operator can make it fork the log."""
     cluster = start_cluster()
     intact_node, rolled_back_node, stale_node = kill_one_follower(cluster)
     data_directory = copy_data_directory(cluster, rolled_back_node, tmp_path / "snapshot")
@@ -120,8 +118,16 @@ def test_commit_survives_rollback_in_place(
     signal_until_exit(cluster, intact_node, sequencer_signal)
     signal_until_exit(cluster, rolled_back_node, signal.SIGKILL)
     roll_back_in_place(data_directory, tmp_path / "snapshot")
+    drop_runtime_record(data_directory)
     start_node(cluster, rolled_back_node)
     start_node(cluster, stale_node)
+    assert poll_until(lambda: cluster.get_status(stale_node).get("quorum_wait"), 60)
+    if not is_falsely_confirmed:
+        assert not wait_until_synced(cluster, [stale_node], timeout_s=5)
+        start_node(cluster, intact_node)
+        wait_for_row(cluster)
+        return
+    confirm_node(cluster, rolled_back_node)
     assert wait_until_synced(cluster, [rolled_back_node, stale_node], 60), cluster.get_states()
 
     start_node(cluster, intact_node)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from dev_cluster import require_root
 from node_operations import (
+    confirm_node,
     get_data_directory,
     get_log_path,
     get_sequencer_and_followers,
@@ -17,15 +18,25 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until, try_execute
+from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
 from volume import Volume
 
 ROW_TEXT = "the only copy of this row"
 
 
+def start_intact_node_last(cluster, intact_node, stale_node):
+    log_path = get_log_path(cluster, stale_node)
+    assert poll_until(lambda: "the quorum waits for" in log_path.read_text(), 60)
+    assert cluster.get_status(stale_node)["state"] == "non_primary"
+    restart_node(cluster, intact_node)
+    for node in range(3):
+        assert poll_until(lambda node=node: select_ids(cluster, node) == [1], 60), f"{node=}"
+
+
 @pytest.mark.parametrize("loses_power", [True, False], ids=["power_loss", "control"])
-def test_rollback_in_place_is_detected_after_power_loss(start_cluster, tmp_path, loses_power):
-    """Two nodes commit a row. One of them is rolled back, and forms a quorum with the third."""
+def test_commit_survives_rollback_in_place_after_power_loss(start_cluster, tmp_path, loses_power):
+    """Two nodes commit a row. One of them is rolled back, and starts beside the third."""
     require_root()
     cluster = start_cluster()
     cluster.run_dev("down")
@@ -51,25 +62,16 @@ def test_rollback_in_place_is_detected_after_power_loss(start_cluster, tmp_path,
     if loses_power:
         volumes[intact_node].lose_power(SimpleNamespace(random=lambda: 1.0))
     shutil.copytree(tmp_path / "snapshot", data_directory, dirs_exist_ok=True)
+    drop_runtime_record(data_directory)
     start_node(cluster, rolled_back_node)
     start_node(cluster, stale_node)
-    assert wait_until_synced(cluster, [rolled_back_node, stale_node], 60), cluster.get_states()
-    start_node(cluster, intact_node)
-
-    def is_divergence_logged():
-        return "the logs have diverged" in get_log_path(cluster, intact_node).read_text()
-
-    assert poll_until(
-        lambda: is_divergence_logged() or cluster.get_status(intact_node)["state"] == "synced", 60
-    )
-    ids = select_ids(cluster, intact_node)
-    assert is_divergence_logged() or ids == [1], f"{ids=}"
+    start_intact_node_last(cluster, intact_node, stale_node)
 
 
 def roll_back_origin_of_unlearned_commit(start_cluster, tmp_path):
     """The sequencer is killed while the acknowledgement of the commit's origin is on its way.
 
-    Returns the cluster, the sequencer, and whether that node reports diverged logs.
+    Returns the cluster, the stopped sequencer, the rolled-back origin and the stale node.
     """
     cluster = start_cluster(emulate_network=True)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY, body text)")
@@ -92,31 +94,30 @@ def roll_back_origin_of_unlearned_commit(start_cluster, tmp_path):
     for node in (intact_node, origin):
         signal_until_exit(cluster, node, signal.SIGKILL)
     shutil.copytree(tmp_path / "snapshot", data_directory, dirs_exist_ok=True)
+    drop_runtime_record(data_directory)
     cluster.set_network("--heal")
     for node in (origin, stale_node):
         restart_node(cluster, node)
-    assert wait_until_synced(cluster, [origin, stale_node], 60), cluster.get_states()
-    restart_node(cluster, intact_node)
-
-    def is_divergence_logged():
-        return "the logs have diverged" in get_log_path(cluster, intact_node).read_text()
-
-    assert poll_until(
-        lambda: is_divergence_logged() or cluster.get_status(intact_node)["state"] == "synced", 60
-    )
-    return cluster, intact_node, is_divergence_logged()
+    return cluster, intact_node, origin, stale_node
 
 
-@pytest.mark.known_bug("no disk tells this commit from an unacknowledged entry", strict=False)
-def test_rollback_of_origin_is_detected(start_cluster, tmp_path):
-    _, _, is_divergence_logged = roll_back_origin_of_unlearned_commit(start_cluster, tmp_path)
-    assert is_divergence_logged
+def test_commit_survives_rollback_of_its_origin(start_cluster, tmp_path):
+    cluster, node, _, stale_node = roll_back_origin_of_unlearned_commit(start_cluster, tmp_path)
+    start_intact_node_last(cluster, node, stale_node)
 
 
 def test_truncated_commit_is_saved_and_reported(start_cluster, tmp_path):
-    cluster, node, is_divergence_logged = roll_back_origin_of_unlearned_commit(
-        start_cluster, tmp_path
-    )
+    """The operator falsely confirms the rolled-back node."""
+    cluster, node, *other_nodes = roll_back_origin_of_unlearned_commit(start_cluster, tmp_path)
+    confirm_node(cluster, other_nodes[0])
+    assert wait_until_synced(cluster, other_nodes, 60), cluster.get_states()
+    restart_node(cluster, node)
+
+    def has_diverged():
+        return "the logs have diverged" in get_log_path(cluster, node).read_text()
+
+    assert poll_until(lambda: has_diverged() or cluster.get_status(node)["state"] == "synced", 60)
+    is_divergence_logged = has_diverged()
     log_directory = get_data_directory(cluster, node) / "log"
     paths = log_directory.glob("*.segment" if is_divergence_logged else "truncated-*")
     names = [path.name for path in paths if ROW_TEXT.encode() in path.read_bytes()]
