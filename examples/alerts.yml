@@ -9,7 +9,7 @@ groups:
         annotations:
           summary: No node is synced, so the cluster accepts no writes.
       - alert: QuorateQuorumWaiting
-        expr: max by (absent_nodes, unconfirmed_nodes) (quorate_quorum_wait_info) == 1
+        expr: max by (absent_nodes, unconfirmed_nodes) (quorate_quorum_waiting) == 1
         for: 15s
         labels: {severity: critical}
         annotations:

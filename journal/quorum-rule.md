@@ -21,7 +21,8 @@ The price is availability: with weights 5, 1, 1, 1, 1 the heavy node is in every
 
 "One node at a time" is not enough with weights, and joint consensus doubles every count. With at most
 ten nodes there are 1,024 subsets, so the sequencer checks directly that no old quorum's complement is
-a new quorum, and refuses the change otherwise.
+a new quorum, and refuses the change otherwise. [The restart rule](restart-rule.md) later needed joint
+consensus after all.
 
 Adding a voter in one step deadlocks a one-node cluster: the entry needs both nodes to be stable, and
 the new node may not count before an entry naming it is stable. Hence learners: a node joins with

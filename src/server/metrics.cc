@@ -84,15 +84,12 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
                     Quorum::from_selection(status.view, is_member).count_tolerated_failures());
   metrics.add_value("quorate_is_confirmed", "1 once this process is known not to have an old disk",
                     status.is_confirmed);
-  metrics.add_value("quorate_quorum_waiting",
-                    "1 while a bare quorum waits because a node is unconfirmed",
-                    status.quorum_wait.has_value());
-  if (const std::optional<QuorumWait>& wait = status.quorum_wait) {
-    metrics.add_value(
-        "quorate_quorum_wait_info", "The nodes that a bare quorum waits for", 1,
-        {{"absent_nodes", fmt::to_string(fmt::join(wait->absent_node_names, ","))},
-         {"unconfirmed_nodes", fmt::to_string(fmt::join(wait->unconfirmed_node_names, ","))}});
-  }
+  const QuorumWait wait = status.quorum_wait.value_or(QuorumWait());
+  metrics.add_value(
+      "quorate_quorum_waiting", "1 while a bare quorum waits because a node is unconfirmed",
+      status.quorum_wait.has_value(),
+      {{"absent_nodes", fmt::to_string(fmt::join(wait.absent_node_names, ","))},
+       {"unconfirmed_nodes", fmt::to_string(fmt::join(wait.unconfirmed_node_names, ","))}});
   metrics.add_value("quorate_durable_sequence_number", "Last entry synced to this node's log",
                     status.durable_sequence_number.value);
   metrics.add_value("quorate_stable_sequence_number", "Last entry known durable on a quorum",

@@ -1,5 +1,5 @@
 # promtool test rules alerts_test.yml
-rule_files: [../../../examples/alerts.yml]
+rule_files: [../../../../examples/alerts.yml]
 evaluation_interval: 15s
 tests:
   - name: a healthy cluster raises nothing
@@ -47,6 +47,21 @@ tests:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{value: 12}]
+  - name: a waiting quorum raises one alert that names the nodes
+    interval: 1m
+    input_series:
+      - {series: 'quorate_quorum_waiting{instance="a",absent_nodes="c",unconfirmed_nodes="b"}', values: 1x3}
+      - {series: 'quorate_quorum_waiting{instance="b",absent_nodes="c",unconfirmed_nodes="b"}', values: 1x3}
+      - {series: 'quorate_quorum_waiting{instance="d"}', values: 0x3}
+    alert_rule_test:
+      - alertname: QuorateQuorumWaiting
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: critical, absent_nodes: c, unconfirmed_nodes: b}
+            exp_annotations:
+              summary: >-
+                A bare quorum waits for c. Start those nodes; or, if no disk was restored, run
+                `quorate node confirm` for b.
   - name: lag is reported only while the node serves clients
     interval: 1m
     input_series:
