@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster import wait_until
 from outcomes import (
     SUCCESS,
     execute_with_retry,
@@ -147,6 +148,15 @@ def wait_for_constraint(connection, name):
     deadline = time.monotonic() + 10
     while not fetch_value(connection, query):
         assert time.monotonic() < deadline, f"constraint {name} did not appear within 10 s"
+
+
+def wait_for_blocked_statement(observer):
+    """Waits until a lock request waits, or a session on the node of observer is in pg_sleep()."""
+    query = (
+        "SELECT FROM pg_locks WHERE NOT granted"
+        " UNION ALL SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    )
+    wait_until(lambda: observer.execute(query).rowcount, "a statement is blocked")
 
 
 def fetch_rows(connection, query):

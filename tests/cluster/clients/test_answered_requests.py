@@ -9,7 +9,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from dev_cluster import require_root
+from cluster import wait_until
+from dev_cluster import WATCHDOG_TIMEOUT_S, require_root
 from disk_damage import (
     mount_freezable_disk,
 )
@@ -23,6 +24,7 @@ from outcomes import (
     poll_until,
     try_execute,
 )
+from sql_workloads import wait_for_blocked_statement
 
 
 def get_sequencer(cluster):
@@ -83,12 +85,22 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_do
         stop_node(cluster, stopped_node)
 
     def insert_row(connection):
-        statement = "SET statement_timeout = '15s'; INSERT INTO t VALUES (repeat('x', 1700))"
-        return try_execute(connection, statement)
+        """Returns the latency. Unlike execute(), one libpq call hardly contends for the GIL."""
+        statement = b"SET statement_timeout = '15s'; INSERT INTO t VALUES (repeat('x', 1700))"
+        start_time = time.monotonic()
+        connection.pgconn.exec_(statement)
+        return time.monotonic() - start_time
 
-    with cluster.run_loops(insert_row, [sequencer] * 16) as outcomes:
-        assert poll_until(lambda: cluster.get_status(full_node)["state"] != "synced", 90)
-    max_latency_s = max(outcome.duration_s for outcome in outcomes)
+    def has_left_synced():
+        # The memory tables are full after about 23,000 rows, and the node may then lag for 2 s.
+        status = cluster.get_status(full_node)
+        assert status.get("applied_sequence_number", 0) < 50_000, "the applier has not stalled"
+        assert status["state"] != "exited"
+        return status["state"] not in ("synced", "unresponsive")
+
+    with cluster.run_loops(insert_row, [sequencer] * 16) as latencies_s:
+        wait_until(has_left_synced, "the full node leaves the state synced", WATCHDOG_TIMEOUT_S)
+    max_latency_s = max(latencies_s)
     assert max_latency_s < 10, f"{max_latency_s=:.1f}, {cluster.get_states()=}"
 
 
@@ -145,9 +157,9 @@ def test_lock_wait_ends_on_node_with_stalled_disk(start_cluster, statement):
             "INSERT INTO parcels VALUES (1, 1), (2, 1)",
         )
         holder.execute("BEGIN; SELECT * FROM parcels WHERE id = 1 FOR UPDATE NOWAIT")
-        time.sleep(0.2)
+        observer = cluster.open_connection(2)
         outcome = executor.submit(try_execute, cluster.open_connection(2), statement)
-        time.sleep(1)
+        wait_for_blocked_statement(observer)
         assert not outcome.done()
 
         freeze_disk()

@@ -174,9 +174,9 @@ SCRIPTS: dict[str, list[Step]] = {
         make_statement("SHOW timezone") + SYNC,
     ],
     "statement_timeout": [
-        "SET statement_timeout = 500",
+        "BEGIN; SET statement_timeout = 500",
         "SELECT pg_sleep(1000)",
-        "RESET statement_timeout",
+        "ROLLBACK",
     ],
     "search_path_and_roles": [
         "CREATE SCHEMA other; CREATE TABLE other.t (id int); CREATE ROLE clerk",

@@ -11,23 +11,28 @@ from preload_libraries import compile_library
 MICROSECONDS_PER_SECOND = 1_000_000
 TTL_S = 1000
 
-# CLOCK_REALTIME is the number of microseconds in the file TIME_PATH, unless that is 0.
+# The file TIME_PATH holds two values of CLOCK_REALTIME in microseconds: that of the SQL threads,
+# and that of all other threads. 0 selects the real clock.
 FIXED_CLOCK_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
 #include <fcntl.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-static volatile long zero, *fixed_time_us = &zero;
+static volatile long zeros[2], *fixed_times_us = zeros;
 
 __attribute__((constructor)) static void map_time(void) {
-  fixed_time_us = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(TIME_PATH, O_RDONLY), 0);
+  fixed_times_us = mmap(0, sizeof(zeros), PROT_READ, MAP_SHARED, open(TIME_PATH, O_RDONLY), 0);
 }
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  long time_us = *fixed_time_us;
+  char thread_name[16] = "";
+  if (clock == CLOCK_REALTIME) prctl(PR_GET_NAME, thread_name);
+  long time_us = fixed_times_us[strncmp(thread_name, "sql-", 4) != 0];
   if (clock != CLOCK_REALTIME || !time_us) return syscall(SYS_clock_gettime, clock, time);
   *time = (struct timespec){time_us / 1000000, time_us % 1000000 * 1000};
   return 0;
@@ -40,7 +45,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, initial_ttl_s):
     cluster = start_cluster(node_count=1)
     library_path, time_path = tmp_path / "fixed-clock.so", tmp_path / "fixed-time"
-    time_path.write_bytes(struct.pack("l", 0))
+    time_path.write_bytes(struct.pack("ll", 0, 0))
     compile_library(FIXED_CLOCK_LIBRARY_SOURCE, library_path, TIME_PATH=time_path)
     restart_node(cluster, 0, {"LD_PRELOAD": str(library_path)})
     assert wait_for_state(cluster, 0)
@@ -49,15 +54,21 @@ def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, 
         "CREATE TABLE ticks (id int)",
     )
 
-    def set_clock(time_us):
+    def write_times(sql_time_us, other_time_us):
         with time_path.open("r+b") as file:
-            file.write(struct.pack("l", time_us))
+            file.write(struct.pack("ll", sql_time_us, other_time_us))
+
+    def set_clock(time_us):
+        write_times(time_us, time_us)
         connection.execute("INSERT INTO ticks VALUES (1)")  # Advances the log's timestamp.
 
     # The rounding is largest just after a multiple of 10 s.
-    start_time_us = (int(time.time()) // 10 + 2) * 10 * MICROSECONDS_PER_SECOND + 1000
-    set_clock(start_time_us)
+    start_time_us = (int(time.time()) // 10 + 30) * 10 * MICROSECONDS_PER_SECOND + 1000
+    # The ttl counts from the later of the statement's time and the replica's. The replica's is
+    # extrapolated with the monotonic clock, so it would pass a fixed start_time_us.
+    write_times(start_time_us, 0)
     connection.execute("INSERT INTO leases VALUES (1)")
+    set_clock(start_time_us)
     if initial_ttl_s != TTL_S:
         connection.execute(f"ALTER TABLE leases SET (ttl = '{TTL_S} s')")
     deadline_us = start_time_us + TTL_S * MICROSECONDS_PER_SECOND

@@ -2,7 +2,6 @@
 
 import asyncio
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import asyncpg
@@ -21,6 +20,7 @@ from sql_workloads import (
     create_parcels_and_migrations,
     execute_group,
     fetch_rows,
+    wait_for_blocked_statement,
 )
 
 
@@ -47,7 +47,7 @@ def test_lock_waiter_is_not_aborted_by_unrelated_schema_change(start_cluster, st
     waiter.execute("BEGIN")
     with ThreadPoolExecutor(1) as executor:
         lock_request = executor.submit(try_execute, waiter, LOCK_DEPOT)
-        time.sleep(0.3)
+        wait_for_blocked_statement(cluster.open_connection())
         cluster.open_connection().execute(statement)
         holder.execute("COMMIT")
     assert lock_request.result().sqlstate == SUCCESS

@@ -90,7 +90,6 @@ def test_rewrite_does_not_recheck_unrelated_constraint(start_cluster, action):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE bookings (code int PRIMARY KEY, due timestamptz CHECK (due > now()))",
-        "INSERT INTO bookings VALUES (1, now() + interval '100 ms')",
+        "INSERT INTO bookings VALUES (1, now() + interval '1 microsecond')",
     )
-    time.sleep(0.2)
     assert try_execute(connection, f"ALTER TABLE bookings {action}").sqlstate == SUCCESS

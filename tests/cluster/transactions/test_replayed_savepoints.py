@@ -1,6 +1,5 @@
 """A replay omits the statements that ROLLBACK TO has undone."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,6 +10,7 @@ from outcomes import (
 )
 from sql_workloads import (
     execute_all,
+    wait_for_blocked_statement,
 )
 
 
@@ -46,7 +46,7 @@ def test_replay_does_not_apply_statement_rolled_back_to_savepoint(
     writer = cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY)", "CREATE TABLE audit (id int PRIMARY KEY)"
     )
-    connection = cluster.open_connection(1)
+    connection, observer = cluster.open_connection(1), cluster.open_connection(1)
     connection.execute(f"SET quorate.replay_transactions = {replay_setting}")
     # DELETE finds no row. In a message of its own, its result must not depend on the row count.
     delete = "DELETE FROM parcels WHERE id = 1"
@@ -62,7 +62,7 @@ def test_replay_does_not_apply_statement_rolled_back_to_savepoint(
     messages = ["; ".join(statements)] if is_pipelined else statements
     with ThreadPoolExecutor(1) as executor:
         outcomes = executor.submit(lambda: [try_execute(connection, text) for text in messages])
-        time.sleep(1)
+        wait_for_blocked_statement(observer)
         writer.execute("INSERT INTO parcels VALUES (1)")
 
     assert outcomes.result()[-1].sqlstate in (SUCCESS, "40001")
