@@ -42,10 +42,21 @@ FULL_SIZE_BYTES_PER_PARCEL = 750
 EVENTS_PER_WRITE = 0.9207
 # The peers use a thread or process per connection, and are fastest with fewer than 10,200.
 PEER_CONNECTION_COUNTS = [1000, 2500]
-# Quorate's clients get a quarter of the processors to themselves. The peers may use all of them.
+
+
+def count_device_interrupts(processor):
+    header, *rows = map(str.split, Path("/proc/interrupts").read_text().splitlines())
+    column_index = 1 + header.index(f"CPU{processor}")
+    return sum(int(row[column_index]) for row in rows if row[0].rstrip(":").isdigit())
+
+
 PROCESSORS = sorted(os.sched_getaffinity(0))
-CLIENT_PROCESSORS = PROCESSORS[len(PROCESSORS) * 3 // 4 :]
-SERVER_PROCESSORS = PROCESSORS[: len(PROCESSORS) * 3 // 4] or PROCESSORS
+# Quorate's clients get a quarter of the processors to themselves. The peers may use all of them.
+# The servers get those that handle the disk's interrupts, which would delay a client's thread
+# during every flush.
+PROCESSORS_BY_INTERRUPT_COUNT = sorted(PROCESSORS, key=count_device_interrupts, reverse=True)
+CLIENT_PROCESSORS = PROCESSORS_BY_INTERRUPT_COUNT[len(PROCESSORS) * 3 // 4 :]
+SERVER_PROCESSORS = PROCESSORS_BY_INTERRUPT_COUNT[: len(PROCESSORS) * 3 // 4] or PROCESSORS
 
 
 @contextlib.contextmanager

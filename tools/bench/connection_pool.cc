@@ -39,7 +39,9 @@ ConnectionPool::ConnectionPool(const Options& options, std::deque<Connector>& co
     nodes_[index].configured_count =
         compute_share(compute_share(options.connection_count, nodes_.size(), index),
                       options.thread_count, worker_index);
-    if (!options.endpoints[index].is_home) {
+    if (options.endpoints[index].is_home) {
+      nodes_[index].client_count = nodes_[index].configured_count;
+    } else {
       nodes_[index].configured_count =
           options.has_failover ? 1 + nodes_[index].configured_count * options.spare_percent / 100
                                : 0;
@@ -110,10 +112,13 @@ std::size_t ConnectionPool::compute_target_count(const Node& node,
     if (!other.unreachable_since) {
       ++reachable_node_count;
     } else if (current_time - *other.unreachable_since > migration_delay) {
-      migrated_count += other.configured_count - std::min(other.configured_count, other.open_count);
+      migrated_count += other.client_count - std::min(other.client_count, other.open_count);
     }
   }
-  return node.configured_count + migrated_count / std::max<std::size_t>(reachable_node_count, 1);
+  // The migrated clients take over the spare connections.
+  return std::max(
+      node.configured_count,
+      node.client_count + migrated_count / std::max<std::size_t>(reachable_node_count, 1));
 }
 
 void ConnectionPool::maintain_connections(MonotonicTime current_time) {
@@ -168,14 +173,14 @@ PooledConnection* ConnectionPool::acquire_connection(std::size_t home_node_index
                                                      MonotonicTime current_time) {
   Node& home = nodes_[home_node_index];
   if (options_.has_failover && is_degraded(home, current_time)) {
-    ++failover_count_;
     for (const bool requires_same_site : {true, false}) {
       for (std::size_t offset = 0; offset < nodes_.size(); ++offset) {
-        const std::size_t index = (failover_count_ + offset) % nodes_.size();
+        const std::size_t index = (next_failover_index_ + offset) % nodes_.size();
         const bool is_same_site =
             options_.endpoints[index].site == options_.endpoints[home_node_index].site;
         if ((is_same_site || !requires_same_site) && !nodes_[index].idle_connections.empty() &&
             !is_degraded(nodes_[index], current_time)) {
+          next_failover_index_ = index + 1;
           return take_idle_connection(nodes_[index], current_time);
         }
       }

@@ -57,6 +57,8 @@ class ConnectionPool {
 
  private:
   struct Node {
+    // The clients at home on this node. Zero for a node that has only spare connections.
+    std::size_t client_count = 0;
     std::size_t configured_count = 0;
     std::size_t open_count = 0;
     std::size_t requested_count = 0;
@@ -88,7 +90,7 @@ class ConnectionPool {
   std::vector<epoll_event> events_;
   std::vector<Node> nodes_;
   std::list<PooledConnection> connections_;
-  std::size_t failover_count_ = 0;
+  std::size_t next_failover_index_ = 0;
   std::mutex results_mutex_;
   std::vector<ConnectResult> results_;
 };
