@@ -98,7 +98,14 @@ class CommandLine {
   }
 
   CLI::App* require_directory(CLI::App* command, const char* description) {
-    command->add_option("--directory", arguments_.directory, description)->required();
+    command->add_option("--directory", arguments_.directory, description)
+        ->required()
+        ->check([](const std::string& text) {
+          return is_url(text)
+                     ? fmt::format("expected a path in a mounted file system, not the URL {:?}",
+                                   text)
+                     : "";
+        });
     return command;
   }
 

@@ -7,6 +7,8 @@ namespace quorate {
 struct DiskSpace {
   std::uint64_t total_bytes = 0;
   std::uint64_t free_bytes = 0;
+  // Equal for two directories that share their space.
+  std::uint64_t file_system_id = 0;
 };
 
 // The free bytes at which each user of a node's disk gives way, in ascending order. See

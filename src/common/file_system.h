@@ -14,7 +14,7 @@
 
 namespace quorate {
 
-// An open regular file. It stays usable after it is renamed or removed. Thread-safe.
+// An open regular file. It can be read and written after it is renamed or removed. Thread-safe.
 class File {
  public:
   virtual ~File() = default;
@@ -33,8 +33,11 @@ class File {
   // affected 512-byte sectors. Returns ResourceExhausted if the disk is full.
   virtual absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) = 0;
   virtual absl::Status resize(std::uint64_t size) = 0;
-  // Makes the contents and size durable, but not the file's name.
+  // Makes the contents and size durable, but not the file's name. FailedPrecondition if the file
+  // has been deleted.
   virtual absl::Status sync() = 0;
+  // FailedPrecondition unless the path that it was opened with still leads to this file.
+  virtual absl::Status check_path() { return absl::OkStatus(); }
   virtual absl::StatusOr<std::uint64_t> get_size() = 0;
   // The number of names that the file has, in any directory.
   virtual absl::StatusOr<std::uint64_t> get_link_count() = 0;
@@ -67,7 +70,10 @@ class FileSystem {
   virtual absl::StatusOr<std::shared_ptr<File>> open_file(std::string_view name, OpenMode mode) = 0;
   virtual absl::Status rename_file(std::string_view old_name, std::string_view new_name) = 0;
   virtual absl::Status remove_file(std::string_view name) = 0;
+  // Also fails as check_path() does.
   virtual absl::Status sync_directory() = 0;
+  // FailedPrecondition unless the directory's path still leads to the directory that was opened.
+  virtual absl::Status check_path() { return absl::OkStatus(); }
   // Sorted by name.
   virtual absl::StatusOr<std::vector<DirectoryEntry>> list_files() = 0;
   virtual absl::StatusOr<DiskSpace> get_disk_space() = 0;

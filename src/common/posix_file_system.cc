@@ -38,6 +38,25 @@ absl::StatusOr<FileDescriptor> open_descriptor(const std::string& path, int flag
   return FileDescriptor(descriptor);
 }
 
+// The kernel completes writes and syncs of a file that the next start would not find.
+absl::Status make_detachment_error(std::string_view path) {
+  return absl::FailedPreconditionError(
+      fmt::format("\"{}\" was deleted, moved or replaced while it was in use", path));
+}
+
+absl::Status check_descriptor_path(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat opened{};
+  struct stat named{};
+  QUORATE_RETURN_IF_ERROR(check_result(::fstat(descriptor.get(), &opened), "stat", path));
+  if (::stat(path.c_str(), &named) != 0) {
+    return errno == ENOENT || errno == ENOTDIR ? make_detachment_error(path)
+                                               : make_system_error(errno, "stat", path);
+  }
+  return named.st_dev == opened.st_dev && named.st_ino == opened.st_ino
+             ? absl::OkStatus()
+             : make_detachment_error(path);
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, std::string path)
@@ -104,8 +123,12 @@ class PosixFile final : public File {
   }
 
   absl::Status sync() override {
-    return check_result(::fdatasync(descriptor_.get()), "sync", path_);
+    QUORATE_RETURN_IF_ERROR(check_result(::fdatasync(descriptor_.get()), "sync", path_));
+    QUORATE_DECLARE_OR_RETURN(link_count, get_link_count());
+    return link_count > 0 ? absl::OkStatus() : make_detachment_error(path_);
   }
+
+  absl::Status check_path() override { return check_descriptor_path(descriptor_, path_); }
 
   absl::StatusOr<std::uint64_t> get_size() override {
     QUORATE_DECLARE_OR_RETURN(attributes, get_attributes());
@@ -180,8 +203,11 @@ class PosixFileSystem final : public FileSystem {
   }
 
   absl::Status sync_directory() override {
-    return check_result(::fsync(descriptor_.get()), "sync", directory_);
+    QUORATE_RETURN_IF_ERROR(check_result(::fsync(descriptor_.get()), "sync", directory_));
+    return check_path();
   }
+
+  absl::Status check_path() override { return check_descriptor_path(descriptor_, directory_); }
 
   absl::StatusOr<std::vector<DirectoryEntry>> list_files() override {
     std::vector<DirectoryEntry> entries;
@@ -202,7 +228,8 @@ class PosixFileSystem final : public FileSystem {
     struct statvfs usage{};
     QUORATE_RETURN_IF_ERROR(
         check_result(::fstatvfs(descriptor_.get(), &usage), "statvfs", directory_));
-    return DiskSpace{usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize};
+    return DiskSpace{usage.f_blocks * usage.f_frsize, usage.f_bavail * usage.f_frsize,
+                     usage.f_fsid};
   }
 
   [[nodiscard]] std::string get_path(std::string_view name) const override {

@@ -125,7 +125,10 @@ class TableReader {
   }
 
   void read_path(std::string_view key, std::filesystem::path& target) {
-    read_string(key, target, "expected a path", [this](const std::string& text) {
+    read_string(key, target, "expected a path", [this, key](const std::string& text) {
+      if (is_url(text)) {
+        reject_value(key, "expected a path in a mounted file system, not a URL");
+      }
       return text.empty() || text.find('\0') != std::string::npos
                  ? std::nullopt
                  : std::optional((std::filesystem::absolute(path_).parent_path() / text / "")
@@ -262,6 +265,11 @@ std::string format_address(const HostAndPort& address) {
   return address.host.find(':') == std::string::npos
              ? fmt::format("{}:{}", address.host, address.port)
              : fmt::format("[{}]:{}", address.host, address.port);
+}
+
+bool is_url(std::string_view text) {
+  const std::size_t scheme_size = text.find("://");
+  return scheme_size != std::string_view::npos && is_made_of(text.substr(0, scheme_size), "+-.");
 }
 
 NodeDescriptor NodeConfiguration::to_descriptor() const {

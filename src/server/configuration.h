@@ -18,6 +18,9 @@ namespace quorate {
 // The inverse of parse_host_and_port().
 std::string format_address(const HostAndPort& address);
 
+// True for "s3://bucket/x", which as a path would name a local directory "s3:".
+bool is_url(std::string_view text);
+
 // Set at the top level, and overridden in a [[nodes]] table. Unset values depend on the host.
 struct NodeSettings {
   std::optional<std::uint64_t> memory_budget;

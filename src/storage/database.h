@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/file_system.h"
 #include "storage/discarded_ranges.h"
 #include "storage/expiry_history.h"
 #include "storage/storage.h"
@@ -43,6 +44,7 @@ class Database : public std::enable_shared_from_this<Database> {
   virtual void report_damage(const absl::Status& status) = 0;
 
   [[nodiscard]] virtual const std::filesystem::path& get_directory() const = 0;
+  [[nodiscard]] virtual FileSystem& get_file_system() const = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
   // Takes what blocks, indexes and filters need of `cache_size` bytes, and returns the rest.
   virtual std::size_t resize_caches(std::size_t cache_size) = 0;

@@ -44,6 +44,13 @@ class DiskStorage final : public Storage {
   absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
     return flusher_.get_database()->verify_files(should_continue);
   }
+  absl::Status check_path() const override {
+    return flusher_.get_database()->get_file_system().check_path();
+  }
+  [[nodiscard]] std::optional<DiskSpace> get_disk_space() const override {
+    const auto space = flusher_.get_database()->get_file_system().get_disk_space();
+    return space.ok() ? std::optional(*space) : std::nullopt;
+  }
   [[nodiscard]] StorageStatistics get_statistics() const override {
     StorageStatistics statistics = flusher_.get_database()->get_statistics();
     layers_.add_statistics(statistics);

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
+#include "common/disk_reserve.h"
 #include "common/identifiers.h"
 #include "common/mutation.h"
 #include "common/time.h"
@@ -129,6 +131,10 @@ class Storage {
   virtual absl::Status verify_files(absl::FunctionRef<bool()> /*should_continue*/) {
     return absl::OkStatus();
   }
+  // FailedPrecondition if the directory of the files was deleted, moved or replaced.
+  virtual absl::Status check_path() const { return absl::OkStatus(); }
+  // Absent if unknown.
+  [[nodiscard]] virtual std::optional<DiskSpace> get_disk_space() const { return std::nullopt; }
   // Does not wait for the disk.
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
 

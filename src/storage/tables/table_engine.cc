@@ -106,7 +106,8 @@ class TableDatabase final : public Database {
   }
 
   absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
-    return store_->verify_files(should_continue);
+    QUORATE_RETURN_IF_ERROR(store_->verify_files(should_continue));
+    return file_system_->check_path();
   }
   void report_damage(const absl::Status& status) override {
     if (!is_damaged_ && !is_obsolete_) {
@@ -115,6 +116,7 @@ class TableDatabase final : public Database {
   }
 
   [[nodiscard]] const fs::path& get_directory() const override { return directory_; }
+  [[nodiscard]] FileSystem& get_file_system() const override { return *file_system_; }
   [[nodiscard]] StorageStatistics get_statistics() const override {
     const tables::TableStoreStatistics statistics = store_->get_statistics();
     return {.disk_byte_count = statistics.disk_byte_count,

@@ -20,10 +20,19 @@ namespace {
 // Each shard of the block cache keeps its newest block, whatever the capacity.
 constexpr std::size_t always_cached_size = std::size_t{64} << 10U;
 
+// Returns false if the kernel refuses the change.
+bool set_status_flag(const File& file, int flag, bool is_set) {
+  const int flags = fcntl(file.get_descriptor(), F_GETFL);
+  return flags >= 0 &&
+         fcntl(file.get_descriptor(), F_SETFL, is_set ? flags | flag : flags & ~flag) == 0;
+}
+
 // Cursors read ahead by themselves, and the lock keeps FileRemover from truncating the file.
 void prepare_for_reading(const File& file) {
   if (file.get_descriptor() >= 0) {
     posix_fadvise(file.get_descriptor(), 0, 0, POSIX_FADV_RANDOM);
+    // Only the file's owner may omit the updates of its access time.
+    set_status_flag(file, O_NOATIME, true);
     flock(file.get_descriptor(), LOCK_SH | LOCK_NB);
   }
 }
@@ -79,10 +88,8 @@ absl::Status verify_table_file(FileSystem& file_system, FileNumber number, bool 
   return catch_error([&] { TableFile::open_unlisted(context, number)->verify_sections(); });
 }
 
-void set_direct_io(const File& file, bool is_enabled) {
-  if (file.get_descriptor() >= 0) {
-    fcntl(file.get_descriptor(), F_SETFL, O_NOATIME | (is_enabled ? O_DIRECT : 0));
-  }
+bool set_direct_io(const File& file, bool is_enabled) {
+  return set_status_flag(file, O_DIRECT, is_enabled) && is_enabled;
 }
 
 TableFile::TableFile(TableContext& context, TableDescriptor descriptor, std::shared_ptr<File> file)
@@ -101,9 +108,12 @@ TableFile::~TableFile() {
 std::unique_ptr<TableFile> TableFile::open_unlisted(TableContext& context, FileNumber number) {
   const std::shared_ptr<File> file =
       context.file_system.open_file(format_table_name(number), OpenMode::existing).value();
-  tables::set_direct_io(*file, context.uses_direct_io);
   const TableFile table(context, {.number = number}, file);
   const std::uint64_t file_size = file->get_size().value();
+  // A verification must read the disk, also on a file system without direct I/O.
+  if (context.uses_direct_io && !tables::set_direct_io(*file, true)) {
+    file->drop_cache(0, file_size);
+  }
   if (file_size == 0 || file_size % page_size != 0) {
     throw_damage(table.get_path(), "is truncated");
   }
@@ -128,8 +138,7 @@ std::string TableFile::get_path() const {
 }
 
 void TableFile::set_direct_io(bool is_enabled) {
-  tables::set_direct_io(*file_, is_enabled);
-  uses_direct_io_ = is_enabled;
+  uses_direct_io_ = tables::set_direct_io(*file_, is_enabled);
 }
 
 Chunk TableFile::read_chunk(Section section) const {
@@ -274,7 +283,7 @@ void TableFile::restore_if_deleted() const {
     throw_if_error(file_system.sync_directory());
     // Frees the deleted file's space. After a failure, readers continue with that file.
     prepare_for_reading(*copy);
-    tables::set_direct_io(*copy, uses_direct_io_);
+    uses_direct_io_ = tables::set_direct_io(*copy, uses_direct_io_);
     dup3(copy->get_descriptor(), file_->get_descriptor(), O_CLOEXEC);
   });
   if (!status.ok()) {

@@ -124,13 +124,14 @@ class TableFile {
   TableContext& context_;
   const TableDescriptor descriptor_;
   const std::shared_ptr<File> file_;
-  std::atomic<bool> uses_direct_io_ = false;
+  mutable std::atomic<bool> uses_direct_io_ = false;
 };
 
 // Checks the footer and every section, without any cache of the process.
 absl::Status verify_table_file(FileSystem& file_system, FileNumber number, bool uses_direct_io);
 
-// Makes `file` bypass the page cache or use it, if its file system has the choice.
-void set_direct_io(const File& file, bool is_enabled);
+// Makes `file` bypass the page cache or use it. Returns whether it now bypasses the cache, which
+// not every file system allows.
+[[nodiscard]] bool set_direct_io(const File& file, bool is_enabled);
 
 }  // namespace quorate::tables

@@ -16,9 +16,7 @@ SectionWriter::SectionWriter(TableContext& context, FileNumber number, WritePace
       pacer_(pacer),
       file_(context.file_system.open_file(format_table_name(number), OpenMode::create_if_missing)
                 .value()),
-      uses_direct_io_(context.uses_direct_io) {
-  set_direct_io(*file_, uses_direct_io_);
-}
+      uses_direct_io_(set_direct_io(*file_, context.uses_direct_io)) {}
 
 Section SectionWriter::append_pieces(std::span<const std::string_view> pieces) {
   const std::uint64_t offset = get_size();
