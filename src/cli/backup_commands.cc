@@ -1,5 +1,6 @@
 #include "cli/backup_commands.h"
 
+#include <algorithm>
 #include <atomic>
 #include <future>
 #include <thread>
@@ -47,7 +48,11 @@ std::string format_time(WallTime time) {
 
 void back_up_cluster(const Configuration& configuration, const std::string& node_name,
                      const std::filesystem::path& directory) {
-  if (std::filesystem::exists(directory) && !std::filesystem::is_empty(directory)) {
+  // The root of a new file system has a lost+found.
+  if (std::filesystem::exists(directory) &&
+      std::ranges::any_of(std::filesystem::directory_iterator(directory), [](const auto& entry) {
+        return entry.path().filename() != "lost+found";
+      })) {
     throw OperationError("--directory={} is not empty", directory.string());
   }
   ClusterClient client(configuration);
@@ -101,7 +106,6 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
     const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
     if (!batches.empty()) {
       require_ok(log.append(batches));
-      require_ok(log.sync());
       last_position = batches.back().get_last_position();
     } else if (last > target) {
       throw OperationError(
@@ -109,6 +113,8 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
           "rolled back; take a new backup",
           last, target);
     }
+    // The next request tells the node that these entries are archived.
+    backup.check_paths();
     // A short answer means that the archive is current; a pause lets the next one be large.
     std::size_t byte_count = 0;
     for (const Batch& batch : batches) {
@@ -121,6 +127,7 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   if (verification.valid()) {
     verification.get();
   }
+  backup.check_paths();
   fmt::print("Archived through sequence number {}\n", last);
 }
 

@@ -19,6 +19,7 @@ constexpr const char* checkpoint_name = "checkpoint";
 constexpr std::size_t chunk_size = std::size_t{4} << 20U;
 constexpr std::size_t archive_read_size = std::size_t{16} << 20U;
 constexpr std::size_t max_manifest_size = std::size_t{64} << 20U;
+constexpr std::size_t segment_count_per_check = 16;
 
 class StreamChecksum {
  public:
@@ -104,20 +105,22 @@ void BackupDirectory::create_backup(
   }
 
   const auto log_files = require_value(open_posix_file_system(path / "log"));
-  const auto log = require_value(Log::open(*log_files));
+  const auto log = require_value(Log::open(*log_files, {.preallocation_size = 0}));
   require_ok(log->write_metadata(encode(description.cluster_id)));
   require_ok(log->reset(description.manifest.state.position));
 
   const std::string body = encode(description, checksum.get_value());
   write_file_atomically(*files, manifest_name,
                         encode(backup_format_version, hash_bytes(body)) + body);
+  require_ok(file->check_path());
+  require_ok(log->check_paths());
 }
 
 BackupDirectory::BackupDirectory(const std::filesystem::path& path, AccessMode access_mode)
-    : files_(open_complete_backup(path, access_mode)) {
-  const std::string manifest =
-      require_value(require_value(files_->open_file(manifest_name, OpenMode::existing))
-                        ->read(0, max_manifest_size));
+    : files_(open_complete_backup(path, access_mode)),
+      manifest_file_(require_value(files_->open_file(manifest_name, OpenMode::existing))),
+      checkpoint_file_(require_value(files_->open_file(checkpoint_name, OpenMode::existing))) {
+  const std::string manifest = require_value(manifest_file_->read(0, max_manifest_size));
   try {
     Decoder decoder(manifest);
     if (const std::uint64_t version = decoder.read_varint(); version != backup_format_version) {
@@ -140,7 +143,8 @@ BackupDirectory::BackupDirectory(const std::filesystem::path& path, AccessMode a
                     "the original files, or take a new backup",
                     damage));
   };
-  log_ = require_value(Log::open(*log_files_, {.keeps_entries_before_gap = true,
+  log_ = require_value(Log::open(*log_files_, {.preallocation_size = 0,
+                                               .keeps_entries_before_gap = true,
                                                .access_mode = access_mode,
                                                .prepare_repair = [=](const LogRepair& repair) {
                                                  return refuse_repair(repair.damage);
@@ -163,6 +167,12 @@ std::optional<std::string> BackupDirectory::find_log_damage() const {
   return std::nullopt;
 }
 
+void BackupDirectory::check_paths() {
+  require_ok(manifest_file_->check_path());
+  require_ok(checkpoint_file_->check_path());
+  require_ok(log_->check_paths(segment_count_per_check));
+}
+
 void BackupDirectory::read_archive(
     SequenceNumber last, absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) const {
   SequenceNumber position = description_.manifest.state.position.sequence_number;
@@ -181,15 +191,14 @@ void BackupDirectory::read_archive(
 
 void BackupDirectory::read_checkpoint(
     absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const {
-  const auto file = require_value(files_->open_file(checkpoint_name, OpenMode::existing));
   const std::uint64_t total_size = description_.manifest.get_total_size();
-  if (const std::uint64_t size = require_value(file->get_size()); size != total_size) {
+  if (const std::uint64_t size = require_value(checkpoint_file_->get_size()); size != total_size) {
     throw OperationError("{} has {} bytes, expected {}", files_->get_path(checkpoint_name), size,
                          total_size);
   }
   StreamChecksum checksum;
   for (std::uint64_t offset = 0; offset < total_size; offset += chunk_size) {
-    const std::string chunk = require_value(file->read(offset, chunk_size));
+    const std::string chunk = require_value(checkpoint_file_->read(offset, chunk_size));
     checksum.add_bytes(chunk);
     handle_chunk(offset, chunk);
   }

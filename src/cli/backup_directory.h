@@ -37,9 +37,14 @@ class BackupDirectory {
   // Damage within a closed segment is found only by read_archive().
   // With read_write, the constructor refuses such a log.
   [[nodiscard]] std::optional<std::string> find_log_damage() const;
+  // Throws if a file was deleted, moved or replaced. Each call checks only some closed segments.
+  // Precondition: read_write.
+  void check_paths();
 
  private:
   std::unique_ptr<FileSystem> files_;
+  std::shared_ptr<File> manifest_file_;
+  std::shared_ptr<File> checkpoint_file_;
   BackupDescription description_;
   std::uint64_t checkpoint_checksum_ = 0;
   std::unique_ptr<FileSystem> log_files_;

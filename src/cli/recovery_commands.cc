@@ -91,6 +91,8 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   require_ok(seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(),
                           storage, mutations));
   require_ok(storage.flush());
+  require_ok(storage.check_path());
+  require_ok(data_directory.get_log().check_paths());
   data_directory.clear_flag(DirectoryFlag::diverged);
   data_directory.clear_flag(DirectoryFlag::restore_incomplete);
   data_directory.clear_flag(DirectoryFlag::recovery_incomplete);

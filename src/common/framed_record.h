@@ -34,8 +34,9 @@ absl::StatusOr<T> decode_record_body(std::string_view body, std::uint64_t offset
 }
 
 template <typename T>
-absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path) {
-  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path));
+absl::StatusOr<T> read_record(File& file, std::uint64_t offset, std::string_view path,
+                              std::uint32_t max_format_version = 1) {
+  QUORATE_DECLARE_OR_RETURN(body, read_record_body(file, offset, path, max_format_version));
   return decode_record_body<T>(body, offset, path);
 }
 

@@ -1,33 +1,30 @@
 #include "log/log.h"
 
 #include <algorithm>
-#include <atomic>
-#include <deque>
 #include <mutex>
+#include <set>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
-#include <xxhash.h>
 
 #include "common/assert.h"
 #include "common/removed_files.h"
 #include "common/status_macros.h"
 #include "log/manifest.h"
 #include "log/recovery.h"
-#include "log/segment.h"
+#include "log/segment_reader.h"
+#include "log/segment_writer.h"
 #include "log/spare_segment.h"
 #include "log/stable_position_file.h"
 #include "log/truncated_entries.h"
 
 namespace quorate {
 
-using log_format::BatchScanner;
+using log_format::batch_tag;
+using log_format::Extent;
+using log_format::ExtentList;
 using log_format::format_segment_name;
-using log_format::LogSummary;
-using log_format::Manifest;
-using log_format::SegmentDescriptor;
-using log_format::SegmentHeader;
-using log_format::SparseIndex;
+using log_format::FrameNote;
+using log_format::VersionedMetadata;
 
 class Log::Implementation {
  public:
@@ -36,21 +33,24 @@ class Log::Implementation {
 
   absl::Status recover() {
     QUORATE_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
+    const auto& active = recovered.active_segment;
     manifest_ = std::move(recovered.manifest);
-    recovery_ = {manifest_.condition, manifest_.description, manifest_.metadata,
-                 stable_position_file_.read_position()};
-    if (!recovered.active_segment && options_.access_mode == AccessMode::read_only) {
-      segments_.push_back({{}, SparseIndex({})});
+    metadata_ = manifest_.metadata;
+    stable_position_ = stable_position_file_.read_position();
+    if (active) {
+      extents_ = active->extents;
+      extents_.prepend_extents(manifest_.extents);
+      stable_position_ = std::max(stable_position_, active->stable_position);
+    }
+    recovery_ = {manifest_.condition, manifest_.description, metadata_.bytes, stable_position_};
+    if (options_.access_mode == AccessMode::read_only) {
       return absl::OkStatus();
     }
-    if (!recovered.active_segment) {
+    if (!active) {
       return reset({});
     }
-    for (const SegmentDescriptor& descriptor : manifest_.segments) {
-      segments_.push_back({descriptor, SparseIndex(descriptor)});
-    }
-    activate_segment(*std::move(recovered.active_segment));
-    return absl::OkStatus();
+    QUORATE_DECLARE_OR_RETURN(is_writable, writer_.resume_segment(*active));
+    return is_writable ? absl::OkStatus() : roll_segment(std::nullopt);
   }
 
   // Runs a writer operation, unless an earlier one has failed.
@@ -63,146 +63,103 @@ class Log::Implementation {
 
   [[nodiscard]] const LogRecovery& get_recovery() const { return recovery_; }
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
-  [[nodiscard]] std::mutex& get_saved_entries_mutex() { return saved_entries_mutex_; }
+  [[nodiscard]] log_format::TruncatedEntries& get_truncated_entries() { return truncated_entries_; }
   [[nodiscard]] std::uint64_t get_sync_count() const {
-    return sync_count_ + manifest_store_.get_sync_count();
+    return writer_.get_sync_count() + manifest_store_.get_sync_count();
   }
 
   [[nodiscard]] LogState get_state() const {
     const std::lock_guard lock(state_mutex_);
-    return {segments_.front().descriptor.base_position, summary_.last_position,
-            summary_.epoch_starts};
+    const log_format::LogSummary& summary = extents_.get_summary();
+    return {extents_.get_base_position(), summary.last_position, summary.epoch_starts};
   }
 
   [[nodiscard]] LogPosition get_base_position() const {
     const std::lock_guard lock(state_mutex_);
-    return segments_.front().descriptor.base_position;
+    return extents_.get_base_position();
   }
 
   [[nodiscard]] std::uint64_t get_size() const {
     const std::lock_guard lock(state_mutex_);
-    return sum_segment_sizes();
+    return extents_.sum_segment_sizes();
   }
 
-  absl::Status append(std::span<const Batch> batches) {
-    while (!batches.empty()) {
-      if (is_active_segment_full(write_offset_)) {
-        QUORATE_RETURN_IF_ERROR(roll_segment());
+  absl::Status write(LogChange change) {
+    std::unique_lock lock(state_mutex_);
+    FrameNote note{.stable_position = stable_position_};
+    if (change.metadata) {
+      replace_metadata(*std::move(change.metadata));
+      note.metadata = metadata_;
+    }
+    std::optional<SequenceNumber>& last_kept = note.truncation_sequence_number;
+    if (change.truncation_sequence_number != extents_.get_last_sequence_number()) {
+      last_kept = change.truncation_sequence_number;
+    }
+    // Recovery reads only the active segment's notes, so they cannot shorten a closed one.
+    bool needs_new_segment = last_kept && *last_kept < extents_.get_last_segment_base();
+    lock.unlock();
+
+    for (std::span batches = change.batches; note.metadata || last_kept || !batches.empty();
+         note = {.stable_position = note.stable_position}) {
+      std::uint64_t payload_size = encode_frame_note(note).size();
+      for (const Batch& batch : batches) {
+        payload_size += get_record_size(batch);
       }
-      absl::InlinedVector<std::string_view, 16> parts;
-      std::uint64_t end_offset = write_offset_;
-      while (parts.size() < batches.size() && !is_active_segment_full(end_offset)) {
-        parts.push_back(batches[parts.size()].get_bytes().get_view());
-        end_offset += parts.back().size();
+      if (std::exchange(needs_new_segment, false) || writer_.is_full_for(payload_size)) {
+        QUORATE_RETURN_IF_ERROR(roll_segment(std::exchange(last_kept, std::nullopt)));
       }
-      QUORATE_RETURN_IF_ERROR(write_batches(parts));
-      publish_batches(batches.first(parts.size()));
-      batches = batches.subspan(parts.size());
+      QUORATE_DECLARE_OR_RETURN(batch_count, write_frame(note, batches));
+      batches = batches.subspan(batch_count);
     }
-    return absl::OkStatus();
-  }
-
-  absl::Status sync() {
-    if (synced_offset_ == write_offset_) {
-      return absl::OkStatus();
-    }
-    QUORATE_RETURN_IF_ERROR(sync_segment(*active_file_));
-    synced_offset_ = write_offset_;
-    // Without a durable marker, later damage to these batches would look like a torn tail. One sync
-    // for both could store the marker without them, and a torn tail would then look like damage.
-    QUORATE_RETURN_IF_ERROR(log_format::write_sync_marker(*active_file_, synced_offset_));
-    return sync_segment(*active_file_);
-  }
-
-  absl::Status truncate_after(SequenceNumber sequence_number) {
-    const std::lock_guard manifest_lock(manifest_mutex_);
-    if (sequence_number == summary_.last_position.sequence_number) {
-      return sync();
-    }
-    auto& descriptors = manifest_.segments;
-    QUORATE_ASSERT(descriptors.front().base_position.sequence_number <= sequence_number,
-                   "sequence_number={} base_position={}", sequence_number,
-                   descriptors.front().base_position);
-    // A later segment that would keep no entry is removed unread, because it may be damaged.
-    const auto first_removed = std::ranges::lower_bound(
-        std::next(descriptors.begin()), descriptors.end(), sequence_number, {},
-        [](const auto& descriptor) { return descriptor.base_position.sequence_number; });
-    auto scanned =
-        log_format::scan_segment(file_system_, std::prev(first_removed)->id, sequence_number);
-    const absl::Status scan_status = scanned.ok() ? scanned->damage : scanned.status();
-    if (absl::IsDataLoss(scan_status)) {
-      // The damaged segment becomes the last one, which the next open() scans and repairs.
-      descriptors.erase(first_removed, descriptors.end());
-      manifest_.condition = LogCondition::damaged;
-      manifest_.description = std::string(scan_status.message());
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
-    }
-    QUORATE_RETURN_IF_ERROR(scan_status);
-    log_format::RecoveredSegment& segment = *scanned;
-    QUORATE_ASSERT(segment.summary.last_position.sequence_number == sequence_number,
-                   "sequence_number={} is not a batch boundary; found {}", sequence_number,
-                   segment.summary.last_position);
-
-    const RewriteGuard rewrite_guard(*this);
-    const std::vector<SegmentDescriptor> removed(first_removed, descriptors.end());
-    if (!removed.empty()) {
-      descriptors.erase(first_removed, descriptors.end());
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
-      QUORATE_RETURN_IF_ERROR(remove_segment_files(removed));
-    }
-    QUORATE_RETURN_IF_ERROR(remove_segment_tail(segment));
-    const std::lock_guard lock(state_mutex_);
-    segments_.erase(segments_.end() - std::ssize(removed), segments_.end());
-    activate_segment(std::move(segment));
     return absl::OkStatus();
   }
 
   absl::Status reset(LogPosition base_position) {
     const std::lock_guard manifest_lock(manifest_mutex_);
-    const RewriteGuard rewrite_guard(*this);
-    const SegmentHeader header{.id = manifest_.next_segment_id, .summary = {base_position}};
-    const std::vector<SegmentDescriptor> removed = std::exchange(manifest_.segments, {});
-    QUORATE_DECLARE_OR_RETURN(segment, create_segment(header));
-    {
-      const std::lock_guard lock(state_mutex_);
-      segments_.assign(1, {segment.descriptor, segment.index});
-      activate_segment(std::move(segment));
-    }
-    return remove_segment_files(removed);
+    return start_segment({}, {base_position}, [&](const Extent& extent) {
+      extents_ = ExtentList(extent, {base_position});
+      ++rewrite_count_;
+    });
   }
 
   absl::Status prepare_repair(std::string damage, std::optional<SequenceNumber> last_kept) const {
     LogRepair repair{std::move(damage)};
     std::unique_lock lock(state_mutex_);
-    for (const Segment& segment : segments_) {
-      std::string name = format_segment_name(segment.descriptor.id);
-      if (last_kept && (&segment == &segments_.front() ||
-                        segment.descriptor.base_position.sequence_number < *last_kept)) {
-        repair.shortened_file_name = std::move(name);
-      } else {
-        repair.removed_file_names.push_back(std::move(name));
-      }
+    std::uint64_t shortened_id = 0;
+    if (last_kept) {
+      const std::vector<Extent> kept = extents_.list_extents(*last_kept);
+      shortened_id = (kept.empty() ? extents_.get_first_extent() : kept.back()).segment_id;
+      repair.shortened_file_name = format_segment_name(shortened_id);
+    }
+    for (const std::uint64_t id : list_segments_after(shortened_id)) {
+      repair.removed_file_names.push_back(format_segment_name(id));
     }
     lock.unlock();
     return options_.prepare_repair ? options_.prepare_repair(repair) : absl::OkStatus();
   }
 
   absl::Status write_metadata(std::string_view metadata) {
-    QUORATE_ASSERT(metadata.size() <= max_metadata_size, "metadata size={}", metadata.size());
     const std::lock_guard manifest_lock(manifest_mutex_);
-    (void)take_deferred_metadata();
-    manifest_.metadata = metadata;
+    std::unique_lock lock(state_mutex_);
+    replace_metadata(std::string(metadata));
+    std::vector<Extent> extents = extents_.list_extents();
+    lock.unlock();
     manifest_.condition = LogCondition::intact;
     manifest_.description.clear();
-    return manifest_store_.store(manifest_);
+    return store_manifest(std::move(extents));
   }
 
   void write_metadata_later(std::string metadata) {
     const std::lock_guard lock(state_mutex_);
-    deferred_metadata_ = std::move(metadata);
+    replace_metadata(std::move(metadata));
+    has_deferred_metadata_ = true;
   }
 
   absl::Status record_stable_position(LogPosition position, bool is_sync_needed) {
+    {
+      const std::lock_guard lock(state_mutex_);
+      stable_position_ = position;
+    }
     const absl::Status status = stable_position_file_.write_position(position);
     if (!is_sync_needed) {
       return absl::OkStatus();
@@ -210,58 +167,97 @@ class Log::Implementation {
     return status.ok() ? stable_position_file_.sync() : status;
   }
 
-  void enable_recycling(std::uint64_t random_seed) { checksum_mask_seed_ = random_seed; }
+  absl::Status check_paths(std::size_t closed_segment_count) {
+    const std::lock_guard manifest_lock(manifest_mutex_);
+    QUORATE_RETURN_IF_ERROR(file_system_.check_path());
+    QUORATE_RETURN_IF_ERROR(manifest_store_.check_paths());
+    QUORATE_RETURN_IF_ERROR(writer_.check_path());
+    const std::vector<Extent>& extents = manifest_.extents;
+    for (std::size_t count = std::min(closed_segment_count, extents.size()); count > 0; --count) {
+      const Extent& extent = extents[checked_extent_count_++ % extents.size()];
+      QUORATE_RETURN_IF_ERROR(log_format::open_segment(file_system_, extent.segment_id).status());
+    }
+    return absl::OkStatus();
+  }
 
-  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes,
-                                   bool allows_earlier_start) {
+  absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number, std::size_t max_bytes) {
+    const std::uint64_t rewrite_count = get_rewrite_count();
+    auto result = read_extent({first_sequence_number, max_bytes}, rewrite_count);
+    QUORATE_RETURN_IF_ERROR(result.status());
+    if (!result->next_sequence_number || result->batches.size() >= max_bytes) {
+      return std::move(result->batches);
+    }
+    std::string bytes(result->batches.get_view());
+    while (result->next_sequence_number) {
+      result =
+          read_extent({*result->next_sequence_number, max_bytes - bytes.size()}, rewrite_count);
+      if (!result.ok() || bytes.size() + result->batches.size() > max_bytes) {
+        break;
+      }
+      bytes += result->batches.get_view();
+    }
+    return SharedBytes(std::move(bytes));
+  }
+
+  [[nodiscard]] std::uint64_t get_rewrite_count() const {
+    const std::lock_guard lock(state_mutex_);
+    return rewrite_count_;
+  }
+
+  // Aborted if get_rewrite_count() no longer returns rewrite_count.
+  absl::StatusOr<log_format::ReadResult> read_extent(log_format::ReadRequest request,
+                                                     std::uint64_t rewrite_count) {
     std::unique_lock lock(state_mutex_);
-    const std::uint64_t rewrite_count = rewrite_count_;
-    QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
-    const Segment& segment = find_segment(first_sequence_number);
-    ReadCursor cursor{segment.descriptor,
-                      segment.index.find_preceding_entry(first_sequence_number)};
-    const bool is_cached =
-        segment.descriptor.id + cached_segment_count > segments_.back().descriptor.id;
+    QUORATE_RETURN_IF_ERROR(check_readable(request.first_sequence_number));
+    const log_format::ReadRange range = extents_.find_read_range(request.first_sequence_number);
+    request.keeps_cache =
+        range.segment_id + cached_segment_count > extents_.get_last_extent().segment_id;
     lock.unlock();
 
-    auto bytes =
-        read_batches(cursor, first_sequence_number, max_bytes, is_cached, allows_earlier_start);
+    absl::StatusOr<log_format::ReadResult> result = read_batches(file_system_, range, request);
 
     lock.lock();
-    if (!bytes.ok() || rewrite_count != rewrite_count_) {
-      QUORATE_RETURN_IF_ERROR(check_readable(first_sequence_number, rewrite_count));
-      // Still retained, so NotFound does not mean eviction.
-      return absl::IsNotFound(bytes.status()) ? absl::DataLossError(bytes.status().message())
-                                              : bytes.status();
+    if (rewrite_count != rewrite_count_) {
+      return absl::AbortedError("the log was truncated or reset during the read");
     }
-    if (first_sequence_number > segments_.front().descriptor.base_position.sequence_number) {
-      SparseIndex& index = find_segment(first_sequence_number).index;
-      for (const SparseIndex::Entry& entry : cursor.index_entries) {
-        index.add_entry(entry);
+    if (!result.ok()) {
+      QUORATE_RETURN_IF_ERROR(check_readable(request.first_sequence_number));
+      return result.status();
+    }
+    for (const log_format::SparseIndex::Entry& entry : result->index_entries) {
+      if (entry.sequence_number > extents_.get_base_position().sequence_number) {
+        extents_.add_index_entry(entry);
       }
     }
-    return bytes;
+    if (result->next_sequence_number > extents_.get_last_sequence_number()) {
+      result->next_sequence_number.reset();
+    }
+    return result;
   }
 
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
-    QUORATE_DECLARE_OR_RETURN(evicted, unlist_old_segments(retention_bytes, first_required));
-    QUORATE_RETURN_IF_ERROR(remove_segment_files_gradually(evicted));
+    QUORATE_DECLARE_OR_RETURN(evicted_ids, unlist_old_segments(retention_bytes, first_required));
+    truncated_entries_.sync_copies();
+    for (const std::uint64_t id : evicted_ids) {
+      QUORATE_RETURN_IF_ERROR(recycle_or_remove_segment(id));
+    }
+    evicted_files_.shrink_oldest_file();
     std::unique_lock lock(state_mutex_);
-    const SegmentDescriptor active = segments_.back().descriptor;
-    const std::uint64_t first_id = segments_.front().descriptor.id;
+    const Extent active = extents_.get_last_extent();
+    const std::uint64_t first_id = extents_.get_first_extent().segment_id;
     const std::uint64_t remaining_size =
         options_.segment_size - std::min(options_.segment_size, active.end_offset);
-    const bool is_recycling_expected = can_recycle() &&
-                                       is_oldest_segment_evictable(first_required) &&
-                                       sum_segment_sizes() + remaining_size > retention_bytes;
+    const bool is_eviction_expected =
+        extents_.is_oldest_segment_evictable(first_required) &&
+        extents_.sum_segment_sizes() + remaining_size > retention_bytes;
     lock.unlock();
-    drop_cached_segments(first_id, active.id);
-    if (is_recycling_expected) {
+    drop_cached_segments(first_id, active.segment_id);
+    if (is_eviction_expected && can_recycle_segment(first_id)) {
       return absl::OkStatus();
     }
     // Paced by the writer: complete when the active segment is four fifths full.
-    const absl::Status status = spare_.fill_with_zeros(
-        std::min(options_.segment_size, (active.end_offset - active.data_offset) * 5 / 4));
+    const absl::Status status =
+        spare_.fill_with_blank_sectors(std::min(options_.segment_size, active.end_offset * 5 / 4));
     // The spare is only an optimization.
     return absl::IsResourceExhausted(status) ? absl::OkStatus() : status;
   }
@@ -269,185 +265,143 @@ class Log::Implementation {
  private:
   // The newest segments stay in the page cache, for members that are a few seconds behind.
   static constexpr std::uint64_t cached_segment_count = 2;
-  static constexpr std::uint64_t page_size = 4096;
 
-  struct Segment {
-    SegmentDescriptor descriptor;
-    SparseIndex index;
-  };
-
-  struct ReadCursor {
-    SegmentDescriptor segment;
-    SparseIndex::Entry next_batch;
-    std::vector<SparseIndex::Entry> index_entries;
-
-    // Returns false if `batch` is not the expected one.
-    bool advance(const std::optional<Batch>& batch) {
-      if (!batch || batch->get_header().first_sequence_number != next_batch.sequence_number) {
-        return false;
-      }
-      const std::uint64_t end_offset = next_batch.offset + batch->get_bytes().size();
-      if (end_offset / SparseIndex::stride != next_batch.offset / SparseIndex::stride) {
-        index_entries.push_back(next_batch);
-      }
-      next_batch = {batch->get_last_position().sequence_number + 1, end_offset};
-      return true;
-    }
-  };
-
-  // A segment holds at least one batch before it is closed.
-  [[nodiscard]] bool is_active_segment_full(std::uint64_t end_offset) const {
-    return end_offset >= options_.segment_size && end_offset > active_data_offset_;
+  static std::uint64_t get_record_size(const Batch& batch) {
+    return batch_tag.size() + batch.get_bytes().size();
   }
 
-  absl::Status sync_segment(File& file) {
-    absl::Status status = file.sync();
-    ++sync_count_;
-    return status;
-  }
-
-  absl::Status write_batches(std::span<const std::string_view> parts) {
-    if (active_checksum_mask_ == 0) {
-      return active_file_->write(write_offset_, parts);
+  // Writes batches until the segment is full, but at least one. Returns their number.
+  absl::StatusOr<std::size_t> write_frame(const FrameNote& note, std::span<const Batch> batches) {
+    const std::string encoded_note = encode_frame_note(note);
+    absl::InlinedVector<std::string_view, 32> parts{encoded_note};
+    std::size_t batch_count = 0;
+    for (std::uint64_t size = 0;
+         batch_count < batches.size() && size <= writer_.get_remaining_payload_size();
+         size += get_record_size(batches[batch_count++])) {
+      parts.insert(parts.end(), {batch_tag, batches[batch_count].get_bytes().get_view()});
     }
-    std::string bytes;
-    bytes.reserve(parts.front().size() + page_size);
-    for (const std::string_view part : parts) {
-      bytes += part;
-    }
-    log_format::toggle_checksum_mask(bytes, active_checksum_mask_);
-    // The kernel would read the old contents of a page that is only partly overwritten.
-    bytes.append(-(write_offset_ + bytes.size()) % page_size, '\0');
-    return active_file_->write_bytes(write_offset_, bytes);
-  }
+    std::uint64_t payload_offset =
+        log_format::to_payload_offset(writer_.get_end_offset()) + encoded_note.size();
+    QUORATE_RETURN_IF_ERROR(writer_.write_frame(parts));
 
-  std::optional<std::string> take_deferred_metadata() {
     const std::lock_guard lock(state_mutex_);
-    return std::exchange(deferred_metadata_, std::nullopt);
-  }
-
-  [[nodiscard]] bool can_recycle() const { return checksum_mask_seed_ != 0 && spare_.is_missing(); }
-
-  void publish_batches(std::span<const Batch> batches) {
-    const std::lock_guard lock(state_mutex_);
-    Segment& segment = segments_.back();
-    for (const Batch& batch : batches) {
-      QUORATE_ASSERT(summary_.is_continued_by(batch), "last_position={} batch=({}, {})",
-                     summary_.last_position, batch.get_header().epoch,
-                     batch.get_header().first_sequence_number);
-      segment.index.add_entry({batch.get_header().first_sequence_number, write_offset_});
-      summary_.add_batch(batch);
-      write_offset_ += batch.get_bytes().size();
+    if (note.truncation_sequence_number) {
+      extents_.start_extent(*note.truncation_sequence_number, writer_.get_segment_id(),
+                            log_format::to_file_offset(payload_offset));
+      ++rewrite_count_;
     }
-    segment.descriptor.end_offset = write_offset_;
+    for (const Batch& batch : batches.first(batch_count)) {
+      extents_.add_batch(batch, log_format::to_file_offset(payload_offset));
+      payload_offset += get_record_size(batch);
+    }
+    extents_.set_end_offset(writer_.get_end_offset());
+    return batch_count;
   }
 
-  absl::Status roll_segment() {
-    QUORATE_RETURN_IF_ERROR(sync());
+  // Closes the active segment. With truncation_sequence_number, also removes the later entries.
+  absl::Status roll_segment(std::optional<SequenceNumber> truncation_sequence_number) {
     const std::lock_guard manifest_lock(manifest_mutex_);
-    SegmentDescriptor& closed = manifest_.segments.back();
-    closed.end_offset = write_offset_;
-    QUORATE_DECLARE_OR_RETURN(
-        segment, create_segment({manifest_.next_segment_id, closed.id, write_offset_, summary_}));
-    const std::lock_guard lock(state_mutex_);
-    segments_.push_back({segment.descriptor, segment.index});
-    activate_segment(std::move(segment));
-    return absl::OkStatus();
+    std::unique_lock lock(state_mutex_);
+    const SequenceNumber last_kept =
+        truncation_sequence_number.value_or(extents_.get_last_sequence_number());
+    std::vector<Extent> kept = extents_.list_extents(last_kept);
+    log_format::LogSummary summary = extents_.summarize_prefix(last_kept);
+    lock.unlock();
+    return start_segment(std::move(kept), std::move(summary), [&](const Extent& extent) {
+      extents_.start_extent(last_kept, extent.segment_id, extent.start_offset);
+      rewrite_count_ += truncation_sequence_number ? 1 : 0;
+    });
   }
 
-  // Durably creates an empty segment and appends it to the manifest. Requires manifest_mutex_.
-  absl::StatusOr<log_format::RecoveredSegment> create_segment(SegmentHeader header) {
-    absl::Cleanup block_manifest = [this] { is_manifest_stale_ = true; };
-    QUORATE_DECLARE_OR_RETURN(created, spare_.create_segment_file(format_segment_name(header.id)));
-    const std::shared_ptr<File>& file = created.file;
-    if (created.is_recycled) {
-      header.checksum_mask =
-          XXH3_64bits_withSeed(&header.id, sizeof(header.id), checksum_mask_seed_) | 1U;
+  // Durably makes the log consist of `kept`, which `summary` describes, and an empty segment.
+  // `publish_extent` does the same to extents_. Requires manifest_mutex_.
+  absl::Status start_segment(std::vector<Extent> kept, log_format::LogSummary summary,
+                             const auto& publish_extent) {
+    const std::uint64_t previous_id = kept.empty() ? 0 : kept.back().segment_id;
+    const log_format::SegmentHeader header{
+        manifest_.next_segment_id,
+        {std::ranges::find(kept, previous_id, &Extent::segment_id), kept.end()},
+        std::move(summary)};
+    QUORATE_DECLARE_OR_RETURN(file, spare_.create_segment_file(format_segment_name(header.id)));
+    QUORATE_RETURN_IF_ERROR(writer_.start_segment(file, header));
+    const Extent extent{header.id, header.summary.last_position, writer_.get_end_offset(),
+                        writer_.get_end_offset()};
+    kept.push_back(extent);
+    ++manifest_.next_segment_id;
+    QUORATE_RETURN_IF_ERROR(store_manifest(std::move(kept)));
+
+    std::unique_lock lock(state_mutex_);
+    const std::set<std::uint64_t> removed_ids = list_segments_after(previous_id);
+    publish_extent(extent);
+    lock.unlock();
+    return remove_segment_files(removed_ids);
+  }
+
+  // Requires manifest_mutex_.
+  absl::Status store_manifest(std::vector<Extent> extents) {
+    manifest_.extents = std::move(extents);
+    {
+      const std::lock_guard lock(state_mutex_);
+      manifest_.metadata = metadata_;
+      has_deferred_metadata_ = false;
     }
-    QUORATE_RETURN_IF_ERROR(write_segment_header(*file, header));
-    const SegmentDescriptor descriptor = header.describe_empty_segment();
-    QUORATE_RETURN_IF_ERROR(sync_segment(*file));
-    manifest_.next_segment_id = header.id + 1;
-    manifest_.segments.push_back(descriptor);
-    QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
-    std::move(block_manifest).Cancel();
-    return log_format::RecoveredSegment{file, descriptor, SparseIndex(descriptor), header.summary,
-                                        header.checksum_mask};
+    return manifest_store_.store(manifest_);
   }
 
-  // Makes `segment` replace the last element of segments_. Requires state_mutex_.
-  void activate_segment(log_format::RecoveredSegment segment) {
-    active_file_ = std::move(segment.file);
-    active_checksum_mask_ = segment.checksum_mask;
-    active_data_offset_ = segment.descriptor.data_offset;
-    write_offset_ = synced_offset_ = segment.descriptor.end_offset;
-    segments_.back() = {segment.descriptor, std::move(segment.index)};
-    summary_ = std::move(segment.summary);
-    summary_.trim_epoch_starts(segments_.front().descriptor.base_position);
-  }
-
-  // Reads that overlap the guard's lifetime return Aborted.
-  struct RewriteGuard {
-    explicit RewriteGuard(Implementation& log) : log(log) { increment_count(); }
-    ~RewriteGuard() { increment_count(); }
-    void increment_count() {
-      const std::lock_guard lock(log.state_mutex_);
-      ++log.rewrite_count_;
+  absl::Status remove_segment_files(const std::set<std::uint64_t>& ids) {
+    if (ids.empty()) {
+      return absl::OkStatus();
     }
-    Implementation& log;
-  };
-
-  absl::Status remove_segment_files(std::span<const SegmentDescriptor> descriptors) {
-    for (const SegmentDescriptor& descriptor : descriptors) {
-      const absl::Status status = file_system_.remove_file(format_segment_name(descriptor.id));
+    truncated_entries_.sync_copies();
+    for (const std::uint64_t id : ids) {
+      const absl::Status status = file_system_.remove_file(format_segment_name(id));
       if (!status.ok() && !absl::IsNotFound(status)) {
         return status;
       }
     }
-    return descriptors.empty() ? absl::OkStatus() : file_system_.sync_directory();
+    return file_system_.sync_directory();
   }
 
-  absl::Status remove_segment_files_gradually(std::span<const SegmentDescriptor> descriptors) {
-    for (const SegmentDescriptor& descriptor : descriptors) {
-      auto file = file_system_.open_file(format_segment_name(descriptor.id), OpenMode::existing);
-      // Another name, such as an operator's hard link, must keep the contents.
-      if (can_recycle() && file.ok() && (*file)->get_link_count().value_or(0) == 1) {
-        QUORATE_RETURN_IF_ERROR(spare_.recycle_segment(format_segment_name(descriptor.id)));
-        continue;
-      }
-      QUORATE_RETURN_IF_ERROR(remove_segment_files({&descriptor, 1}));
-      if (file.ok()) {
-        evicted_files_.add_file(*std::move(file));
-      }
+  [[nodiscard]] bool can_recycle_segment(std::uint64_t id) const {
+    if (!spare_.is_missing()) {
+      return false;
     }
-    evicted_files_.shrink_oldest_file();
+    const auto segment = log_format::open_segment(file_system_, id);
+    // Another name, such as an operator's hard link, must keep the contents.
+    return segment.ok() && segment->header.is_framed &&
+           segment->file->get_link_count().value_or(0) == 1;
+  }
+
+  absl::Status recycle_or_remove_segment(std::uint64_t id) {
+    if (can_recycle_segment(id)) {
+      return spare_.recycle_segment(format_segment_name(id));
+    }
+    auto file = file_system_.open_file(format_segment_name(id), OpenMode::existing);
+    QUORATE_RETURN_IF_ERROR(remove_segment_files({id}));
+    if (file.ok()) {
+      evicted_files_.add_file(*std::move(file));
+    }
     return absl::OkStatus();
   }
 
-  absl::StatusOr<std::vector<SegmentDescriptor>> unlist_old_segments(
-      std::uint64_t retention_bytes, SequenceNumber first_required) {
+  // Returns their identifiers.
+  absl::StatusOr<std::vector<std::uint64_t>> unlist_old_segments(std::uint64_t retention_bytes,
+                                                                 SequenceNumber first_required) {
     const std::lock_guard manifest_lock(manifest_mutex_);
-    std::vector<SegmentDescriptor> evicted;
-    {
-      const std::lock_guard lock(state_mutex_);
-      if (is_manifest_stale_ || manifest_.segments.size() != segments_.size()) {
-        return absl::FailedPreconditionError("the log must be reopened after a failed write");
-      }
-      std::uint64_t size = sum_segment_sizes();
-      while (size > retention_bytes && is_oldest_segment_evictable(first_required)) {
-        evicted.push_back(segments_.front().descriptor);
-        size -= evicted.back().end_offset;
-        segments_.pop_front();
-      }
-      summary_.trim_epoch_starts(segments_.front().descriptor.base_position);
+    std::unique_lock lock(state_mutex_);
+    std::vector<std::uint64_t> evicted_ids;
+    for (std::uint64_t size = extents_.sum_segment_sizes();
+         size > retention_bytes && extents_.is_oldest_segment_evictable(first_required);) {
+      const Extent extent = extents_.remove_oldest_segment();
+      evicted_ids.push_back(extent.segment_id);
+      size -= extent.end_offset;
     }
-    if (const auto metadata = take_deferred_metadata(); metadata || !evicted.empty()) {
-      manifest_.metadata = metadata.value_or(manifest_.metadata);
-      manifest_.segments.erase(manifest_.segments.begin(),
-                               manifest_.segments.begin() + std::ssize(evicted));
-      QUORATE_RETURN_IF_ERROR(manifest_store_.store(manifest_));
+    if (has_deferred_metadata_ || !evicted_ids.empty()) {
+      std::vector<Extent> extents = extents_.list_extents();
+      lock.unlock();
+      QUORATE_RETURN_IF_ERROR(store_manifest(std::move(extents)));
     }
-    return evicted;
+    return evicted_ids;
   }
 
   void drop_cached_segments(std::uint64_t first_id, std::uint64_t active_id) {
@@ -462,90 +416,34 @@ class Log::Implementation {
     }
   }
 
-  // The next four functions require state_mutex_.
-  [[nodiscard]] bool is_oldest_segment_evictable(SequenceNumber first_required) const {
-    return segments_.size() > 1 &&
-           segments_[1].descriptor.base_position.sequence_number < first_required;
+  // The next three functions require state_mutex_.
+  void replace_metadata(std::string metadata) {
+    QUORATE_ASSERT(metadata.size() <= max_metadata_size, "metadata size={}", metadata.size());
+    metadata_ = {metadata_.version + 1, std::move(metadata)};
   }
 
-  [[nodiscard]] std::uint64_t sum_segment_sizes() const {
-    std::uint64_t size = 0;
-    for (const Segment& segment : segments_) {
-      size += segment.descriptor.end_offset;
+  [[nodiscard]] std::set<std::uint64_t> list_segments_after(std::uint64_t segment_id) const {
+    std::set<std::uint64_t> ids;
+    for (const Extent& extent : extents_.list_extents()) {
+      if (extent.segment_id > segment_id) {
+        ids.insert(extent.segment_id);
+      }
     }
-    return size;
+    return ids;
   }
 
-  Segment& find_segment(SequenceNumber sequence_number) {
-    return *std::prev(std::ranges::lower_bound(
-        segments_, sequence_number, {},
-        [](const Segment& segment) { return segment.descriptor.base_position.sequence_number; }));
-  }
-
-  [[nodiscard]] absl::Status check_readable(SequenceNumber sequence_number,
-                                            std::uint64_t rewrite_count) const {
-    if (rewrite_count != rewrite_count_ || rewrite_count % 2 != 0) {
-      return absl::AbortedError("the log was truncated or reset during the read");
-    }
-    const SequenceNumber base = segments_.front().descriptor.base_position.sequence_number;
+  [[nodiscard]] absl::Status check_readable(SequenceNumber sequence_number) const {
+    const SequenceNumber base = extents_.get_base_position().sequence_number;
     if (sequence_number <= base) {
       return absl::NotFoundError(
           fmt::format("entry {} is evicted; the log starts at {}", sequence_number, base + 1));
     }
-    if (sequence_number > summary_.last_position.sequence_number) {
+    if (sequence_number > extents_.get_last_sequence_number()) {
       return absl::OutOfRangeError(fmt::format("entry {} is after the last entry, {}",
                                                sequence_number,
-                                               summary_.last_position.sequence_number));
+                                               extents_.get_last_sequence_number()));
     }
     return absl::OkStatus();
-  }
-
-  absl::StatusOr<SharedBytes> read_batches(ReadCursor& cursor, SequenceNumber first_sequence_number,
-                                           std::size_t max_bytes, bool is_cached,
-                                           bool allows_earlier_start) const {
-    const std::string name = format_segment_name(cursor.segment.id);
-    const auto make_corruption_error = [&] {
-      return absl::DataLossError(fmt::format(
-          "\"{}\" has no valid batch for entry {} at offset {}", file_system_.get_path(name),
-          cursor.next_batch.sequence_number, cursor.next_batch.offset));
-    };
-    QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
-    QUORATE_DECLARE_OR_RETURN(header,
-                              log_format::read_segment_header(*file, file_system_.get_path(name)));
-    const std::uint64_t end_offset = cursor.segment.end_offset;
-
-    BatchScanner seek_scanner(*file, header.checksum_mask, cursor.next_batch.offset, end_offset,
-                              SparseIndex::stride);
-    while (cursor.next_batch.sequence_number < first_sequence_number) {
-      QUORATE_DECLARE_OR_RETURN(batch, seek_scanner.read_next_batch());
-      if (!cursor.advance(batch)) {
-        return make_corruption_error();
-      }
-      if (allows_earlier_start && cursor.next_batch.sequence_number > first_sequence_number) {
-        return batch->get_bytes();
-      }
-    }
-    if (cursor.next_batch.sequence_number != first_sequence_number) {
-      return absl::InvalidArgumentError(
-          fmt::format("no batch starts at entry {}", first_sequence_number));
-    }
-
-    const std::uint64_t start_offset = cursor.next_batch.offset;
-    BatchScanner scanner(*file, header.checksum_mask, start_offset, end_offset, max_bytes);
-    QUORATE_DECLARE_OR_RETURN(first_batch, scanner.read_next_batch());
-    if (!cursor.advance(first_batch)) {
-      return make_corruption_error();
-    }
-    // The result ends before a later batch that is corrupt; the next read reports it.
-    while (cursor.advance(scanner.take_buffered_batch())) {
-    }
-    if (!is_cached) {
-      // The last bytes read stay cached until the segment ends: the next read seeks through them.
-      file->drop_cache(0, cursor.next_batch.offset == end_offset ? end_offset : start_offset);
-    }
-    const SharedBytes& first_bytes = first_batch->get_bytes();
-    return first_bytes.share_subview(
-        {first_bytes.get_view().data(), cursor.next_batch.offset - start_offset});
   }
 
   FileSystem& file_system_;
@@ -553,39 +451,31 @@ class Log::Implementation {
   LogRecovery recovery_;
   log_format::SpareSegment spare_;
   log_format::StablePositionFile stable_position_file_{file_system_};
-  // Zero while recycling is disabled.
-  std::atomic<std::uint64_t> checksum_mask_seed_ = 0;
-  std::atomic<std::uint64_t> sync_count_ = 0;
+  log_format::TruncatedEntries truncated_entries_{file_system_};
 
-  // The writer thread's state.
+  // The writer thread's state. It changes the writer's file only under manifest_mutex_.
   absl::Status writer_failure_;
-  std::shared_ptr<File> active_file_;
-  std::uint64_t active_data_offset_ = 0;
-  std::uint64_t active_checksum_mask_ = 0;
-  std::uint64_t write_offset_ = 0;
-  std::uint64_t synced_offset_ = 0;
+  log_format::SegmentWriter writer_{options_};
 
   // The evicting thread's state.
   std::uint64_t first_cached_id_ = 0;
   RemovedFiles<File> evicted_files_{/*max_file_count=*/2};
 
-  // Held while a copy of truncated entries is written or deleted. Locked before the others.
-  std::mutex saved_entries_mutex_;
-
-  // Held across manifest writes, and never by append or sync unless the segment is full.
-  // Locked before state_mutex_.
+  // Held across manifest writes, and by write() only to start a segment. Locked before
+  // state_mutex_.
   std::mutex manifest_mutex_;
   log_format::ManifestStore manifest_store_;
-  Manifest manifest_;
-  // manifest_ holds a change that failed, and must not be stored.
-  bool is_manifest_stale_ = false;
+  log_format::Manifest manifest_;
+  std::size_t checked_extent_count_ = 0;
 
-  // Never held across I/O. The writer reads summary_ under either mutex.
+  // Never held across I/O.
   mutable std::mutex state_mutex_;
-  std::deque<Segment> segments_;
-  LogSummary summary_;
-  std::optional<std::string> deferred_metadata_;
-  // Odd while a truncation or reset is in progress.
+  // Only what is durable.
+  ExtentList extents_;
+  VersionedMetadata metadata_;
+  bool has_deferred_metadata_ = false;
+  LogPosition stable_position_;
+  // Counts truncations and resets.
   std::uint64_t rewrite_count_ = 0;
 };
 
@@ -624,17 +514,9 @@ std::uint64_t Log::get_sync_count() const {
   return implementation_->get_sync_count();
 }
 
-absl::Status Log::append(std::span<const Batch> batches) {
-  return implementation_->run_writer_operation([&] { return implementation_->append(batches); });
-}
-
-absl::Status Log::sync() {
-  return implementation_->run_writer_operation([&] { return implementation_->sync(); });
-}
-
-absl::Status Log::truncate_after(SequenceNumber sequence_number) {
+absl::Status Log::write(LogChange change) {
   return implementation_->run_writer_operation(
-      [&] { return implementation_->truncate_after(sequence_number); });
+      [&] { return implementation_->write(std::move(change)); });
 }
 
 absl::Status Log::reset(LogPosition base_position) {
@@ -643,15 +525,11 @@ absl::Status Log::reset(LogPosition base_position) {
 }
 
 absl::StatusOr<std::string> Log::save_entries_after(SequenceNumber sequence_number) {
-  const std::lock_guard lock(implementation_->get_saved_entries_mutex());
-  return log_format::save_truncated_entries(*this, implementation_->get_file_system(),
-                                            sequence_number);
+  return implementation_->get_truncated_entries().save_copy(*this, sequence_number);
 }
 
 absl::Status Log::evict_saved_entries() {
-  const std::unique_lock lock(implementation_->get_saved_entries_mutex(), std::try_to_lock);
-  return lock ? log_format::evict_truncated_entries(implementation_->get_file_system())
-              : absl::OkStatus();
+  return implementation_->get_truncated_entries().evict_copy();
 }
 
 absl::Status Log::prepare_repair(std::string damage,
@@ -672,19 +550,21 @@ absl::Status Log::record_stable_position(LogPosition position, bool is_sync_need
   return implementation_->record_stable_position(position, is_sync_needed);
 }
 
-void Log::enable_recycling(std::uint64_t random_seed) {
-  implementation_->enable_recycling(random_seed);
+absl::Status Log::check_paths(std::size_t closed_segment_count) {
+  return implementation_->check_paths(closed_segment_count);
 }
 
 absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,
                                       std::size_t max_bytes) const {
-  return implementation_->read(first_sequence_number, max_bytes, /*allows_earlier_start=*/false);
+  return implementation_->read(first_sequence_number, max_bytes);
 }
 
 absl::StatusOr<WallTime> Log::read_timestamp(SequenceNumber sequence_number) const {
-  QUORATE_DECLARE_OR_RETURN(bytes, implementation_->read(sequence_number, Batch::header_size,
-                                                         /*allows_earlier_start=*/true));
-  return Batch::parse_prefix(bytes).value().get_header().timestamp;
+  QUORATE_DECLARE_OR_RETURN(
+      result, implementation_->read_extent(
+                  {.first_sequence_number = sequence_number, .allows_earlier_start = true},
+                  implementation_->get_rewrite_count()));
+  return Batch::parse_prefix(result.batches).value().get_header().timestamp;
 }
 
 absl::Status Log::evict(std::uint64_t retention_bytes,

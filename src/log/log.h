@@ -28,6 +28,9 @@ struct LogRepair {
 struct LogOptions {
   // A segment is closed once it holds this many bytes. Bounds the time that open() takes.
   std::uint64_t segment_size = std::uint64_t{64} << 20U;
+  // An active segment that was not prepared in advance is kept this much longer than its contents.
+  // A write that exceeds the file needs a second sync.
+  std::uint64_t preallocation_size = std::uint64_t{256} << 10U;
   // Which side of a missing or truncated segment open() keeps: a node needs the newest entries, an
   // archive those that continue its checkpoint.
   bool keeps_entries_before_gap = false;
@@ -50,9 +53,10 @@ struct LogRecovery {
   LogCondition condition = LogCondition::empty;
   // For `damaged` and `copied`: the file and what is wrong with it.
   std::string description;
-  // The argument of the last write_metadata(); empty if there was none or it is lost.
+  // The last metadata that was written. With `damaged`, it may be an earlier one, or empty.
   std::string metadata;
-  // The argument of some record_stable_position(), after a crash of the process the last; or zero.
+  // The argument of some record_stable_position(), or zero. After a crash of the process it is the
+  // last one, and after a power loss at least the last one before the last write().
   LogPosition stable_position;
 };
 
@@ -65,10 +69,20 @@ struct LogState {
   std::vector<LogPosition> epoch_starts;
 };
 
+// Takes effect in the order of the fields.
+struct LogChange {
+  // At most Log::max_metadata_size bytes.
+  std::optional<std::string> metadata;
+  // Removes every later entry. It must be the base or the last entry of a retained batch.
+  std::optional<SequenceNumber> truncation_sequence_number;
+  // They must continue the log without a gap, and their epochs must not decrease.
+  std::span<const Batch> batches;
+};
+
 // The write-ahead log and recent-change cache: batches in checksummed segment files, and one small
 // metadata blob. Every call is synchronous. The format is in docs/formats/log.md.
 //
-// append, sync, truncate_after, reset and write_metadata belong to one writer thread. After one of
+// write, append, truncate_after, reset and write_metadata belong to one writer thread. After one of
 // them fails, the disk's state is unknown, and all of them return that error until the log is
 // reopened. A full disk is ResourceExhausted. Every other method is thread-safe.
 class Log {
@@ -92,17 +106,17 @@ class Log {
   // Of segments and manifests. It shows the progress of a call that syncs several times.
   [[nodiscard]] std::uint64_t get_sync_count() const;
 
-  // The batches are readable on return, and durable after sync().
-  // Precondition: they continue last_position without a gap, and epochs do not decrease.
-  absl::Status append(std::span<const Batch> batches);
-  absl::Status sync();
-  // Removes every entry after `sequence_number`. The removal and all remaining entries are durable
-  // on return. Precondition: it is the base or the last entry of a retained batch.
-  absl::Status truncate_after(SequenceNumber sequence_number);
+  // Durable on return. It takes one sync, unless it starts a segment or exceeds the file.
+  absl::Status write(LogChange change);
+  absl::Status append(std::span<const Batch> batches) { return write({.batches = batches}); }
+  absl::Status truncate_after(SequenceNumber sequence_number) {
+    return write({.truncation_sequence_number = sequence_number});
+  }
   // Atomically and durably discards all batches. Keeps the metadata.
   absl::Status reset(LogPosition base_position);
-  // Durably copies the entries after `sequence_number` to a file outside the log, before they are
-  // removed. Returns its path. Only the newest 16 such files are kept.
+  // Copies the entries after `sequence_number` to a file outside the log, before they are removed.
+  // Returns its path. The file is synced by the next evict(), and before any segment is deleted.
+  // Only the newest 16 such files are kept.
   absl::StatusOr<std::string> save_entries_after(SequenceNumber sequence_number);
   // For a full disk. Deletes the oldest such file of at least 1 MiB, and logs that.
   absl::Status evict_saved_entries();
@@ -110,18 +124,18 @@ class Log {
   // after last_kept_sequence_number, or without that number all entries.
   absl::Status prepare_repair(std::string damage,
                               std::optional<SequenceNumber> last_kept_sequence_number) const;
-  // Atomic and durable. Does not sync batches. Precondition: at most max_metadata_size bytes.
+  // Like write(), but it takes two syncs, and makes the condition `intact`.
   absl::Status write_metadata(std::string_view metadata);
-  // Like write_metadata(), but the next evict() performs the write. Does not block.
+  // The next evict() or reset() makes it durable. Does not block.
   void write_metadata_later(std::string metadata);
   // Without is_sync_needed, it does not sync and cannot fail. Call it from one thread at a time.
   absl::Status record_stable_position(LogPosition position, bool is_sync_needed);
-  // From now on, evicted segments are overwritten instead of removed, in a format that release 0.1
-  // refuses. Users must be unable to guess `random_seed`, which is not zero.
-  void enable_recycling(std::uint64_t random_seed);
+  // FailedPrecondition if the directory, a manifest or the active segment was deleted, moved or
+  // replaced. DataLoss if a segment is missing among the next closed_segment_count, in rotation.
+  absl::Status check_paths(std::size_t closed_segment_count = 0);
 
   // Returns whole, checksum-verified batches from first_sequence_number on: at least one, and
-  // otherwise at most max_bytes. May stop early at the end of a segment. Errors:
+  // otherwise at most max_bytes. Stops before a corrupt batch. Errors:
   //   NotFound         evicted: first_sequence_number is at or before the base
   //   OutOfRange       first_sequence_number is after the last entry
   //   InvalidArgument  no batch starts at first_sequence_number

@@ -36,7 +36,7 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
     QUORATE_DECLARE_OR_RETURN(file, std::move(opened));
     QUORATE_DECLARE_OR_RETURN(identity, file->get_identity());
     files_[index] = {file, identity};
-    auto record = read_record<ManifestRecord>(*file, 0, path);
+    auto record = read_record<ManifestRecord>(*file, 0, path, format_version);
     if (absl::IsDataLoss(record.status())) {
       errors.emplace_back(record.status().message());
       continue;
@@ -70,7 +70,8 @@ absl::Status ManifestStore::store(const Manifest& manifest) {
   ++generation_;
   for (const auto& [file, identity] : files_) {
     if (failure_.ok()) {
-      failure_ = file->write_bytes(0, frame_record(encode(generation_, identity, manifest)));
+      failure_ = file->write_bytes(
+          0, frame_record(encode(generation_, identity, manifest), format_version));
     }
     if (failure_.ok()) {
       failure_ = file->sync();
@@ -78,6 +79,13 @@ absl::Status ManifestStore::store(const Manifest& manifest) {
     }
   }
   return failure_;
+}
+
+absl::Status ManifestStore::check_paths() const {
+  for (const auto& [file, identity] : files_) {
+    QUORATE_RETURN_IF_ERROR(file->check_path());
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace quorate::log_format

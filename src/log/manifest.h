@@ -16,13 +16,16 @@ namespace quorate::log_format {
 struct Manifest {
   LogCondition condition = LogCondition::empty;
   std::string description;
-  std::string metadata;
+  VersionedMetadata metadata;
   std::uint64_t next_segment_id = 1;
-  // Oldest first. The last one is the active segment, whose end_offset is not maintained here.
-  std::vector<SegmentDescriptor> segments;
+  // Oldest first. Those of the last segment, which is the active one, may be outdated.
+  std::vector<Extent> extents;
 
   void serialize(auto& archive) {
-    archive(condition, description, metadata, next_segment_id, segments);
+    archive(condition, description, metadata.bytes, next_segment_id, extents);
+    if (archive.has_trailing_fields(true)) {
+      archive(metadata.version);
+    }
   }
 };
 
@@ -44,6 +47,7 @@ class ManifestStore {
   absl::StatusOr<LoadResult> load(FileSystem& file_system, AccessMode access_mode);
   // After a failure, one file may be torn, so every later call fails too.
   absl::Status store(const Manifest& manifest);
+  absl::Status check_paths() const;
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
 

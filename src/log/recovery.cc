@@ -1,15 +1,12 @@
 #include "log/recovery.h"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "common/status_macros.h"
 
 namespace quorate::log_format {
 namespace {
-
-constexpr SequenceNumber max_sequence_number{std::numeric_limits<std::uint64_t>::max()};
 
 // File sizes by segment identifier.
 using SegmentSizes = std::map<std::uint64_t, std::uint64_t>;
@@ -32,99 +29,136 @@ void record_damage(Manifest& manifest, std::string description) {
   }
 }
 
-// Without a manifest, follows the headers' links back from the newest readable segment.
-absl::StatusOr<std::vector<SegmentDescriptor>> rebuild_segment_list(FileSystem& file_system,
-                                                                    const SegmentSizes& sizes) {
-  std::vector<SegmentDescriptor> segments;
-  std::optional<SegmentHeader> successor;
-  for (auto entry = sizes.rbegin(); entry != sizes.rend(); ++entry) {
-    if (successor && successor->previous_id != entry->first) {
-      continue;
-    }
-    auto header = read_segment_header(file_system, entry->first);
-    if (absl::IsDataLoss(header.status())) {
-      continue;
-    }
-    QUORATE_RETURN_IF_ERROR(header.status());
-    segments.push_back(header->describe_empty_segment());
-    if (successor) {
-      segments.back().end_offset = successor->previous_size;
-    }
-    successor = *std::move(header);
-  }
-  std::ranges::reverse(segments);
-  return segments;
+// Returns the identifier of the last segment, whose extents it removes.
+std::uint64_t remove_last_segment(std::vector<Extent>& extents) {
+  const std::uint64_t id = extents.back().segment_id;
+  std::erase_if(extents, [id](const Extent& extent) { return extent.segment_id == id; });
+  return id;
 }
 
-// Drops segments from the end until one has a readable header.
-absl::StatusOr<std::optional<RecoveredSegment>> scan_active_segment(FileSystem& file_system,
-                                                                    Manifest& manifest) {
-  for (; !manifest.segments.empty(); manifest.segments.pop_back()) {
-    auto segment = scan_segment(file_system, manifest.segments.back().id, max_sequence_number);
+// Without a manifest, follows the headers' links back from the newest readable segment.
+absl::StatusOr<std::vector<Extent>> rebuild_extents(FileSystem& file_system,
+                                                    const SegmentSizes& sizes) {
+  std::vector<Extent> extents;
+  // According to the header of the oldest segment so far.
+  std::vector<Extent> expected;
+  for (auto entry = sizes.rbegin(); entry != sizes.rend(); ++entry) {
+    if (!extents.empty() && (expected.empty() || expected.back().segment_id != entry->first)) {
+      continue;
+    }
+    auto segment = open_segment(file_system, entry->first);
     if (absl::IsDataLoss(segment.status())) {
-      record_damage(manifest, std::string(segment.status().message()));
       continue;
     }
     QUORATE_RETURN_IF_ERROR(segment.status());
-    if (!segment->damage.ok()) {
-      record_damage(manifest, std::string(segment->damage.message()));
+    if (extents.empty() || !segment->header.is_framed) {
+      extents.push_back(segment->header.describe_empty_extent());
+      extents.back().end_offset = expected.empty() ? 0 : expected.back().end_offset;
+    } else {
+      extents.insert(extents.end(), expected.rbegin(), expected.rend());
     }
-    manifest.segments.back() = segment->descriptor;
-    return *std::move(segment);
+    expected = std::move(segment->header.previous_extents);
+  }
+  std::ranges::reverse(extents);
+  return extents;
+}
+
+// Takes segments from the end of the manifest until one has a readable header.
+absl::StatusOr<std::optional<ScannedSegment>> scan_active_segment(FileSystem& file_system,
+                                                                  Manifest& manifest) {
+  while (!manifest.extents.empty()) {
+    auto scanned = scan_segment(file_system, remove_last_segment(manifest.extents));
+    if (absl::IsDataLoss(scanned.status())) {
+      record_damage(manifest, std::string(scanned.status().message()));
+      continue;
+    }
+    QUORATE_RETURN_IF_ERROR(scanned.status());
+    if (!scanned->tail.damage.ok()) {
+      record_damage(manifest, std::string(scanned->tail.damage.message()));
+    }
+    if (scanned->metadata.version > manifest.metadata.version) {
+      manifest.metadata = scanned->metadata;
+    }
+    return *std::move(scanned);
   }
   return std::nullopt;
 }
 
-// Returns false, and records the damage, if the closed segment is missing or truncated.
+// Returns false, and records the damage, if the extent's closed segment is missing or truncated.
 bool check_closed_segment(const FileSystem& file_system, const SegmentSizes& sizes,
-                          const SegmentDescriptor& segment, Manifest& manifest) {
-  const auto file = sizes.find(segment.id);
-  if (file != sizes.end() && file->second >= segment.end_offset) {
+                          const Extent& extent, Manifest& manifest) {
+  const auto file = sizes.find(extent.segment_id);
+  if (file != sizes.end() && file->second >= extent.end_offset) {
     return true;
   }
-  const std::string path = file_system.get_path(format_segment_name(segment.id));
-  record_damage(manifest, file == sizes.end()
-                              ? fmt::format("\"{}\" is missing", path)
-                              : fmt::format("\"{}\" has {} bytes, expected {}", path, file->second,
-                                            segment.end_offset));
+  const std::string path = file_system.get_path(format_segment_name(extent.segment_id));
+  record_damage(manifest, file == sizes.end() ? fmt::format("\"{}\" is missing", path)
+                                              : fmt::format("\"{}\" has {} bytes, expected {}",
+                                                            path, file->second, extent.end_offset));
   return false;
 }
 
-// Keeps the closed segments after the last one that is missing or truncated.
+// Keeps the segments after the last one that is missing or truncated. All are closed.
 void drop_segments_before_gap(const FileSystem& file_system, const SegmentSizes& sizes,
                               Manifest& manifest) {
-  auto& segments = manifest.segments;
-  for (std::size_t next_index = segments.size(); next_index-- > 1;) {
-    if (!check_closed_segment(file_system, sizes, segments[next_index - 1], manifest)) {
-      segments.erase(segments.begin(), segments.begin() + static_cast<std::ptrdiff_t>(next_index));
-      return;
-    }
-  }
+  auto& extents = manifest.extents;
+  const auto gap = std::find_if(extents.rbegin(), extents.rend(), [&](const Extent& extent) {
+    return !check_closed_segment(file_system, sizes, extent, manifest);
+  });
+  extents.erase(extents.begin(), gap.base());
 }
 
 // Makes the first closed segment that is missing or truncated the active one.
 void drop_segments_after_gap(const FileSystem& file_system, const SegmentSizes& sizes,
                              Manifest& manifest) {
-  for (std::size_t count = 1; count < manifest.segments.size(); ++count) {
-    if (!check_closed_segment(file_system, sizes, manifest.segments[count - 1], manifest)) {
-      manifest.segments.resize(count);
-    }
-  }
+  auto& extents = manifest.extents;
+  const auto gap = std::ranges::find_if(extents, [&](const Extent& extent) {
+    return extent.segment_id != extents.back().segment_id &&
+           !check_closed_segment(file_system, sizes, extent, manifest);
+  });
+  extents.erase(std::ranges::next(gap, 1, extents.end()), extents.end());
 }
 
-// A segment is listed before it receives a batch, so such a segment proves an outdated manifest.
+// A segment is listed before it receives a write, so such a segment proves an outdated manifest.
 absl::Status check_unlisted_segments(FileSystem& file_system, const SegmentSizes& sizes,
                                      Manifest& manifest) {
   for (auto file = sizes.lower_bound(manifest.next_segment_id); file != sizes.end(); ++file) {
-    const auto segment = scan_segment(file_system, file->first, max_sequence_number);
-    if (segment.ok() && segment->descriptor.end_offset > segment->descriptor.data_offset) {
+    const auto scanned = scan_segment(file_system, file->first);
+    if (scanned.ok() && scanned->tail.end_offset > scanned->segment.header.data_offset) {
       record_damage(manifest, fmt::format("\"{}\" is newer than the manifest",
                                           file_system.get_path(format_segment_name(file->first))));
-    } else if (!absl::IsDataLoss(segment.status())) {
-      QUORATE_RETURN_IF_ERROR(segment.status());
+    } else if (!absl::IsDataLoss(scanned.status())) {
+      QUORATE_RETURN_IF_ERROR(scanned.status());
     }
   }
   return absl::OkStatus();
+}
+
+// Stores the manifest, and removes the files that it does not list.
+absl::Status repair_directory(FileSystem& file_system, ManifestStore& manifest_store,
+                              const RecoveredLog& recovered, SegmentSizes sizes,
+                              const LogOptions& options) {
+  Manifest manifest = recovered.manifest;
+  LogRepair repair{manifest.description};
+  if (recovered.active_segment) {
+    manifest.extents.push_back(recovered.active_segment->extents.get_first_extent());
+    repair.shortened_file_name = format_segment_name(manifest.extents.back().segment_id);
+  }
+  for (const Extent& extent : manifest.extents) {
+    sizes.erase(extent.segment_id);
+  }
+  for (const auto& [id, size] : sizes) {
+    repair.removed_file_names.push_back(format_segment_name(id));
+  }
+  if (manifest.condition == LogCondition::damaged && options.prepare_repair) {
+    QUORATE_RETURN_IF_ERROR(options.prepare_repair(repair));
+  }
+  // The condition is durable before the repairs remove the evidence for it.
+  QUORATE_RETURN_IF_ERROR(manifest_store.store(manifest));
+  for (const std::string& name : repair.removed_file_names) {
+    QUORATE_RETURN_IF_ERROR(file_system.remove_file(name));
+  }
+  return file_system.sync_directory();
 }
 
 }  // namespace
@@ -136,8 +170,8 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
   Manifest manifest = loaded.manifest.value_or(Manifest{});
   if (!loaded.manifest && !sizes.empty()) {
     record_damage(manifest, loaded.description);
-    QUORATE_DECLARE_OR_RETURN(segments, rebuild_segment_list(file_system, sizes));
-    manifest.segments = std::move(segments);
+    QUORATE_DECLARE_OR_RETURN(extents, rebuild_extents(file_system, sizes));
+    manifest.extents = std::move(extents);
     manifest.next_segment_id = sizes.rbegin()->first + 1;
   } else if (loaded.is_copy && manifest.condition == LogCondition::intact) {
     manifest.condition = LogCondition::copied;
@@ -150,31 +184,12 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
   }
   QUORATE_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
   drop_segments_before_gap(file_system, sizes, manifest);
-  if (options.access_mode == AccessMode::read_only) {
-    return RecoveredLog{std::move(manifest), std::move(active_segment)};
+  RecoveredLog recovered{std::move(manifest), std::move(active_segment)};
+  if (options.access_mode == AccessMode::read_write) {
+    QUORATE_RETURN_IF_ERROR(
+        repair_directory(file_system, manifest_store, recovered, std::move(sizes), options));
   }
-
-  LogRepair repair{manifest.description};
-  for (const SegmentDescriptor& segment : manifest.segments) {
-    sizes.erase(segment.id);
-    repair.shortened_file_name = format_segment_name(segment.id);
-  }
-  for (const auto& [id, size] : sizes) {
-    repair.removed_file_names.push_back(format_segment_name(id));
-  }
-  if (manifest.condition == LogCondition::damaged && options.prepare_repair) {
-    QUORATE_RETURN_IF_ERROR(options.prepare_repair(repair));
-  }
-  // The condition is durable before the repairs below remove the evidence for it.
-  QUORATE_RETURN_IF_ERROR(manifest_store.store(manifest));
-  if (active_segment) {
-    QUORATE_RETURN_IF_ERROR(remove_segment_tail(*active_segment));
-  }
-  for (const std::string& name : repair.removed_file_names) {
-    QUORATE_RETURN_IF_ERROR(file_system.remove_file(name));
-  }
-  QUORATE_RETURN_IF_ERROR(file_system.sync_directory());
-  return RecoveredLog{std::move(manifest), std::move(active_segment)};
+  return recovered;
 }
 
 }  // namespace quorate::log_format

@@ -8,14 +8,14 @@
 namespace quorate::log_format {
 
 struct RecoveredLog {
-  // As stored.
+  // As stored, with the current metadata, but without the active segment's extents.
   Manifest manifest;
-  // Absent if the manifest lists no segment.
-  std::optional<RecoveredSegment> active_segment;
+  // Absent if the log has no segment.
+  std::optional<ScannedSegment> active_segment;
 };
 
-// Loads the manifest, classifies the directory's condition, and unless read-only, removes a torn
-// tail and the segment files that are not part of the log. Safe to interrupt at any point.
+// Loads the manifest, classifies the directory's condition, and unless read-only, stores that and
+// removes the segment files that are not part of the log. Safe to interrupt at any point.
 absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore& manifest_store,
                                          const LogOptions& options);
 

@@ -5,103 +5,80 @@
 #include <absl/strings/numbers.h>
 
 #include "common/framed_record.h"
+#include "log/unframed_segment.h"
 
 namespace quorate::log_format {
 namespace {
 
-// The marker has a sector to itself, so rewriting it is atomic and cannot tear the header.
-constexpr std::uint64_t sector_size = 512;
-constexpr std::uint64_t header_offset = sector_size;
-// Of a header with a checksum mask. An earlier release must not take the segment for damaged.
-constexpr std::uint32_t masked_format_version = 2;
-constexpr std::size_t scan_chunk_size = std::size_t{1} << 20U;
+constexpr char note_tag = 'N';
+// The rest of the sector is unused.
+constexpr char padding_tag = '\0';
+// The second sector is where an unframed segment has its header. No user's bytes may be there.
+constexpr std::size_t min_header_size = 2 * sector_payload_size;
+
+using SizeField = std::uint32_t;
+
+std::string prepend_size(std::string_view body) {
+  std::string bytes;
+  Encoder(bytes).write_fixed(static_cast<SizeField>(body.size()));
+  return bytes.append(body);
+}
+
+// Returns nullopt unless the first sector is a valid one of this segment.
+absl::StatusOr<std::optional<SegmentHeader>> read_framed_header(File& file, std::uint64_t id,
+                                                                std::string_view path) {
+  QUORATE_DECLARE_OR_RETURN(prefix, read_payload(file, id, 0, sector_payload_size));
+  if (prefix.empty()) {
+    return std::nullopt;
+  }
+  constexpr std::size_t body_offset = sizeof(format_version) + sizeof(SizeField);
+  Decoder decoder(prefix);
+  if (const auto version = decoder.read_fixed<std::uint32_t>(); version != format_version) {
+    return absl::FailedPreconditionError(
+        fmt::format("\"{}\" has format version {}; this release supports version {}", path, version,
+                    format_version));
+  }
+  const std::size_t body_size = decoder.read_fixed<SizeField>();
+  const std::size_t size = std::max(body_offset + body_size, min_header_size);
+  QUORATE_DECLARE_OR_RETURN(file_size, file.get_size());
+  QUORATE_DECLARE_OR_RETURN(bytes, read_payload(file, id, 0, std::min(size, file_size)));
+  if (bytes.size() < size) {
+    return absl::DataLossError(fmt::format("\"{}\" has a truncated or corrupt header", path));
+  }
+  QUORATE_DECLARE_OR_RETURN(
+      header, decode_record_body<SegmentHeader>(bytes.substr(body_offset, body_size), 0, path));
+  header.data_offset = compute_frame_size(size);
+  return std::move(header);
+}
+
+// Returns false if the record does not continue the log.
+bool apply_record(RecordScanner::Record& record, std::uint64_t offset, std::uint64_t end_offset,
+                  ScannedSegment& scanned) {
+  ExtentList& extents = scanned.extents;
+  if (auto* note = std::get_if<FrameNote>(&record)) {
+    if (const std::optional<SequenceNumber> last_kept = note->truncation_sequence_number) {
+      if (*last_kept < extents.get_base_position().sequence_number ||
+          *last_kept > extents.get_last_sequence_number()) {
+        return false;
+      }
+      extents.set_end_offset(round_up(offset, sector_size));
+      extents.start_extent(*last_kept, scanned.segment.header.id, end_offset);
+    }
+    if (note->metadata) {
+      scanned.metadata = *std::move(note->metadata);
+    }
+    scanned.stable_position = note->stable_position;
+    return true;
+  }
+  const Batch* batch = std::get_if<Batch>(&record);
+  if (batch == nullptr || !extents.get_summary().is_continued_by(*batch)) {
+    return false;
+  }
+  extents.add_batch(*batch, offset);
+  return true;
+}
 
 }  // namespace
-
-bool LogSummary::is_continued_by(const Batch& batch) const {
-  const BatchHeader& header = batch.get_header();
-  return header.first_sequence_number == last_position.sequence_number + 1 &&
-         header.epoch >= last_position.epoch;
-}
-
-void LogSummary::add_batch(const Batch& batch) {
-  const BatchHeader& header = batch.get_header();
-  if (epoch_starts.empty() || epoch_starts.back().epoch != header.epoch) {
-    epoch_starts.push_back({header.epoch, header.first_sequence_number});
-  }
-  last_position = batch.get_last_position();
-}
-
-void LogSummary::trim_epoch_starts(LogPosition base_position) {
-  const SequenceNumber first_retained = base_position.sequence_number + 1;
-  if (last_position.sequence_number < first_retained) {
-    epoch_starts.clear();
-    return;
-  }
-  auto containing =
-      std::ranges::upper_bound(epoch_starts, first_retained, {}, &LogPosition::sequence_number);
-  if (containing != epoch_starts.begin()) {
-    --containing;
-    containing->sequence_number = first_retained;
-    epoch_starts.erase(epoch_starts.begin(), containing);
-  }
-}
-
-void SparseIndex::add_entry(Entry entry) {
-  if (entry.offset >= entries_.back().offset + stride) {
-    entries_.push_back(entry);
-  }
-}
-
-SparseIndex::Entry SparseIndex::find_preceding_entry(SequenceNumber sequence_number) const {
-  return *std::prev(
-      std::ranges::upper_bound(entries_, sequence_number, {}, &Entry::sequence_number));
-}
-
-void toggle_checksum_mask(std::string& bytes, std::uint64_t mask) {
-  for (std::size_t offset = 0; mask != 0 && offset + Batch::header_size <= bytes.size();
-       offset += std::max(Batch::read_declared_size(std::string_view(bytes).substr(offset)),
-                          Batch::header_size)) {
-    std::uint64_t checksum = 0;
-    std::memcpy(&checksum, &bytes[offset], sizeof(checksum));
-    checksum ^= mask;
-    std::memcpy(&bytes[offset], &checksum, sizeof(checksum));
-  }
-}
-
-absl::Status BatchScanner::buffer_at_least(std::size_t byte_count) {
-  const std::uint64_t remaining_size = end_offset_ - std::min(offset_, end_offset_);
-  if (buffer_.size() < byte_count && byte_count <= remaining_size) {
-    QUORATE_DECLARE_OR_RETURN(
-        bytes, file_.read(offset_, std::min(remaining_size, std::max(byte_count, chunk_size_))));
-    toggle_checksum_mask(bytes, checksum_mask_);
-    buffer_ = SharedBytes(std::move(bytes));
-  }
-  return absl::OkStatus();
-}
-
-absl::StatusOr<std::optional<Batch>> BatchScanner::read_next_batch() {
-  QUORATE_RETURN_IF_ERROR(buffer_at_least(Batch::header_size));
-  if (buffer_.size() < Batch::header_size) {
-    return std::nullopt;
-  }
-  const std::size_t size = Batch::read_declared_size(buffer_.get_view());
-  if (size > Batch::max_size) {
-    return std::nullopt;
-  }
-  QUORATE_RETURN_IF_ERROR(buffer_at_least(size));
-  return take_buffered_batch();
-}
-
-std::optional<Batch> BatchScanner::take_buffered_batch() {
-  std::optional<Batch> batch = Batch::parse_prefix(buffer_);
-  if (batch) {
-    const std::size_t size = batch->get_bytes().size();
-    buffer_ = buffer_.share_subview(buffer_.get_view().substr(size));
-    offset_ += size;
-  }
-  return batch;
-}
 
 std::string format_segment_name(std::uint64_t segment_id) {
   return fmt::format("{:012}.segment", segment_id);
@@ -116,23 +93,19 @@ std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
   return std::nullopt;
 }
 
-absl::Status write_segment_header(File& file, SegmentHeader& header) {
-  QUORATE_RETURN_IF_ERROR(write_sync_marker(file, 0));
-  const std::string record =
-      frame_record(encode(header), header.checksum_mask != 0 ? masked_format_version : 1);
-  header.data_offset = header_offset + record.size();
-  return file.write_bytes(header_offset, record);
+std::string encode_segment_header(const SegmentHeader& header) {
+  std::string bytes;
+  Encoder(bytes).write_fixed(format_version);
+  bytes += prepend_size(encode(header));
+  bytes.resize(std::max(bytes.size(), min_header_size));
+  return bytes;
 }
 
-absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path) {
-  QUORATE_DECLARE_OR_RETURN(body,
-                            read_record_body(file, header_offset, path, masked_format_version));
-  QUORATE_DECLARE_OR_RETURN(header, decode_record_body<SegmentHeader>(body, header_offset, path));
-  header.data_offset = header_offset + record_prefix_size + body.size();
-  return header;
+std::string encode_frame_note(const FrameNote& note) {
+  return note_tag + prepend_size(encode(note));
 }
 
-absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id) {
+absl::StatusOr<Segment> open_segment(FileSystem& file_system, std::uint64_t id) {
   const std::string name = format_segment_name(id);
   const std::string path = file_system.get_path(name);
   const auto file = file_system.open_file(name, OpenMode::existing);
@@ -140,74 +113,141 @@ absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::
     return absl::DataLossError(fmt::format("\"{}\" is missing", path));
   }
   QUORATE_RETURN_IF_ERROR(file.status());
-  auto header = read_segment_header(**file, path);
-  if (header.ok() && header->id != id) {
-    return absl::DataLossError(fmt::format("\"{}\" holds segment {}", path, header->id));
+  QUORATE_DECLARE_OR_RETURN(framed_header, read_framed_header(**file, id, path));
+  QUORATE_DECLARE_OR_RETURN(
+      header, framed_header ? *std::move(framed_header) : read_unframed_header(**file, path));
+  if (header.id != id) {
+    return absl::DataLossError(fmt::format("\"{}\" holds segment {}", path, header.id));
   }
-  return header;
+  return Segment{*file, std::move(header)};
 }
 
-absl::Status write_sync_marker(File& file, std::uint64_t synced_offset) {
-  return file.write_bytes(0, frame_record(encode(synced_offset)));
+RecordScanner::RecordScanner(const Segment& segment, std::uint64_t offset, std::uint64_t end_offset)
+    : segment_(segment),
+      offset_(segment.header.is_framed ? to_payload_offset(offset) : offset),
+      end_offset_(segment.header.is_framed ? to_payload_offset(end_offset) : end_offset) {}
+
+std::uint64_t RecordScanner::get_offset() const {
+  return segment_.header.is_framed ? to_file_offset(offset_) : offset_;
 }
 
-absl::StatusOr<RecoveredSegment> scan_segment(FileSystem& file_system, std::uint64_t id,
-                                              SequenceNumber last_sequence_number) {
-  const std::string name = format_segment_name(id);
-  const std::string path = file_system.get_path(name);
-  QUORATE_DECLARE_OR_RETURN(header, read_segment_header(file_system, id));
-  QUORATE_DECLARE_OR_RETURN(file, file_system.open_file(name, OpenMode::existing));
-  QUORATE_DECLARE_OR_RETURN(file_size, file->get_size());
-  const SegmentDescriptor descriptor = header.describe_empty_segment();
-  RecoveredSegment segment{file, descriptor, SparseIndex(descriptor), std::move(header.summary),
-                           header.checksum_mask};
+absl::StatusOr<bool> RecordScanner::buffer_at_least(std::size_t byte_count) {
+  const std::uint64_t remaining_size = end_offset_ - std::min(offset_, end_offset_);
+  if (buffer_.size() < byte_count && byte_count <= remaining_size) {
+    const auto& [file, header] = segment_;
+    const std::size_t size = std::min(remaining_size, std::max(byte_count, SparseIndex::stride));
+    QUORATE_DECLARE_OR_RETURN(
+        bytes, header.is_framed
+                   ? read_payload(*file, header.id, offset_, size)
+                   : read_unframed_batches(*file, header.checksum_mask, offset_, size));
+    buffer_ = SharedBytes(std::move(bytes));
+  }
+  return buffer_.size() >= byte_count;
+}
 
-  BatchScanner scanner(*file, header.checksum_mask, descriptor.data_offset, file_size,
-                       scan_chunk_size);
-  while (segment.summary.last_position.sequence_number < last_sequence_number) {
-    QUORATE_DECLARE_OR_RETURN(batch, scanner.read_next_batch());
-    if (!batch || !segment.summary.is_continued_by(*batch)) {
+void RecordScanner::consume_bytes(std::size_t byte_count) {
+  buffer_ = buffer_.share_subview(buffer_.get_view().substr(byte_count));
+  offset_ += byte_count;
+}
+
+absl::StatusOr<RecordScanner::Record> RecordScanner::read_batch(std::size_t prefix_size) {
+  QUORATE_DECLARE_OR_RETURN(has_header, buffer_at_least(prefix_size + Batch::header_size));
+  if (!has_header) {
+    return Record();
+  }
+  const std::size_t size = Batch::read_declared_size(buffer_.get_view().substr(prefix_size));
+  if (size > max_batch_size_) {
+    return Record();
+  }
+  QUORATE_DECLARE_OR_RETURN(is_complete, buffer_at_least(prefix_size + size));
+  std::optional<Batch> batch =
+      is_complete
+          ? Batch::parse_prefix(buffer_.share_subview(buffer_.get_view().substr(prefix_size)))
+          : std::nullopt;
+  if (!batch) {
+    return Record();
+  }
+  consume_bytes(prefix_size + size);
+  return Record(*std::move(batch));
+}
+
+absl::StatusOr<RecordScanner::Record> RecordScanner::read_note(std::size_t prefix_size) {
+  const std::size_t body_offset = prefix_size + sizeof(SizeField);
+  QUORATE_DECLARE_OR_RETURN(has_size, buffer_at_least(body_offset));
+  if (!has_size) {
+    return Record();
+  }
+  const std::size_t size = Decoder(buffer_.get_view().substr(prefix_size)).read_fixed<SizeField>();
+  QUORATE_DECLARE_OR_RETURN(is_complete, buffer_at_least(body_offset + size));
+  if (!is_complete) {
+    return Record();
+  }
+  auto note = decode_record_body<FrameNote>(buffer_.get_view().substr(body_offset, size), 0, {});
+  if (!note.ok()) {
+    return Record();
+  }
+  consume_bytes(body_offset + size);
+  return Record(*std::move(note));
+}
+
+absl::StatusOr<RecordScanner::Record> RecordScanner::read_next_record() {
+  if (!segment_.header.is_framed) {
+    return read_batch(0);
+  }
+  const std::size_t padding_size = sector_payload_size - offset_ % sector_payload_size;
+  for (const std::size_t tag_index : {std::size_t{0}, padding_size}) {
+    QUORATE_DECLARE_OR_RETURN(has_tag, buffer_at_least(tag_index + 1));
+    if (!has_tag) {
       break;
     }
-    segment.index.add_entry(
-        {batch->get_header().first_sequence_number, segment.descriptor.end_offset});
-    segment.summary.add_batch(*batch);
-    segment.descriptor.end_offset = scanner.get_offset();
+    const char tag = buffer_.get_view()[tag_index];
+    if (tag == batch_tag.front()) {
+      return read_batch(tag_index + 1);
+    }
+    if (tag != padding_tag) {
+      return tag == note_tag ? read_note(tag_index + 1) : Record();
+    }
   }
-
-  const auto synced_offset = read_record<std::uint64_t>(*file, 0, path);
-  if (absl::IsDataLoss(synced_offset.status())) {
-    segment.damage = synced_offset.status();
-  } else if (!synced_offset.ok()) {
-    return synced_offset.status();
-  } else if (segment.descriptor.end_offset < *synced_offset &&
-             segment.summary.last_position.sequence_number < last_sequence_number) {
-    segment.damage = absl::DataLossError(
-        fmt::format("\"{}\" has no valid batch at offset {}, but was synced through offset {}",
-                    path, segment.descriptor.end_offset, *synced_offset));
-  }
-  return segment;
+  return Record();
 }
 
-absl::Status remove_segment_tail(const RecoveredSegment& segment) {
-  File& file = *segment.file;
-  const std::uint64_t end_offset = segment.descriptor.end_offset;
-  // After a failed sync, Linux keeps the unwritten pages in the cache and marks them clean.
-  // Rewriting everything past the marker makes the next sync cover them.
-  std::uint64_t offset =
-      std::max(segment.descriptor.data_offset, read_record<std::uint64_t>(file, 0, "").value_or(0));
-  for (; offset < end_offset; offset += scan_chunk_size) {
-    QUORATE_DECLARE_OR_RETURN(
-        bytes, file.read(offset, std::min<std::uint64_t>(scan_chunk_size, end_offset - offset)));
-    QUORATE_RETURN_IF_ERROR(file.write_bytes(offset, bytes));
+absl::StatusOr<std::optional<Batch>> RecordScanner::read_next_batch() {
+  while (true) {
+    QUORATE_DECLARE_OR_RETURN(record, read_next_record());
+    if (auto* batch = std::get_if<Batch>(&record)) {
+      return std::move(*batch);
+    }
+    if (std::holds_alternative<std::monostate>(record)) {
+      return std::nullopt;
+    }
   }
-  QUORATE_RETURN_IF_ERROR(file.sync());
-  // The marker must not point past the end of the file at any time.
-  QUORATE_RETURN_IF_ERROR(write_sync_marker(file, end_offset));
-  QUORATE_RETURN_IF_ERROR(file.sync());
-  // Left in place, an old batch could follow a new one of the same size and be recovered.
-  QUORATE_RETURN_IF_ERROR(file.resize(end_offset));
-  return file.sync();
+}
+
+absl::StatusOr<ScannedSegment> scan_segment(FileSystem& file_system, std::uint64_t id) {
+  const std::string path = file_system.get_path(format_segment_name(id));
+  QUORATE_DECLARE_OR_RETURN(segment, open_segment(file_system, id));
+  const SegmentHeader& header = segment.header;
+  QUORATE_DECLARE_OR_RETURN(tail, header.is_framed ? find_segment_tail(*segment.file, id, path)
+                                                   : find_unframed_tail(*segment.file, path));
+  ScannedSegment scanned{segment, ExtentList(header.describe_empty_extent(), header.summary)};
+  RecordScanner scanner(segment, header.data_offset, tail.end_offset);
+  std::uint64_t offset = header.data_offset;
+  for (;; offset = scanner.get_offset()) {
+    QUORATE_DECLARE_OR_RETURN(record, scanner.read_next_record());
+    if (!apply_record(record, offset, scanner.get_offset(), scanned)) {
+      break;
+    }
+  }
+  const std::uint64_t expected_offset = header.is_framed ? tail.end_offset : tail.synced_offset;
+  tail.end_offset = header.is_framed ? round_up(offset, sector_size) : offset;
+  if (tail.end_offset < expected_offset) {
+    tail.damage.Update(absl::DataLossError(
+        fmt::format("\"{}\" has no valid batch at offset {}, but was synced through offset {}",
+                    path, offset, expected_offset)));
+  }
+  scanned.extents.set_end_offset(tail.end_offset);
+  scanned.tail = std::move(tail);
+  return scanned;
 }
 
 }  // namespace quorate::log_format

@@ -1,148 +1,123 @@
 #pragma once
 
-// The layout of one segment file: a sync marker, a header, then batches back to back.
+// The contents of one segment file: a header, then a note and batches for each write. A segment of
+// a release before 0.4.0 is unframed: it has no sector trailers and no notes, and is only read.
 
+#include <algorithm>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
-#include "log/log.h"
+#include "common/file_system.h"
+#include "log/extent_list.h"
+#include "log/sector.h"
 
 namespace quorate::log_format {
 
-struct SegmentDescriptor {
+// Of manifests and segments.
+inline constexpr std::uint32_t format_version = 4;
+
+// Of the copies in the manifest and in frames, the one with the highest version is current.
+struct VersionedMetadata {
+  std::uint64_t version = 0;
+  std::string bytes;
+
+  void serialize(auto& archive) { archive(version, bytes); }
+};
+
+// The first record of a frame: what the write changes besides appending batches.
+struct FrameNote {
+  LogPosition stable_position;
+  std::optional<VersionedMetadata> metadata;
+  std::optional<SequenceNumber> truncation_sequence_number;
+
+  void serialize(auto& archive) { archive(stable_position, metadata, truncation_sequence_number); }
+};
+
+struct SegmentHeader {
   std::uint64_t id = 0;
-  // The position just before the segment's first batch.
-  LogPosition base_position;
-  // The file offsets of the first batch, and just past the last one.
+  // Those of the segment that this one continues. An unframed header has only their segment_id and
+  // end_offset.
+  std::vector<Extent> previous_extents;
+  // The log just before this segment.
+  LogSummary summary;
+
+  bool is_framed = true;
+  // Only in an unframed segment: XORed into the checksum of each batch.
+  std::uint64_t checksum_mask = 0;
+  // Where the header ends.
   std::uint64_t data_offset = 0;
-  std::uint64_t end_offset = 0;
 
-  void serialize(auto& archive) { archive(id, base_position, data_offset, end_offset); }
-};
-
-// What the log's user must know about a prefix of the log without reading it.
-struct LogSummary {
-  LogPosition last_position;
-  std::vector<LogPosition> epoch_starts;
-
-  [[nodiscard]] bool is_continued_by(const Batch& batch) const;
-  void add_batch(const Batch& batch);
-  // Makes epoch_starts describe only the entries after base_position.
-  void trim_epoch_starts(LogPosition base_position);
-  void serialize(auto& archive) {
-    std::string_view unused_field;
-    archive(last_position, epoch_starts, unused_field);
+  [[nodiscard]] Extent describe_empty_extent() const {
+    return {id, summary.last_position, data_offset, data_offset};
   }
-};
-
-// Offsets of some batches of a segment, so that a read scans a bounded distance.
-class SparseIndex {
- public:
-  struct Entry {
-    SequenceNumber sequence_number;
-    std::uint64_t offset = 0;
-  };
-  static constexpr std::uint64_t stride = std::uint64_t{128} << 10U;
-
-  explicit SparseIndex(const SegmentDescriptor& segment)
-      : entries_{{segment.base_position.sequence_number + 1, segment.data_offset}} {}
-
-  // Ignores an entry that is less than `stride` past the last one.
-  void add_entry(Entry entry);
-  // The last entry at or before sequence_number, which must be after the segment's base.
-  [[nodiscard]] Entry find_preceding_entry(SequenceNumber sequence_number) const;
-
- private:
-  std::vector<Entry> entries_;
-};
-
-// XORs `mask` into the checksum of each of the consecutive batches in `bytes`. The last one may be
-// truncated or invalid.
-void toggle_checksum_mask(std::string& bytes, std::uint64_t mask);
-
-// Iterates over the checksum-verified batches of a file range.
-class BatchScanner {
- public:
-  BatchScanner(File& file, std::uint64_t checksum_mask, std::uint64_t offset,
-               std::uint64_t end_offset, std::size_t chunk_size)
-      : file_(file),
-        checksum_mask_(checksum_mask),
-        offset_(offset),
-        end_offset_(end_offset),
-        chunk_size_(chunk_size) {}
-
-  // Returns nullopt at the end of the range, or at a truncated or corrupt batch.
-  absl::StatusOr<std::optional<Batch>> read_next_batch();
-  // Like read_next_batch(), without I/O. The result follows the previous batch in the same buffer.
-  std::optional<Batch> take_buffered_batch();
-  // The offset just past the last batch returned.
-  [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
-
- private:
-  absl::Status buffer_at_least(std::size_t byte_count);
-
-  File& file_;
-  std::uint64_t checksum_mask_;
-  std::uint64_t offset_;
-  std::uint64_t end_offset_;
-  std::size_t chunk_size_;
-  SharedBytes buffer_;
+  void serialize(auto& archive) { archive(id, previous_extents, summary); }
 };
 
 std::string format_segment_name(std::uint64_t segment_id);
 std::optional<std::uint64_t> parse_segment_name(std::string_view name);
 
-struct SegmentHeader {
-  std::uint64_t id = 0;
-  // The segment that this one continues, and its final size. Zero for none.
-  std::uint64_t previous_id = 0;
-  std::uint64_t previous_size = 0;
-  // The log just before this segment.
-  LogSummary summary;
-  // Random in a recycled file, and otherwise zero. The file's earlier contents follow its last
-  // batch, and include rows that users chose. Without the mask, they cannot pass as a batch.
-  std::uint64_t checksum_mask = 0;
+// The payload of a segment's first frame.
+std::string encode_segment_header(const SegmentHeader& header);
+// The payload of every other frame is this, and then batch_tag before each batch.
+std::string encode_frame_note(const FrameNote& note);
+inline constexpr std::string_view batch_tag = "B";
 
-  // Where the stored record ends. An earlier release may have encoded more than this one would.
-  std::uint64_t data_offset = 0;
-
-  [[nodiscard]] SegmentDescriptor describe_empty_segment() const {
-    return {id, summary.last_position, data_offset, data_offset};
-  }
-  void serialize(auto& archive) {
-    archive(id, previous_id, previous_size, summary);
-    if (archive.has_trailing_fields(checksum_mask != 0)) {
-      archive(checksum_mask);
-    }
-  }
-};
-
-// Writes the header and sync marker of an empty segment, and sets data_offset. Does not sync.
-absl::Status write_segment_header(File& file, SegmentHeader& header);
-absl::StatusOr<SegmentHeader> read_segment_header(File& file, std::string_view path);
-// Returns DataLoss if the file is missing, or its header is corrupt or names another segment.
-absl::StatusOr<SegmentHeader> read_segment_header(FileSystem& file_system, std::uint64_t id);
-
-// Records that the bytes before synced_offset were durable before this call, which distinguishes
-// damage from a torn tail. Does not sync.
-absl::Status write_sync_marker(File& file, std::uint64_t synced_offset);
-
-// The active segment, open for appending.
-struct RecoveredSegment {
+struct Segment {
   std::shared_ptr<File> file;
-  SegmentDescriptor descriptor;
-  SparseIndex index;
-  LogSummary summary;
-  std::uint64_t checksum_mask = 0;
-  // Not OK if synced batches are lost.
-  absl::Status damage;
+  SegmentHeader header;
 };
 
-// Reads a segment's valid batches, as far as last_sequence_number. Changes nothing on disk.
-absl::StatusOr<RecoveredSegment> scan_segment(FileSystem& file_system, std::uint64_t id,
-                                              SequenceNumber last_sequence_number);
-// Makes the scanned batches durable, and durably removes everything after them.
-absl::Status remove_segment_tail(const RecoveredSegment& segment);
+// Returns DataLoss if the file is missing, or its header is corrupt or names another segment.
+absl::StatusOr<Segment> open_segment(FileSystem& file_system, std::uint64_t id);
+
+// Iterates over the checksum-verified records between two file offsets.
+class RecordScanner {
+ public:
+  // Empty at the end of the range, or at a truncated or corrupt record.
+  using Record = std::variant<std::monostate, FrameNote, Batch>;
+
+  RecordScanner(const Segment& segment, std::uint64_t offset, std::uint64_t end_offset);
+
+  absl::StatusOr<Record> read_next_record();
+  // Skips the notes.
+  absl::StatusOr<std::optional<Batch>> read_next_batch();
+  // From now on, a larger batch ends the range, and is not read.
+  void limit_batch_size(std::size_t max_size) {
+    max_batch_size_ = std::min(max_batch_size_, max_size);
+  }
+  // The file offset just past the last record returned.
+  [[nodiscard]] std::uint64_t get_offset() const;
+
+ private:
+  // Returns false if the range has fewer valid bytes.
+  absl::StatusOr<bool> buffer_at_least(std::size_t byte_count);
+  void consume_bytes(std::size_t byte_count);
+  // Each reads the record that follows `prefix_size` bytes of the buffer.
+  absl::StatusOr<Record> read_batch(std::size_t prefix_size);
+  absl::StatusOr<Record> read_note(std::size_t prefix_size);
+
+  const Segment& segment_;
+  // Payload offsets, if the segment is framed.
+  std::uint64_t offset_;
+  std::uint64_t end_offset_;
+  std::size_t max_batch_size_ = Batch::max_size;
+  SharedBytes buffer_;
+};
+
+struct ScannedSegment {
+  Segment segment;
+  // Only this segment's.
+  ExtentList extents;
+  // The latest ones in its notes.
+  VersionedMetadata metadata;
+  LogPosition stable_position;
+  // With damage, it ends after the last valid record.
+  SegmentTail tail;
+};
+
+// Reads a segment's valid records. Changes nothing on disk.
+absl::StatusOr<ScannedSegment> scan_segment(FileSystem& file_system, std::uint64_t id);
 
 }  // namespace quorate::log_format

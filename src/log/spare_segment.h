@@ -8,35 +8,28 @@
 
 namespace quorate::log_format {
 
-// A file that becomes the next segment: an evicted one, or else one that is filled with zeros.
-// Overwriting allocated blocks changes no file system metadata, so syncing them waits for no
-// journal commit (journal/log.md). One thread calls create_segment_file(), and another one the
+// A file that becomes the next segment: an evicted one, or else one that is filled with blank
+// sectors. Overwriting allocated blocks changes no file system metadata, so syncing them waits for
+// no journal commit (journal/log.md). One thread calls create_segment_file(), and another one the
 // rest.
 class SpareSegment {
  public:
-  struct SegmentFile {
-    std::shared_ptr<File> file;
-    bool is_recycled = false;
-  };
-
-  SpareSegment(FileSystem& file_system, std::uint64_t segment_size)
-      : file_system_(file_system), segment_size_(segment_size) {}
+  SpareSegment(FileSystem& file_system, std::uint64_t segment_size);
 
   // Extends the file to target_size, which is at most the segment size.
-  absl::Status fill_with_zeros(std::uint64_t target_size);
+  absl::Status fill_with_blank_sectors(std::uint64_t target_size);
   // False if the spare is complete, or partly filled.
   [[nodiscard]] bool is_missing() const { return !is_complete_ && filled_size_ == 0; }
-  // Makes the evicted segment `name` the spare. Precondition: is_missing().
+  // Makes the evicted, framed segment `name` the spare. Precondition: is_missing().
   absl::Status recycle_segment(std::string_view name);
   // Renames the spare to `name` if it is complete, and otherwise creates an empty file.
-  absl::StatusOr<SegmentFile> create_segment_file(std::string_view name);
+  absl::StatusOr<std::shared_ptr<File>> create_segment_file(std::string_view name);
 
  private:
   FileSystem& file_system_;
   std::uint64_t segment_size_;
-  // While true, the file and is_recycled_ belong to create_segment_file().
+  // While true, the file belongs to create_segment_file().
   std::atomic<bool> is_complete_ = false;
-  bool is_recycled_ = false;
   std::shared_ptr<File> incomplete_file_;
   std::uint64_t filled_size_ = 0;
 };

@@ -52,38 +52,57 @@ absl::Status check_disk_space(FileSystem& file_system, std::uint64_t byte_count)
 
 }  // namespace
 
-absl::StatusOr<std::string> save_truncated_entries(const Log& log, FileSystem& file_system,
-                                                   SequenceNumber last_kept_sequence_number) {
+absl::StatusOr<std::string> TruncatedEntries::save_copy(const Log& log,
+                                                        SequenceNumber last_kept_sequence_number) {
+  const std::lock_guard files_lock(files_mutex_);
   const LogPosition last_position = log.get_state().last_position;
   const std::string name = fmt::format("{}{:020}-{:020}", file_name_prefix, last_position.epoch,
                                        last_position.sequence_number);
-  QUORATE_RETURN_IF_ERROR(remove_oldest_files(file_system));
-  QUORATE_DECLARE_OR_RETURN(file, file_system.open_file(name, OpenMode::create_if_missing));
+  QUORATE_RETURN_IF_ERROR(remove_oldest_files(file_system_));
+  QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::create_if_missing));
   // On a full disk, the log needs the space of an incomplete copy.
-  absl::Cleanup remove_file = [&] { file_system.remove_file(name).IgnoreError(); };
+  absl::Cleanup remove_file = [&] { file_system_.remove_file(name).IgnoreError(); };
   std::uint64_t offset = 0;
   for (SequenceNumber last_saved = last_kept_sequence_number;
        last_saved < last_position.sequence_number;) {
     QUORATE_DECLARE_OR_RETURN(bytes, log.read(last_saved + 1, read_byte_count));
-    QUORATE_RETURN_IF_ERROR(check_disk_space(file_system, bytes.size()));
+    QUORATE_RETURN_IF_ERROR(check_disk_space(file_system_, bytes.size()));
     QUORATE_RETURN_IF_ERROR(file->write_bytes(offset, bytes.get_view()));
     offset += bytes.size();
     last_saved = parse_batches(std::move(bytes)).back().get_last_position().sequence_number;
   }
   QUORATE_RETURN_IF_ERROR(file->resize(offset));
-  QUORATE_RETURN_IF_ERROR(file->sync());
-  QUORATE_RETURN_IF_ERROR(file_system.sync_directory());
   std::move(remove_file).Cancel();
-  return file_system.get_path(name);
+  const std::lock_guard lock(unsynced_files_mutex_);
+  unsynced_files_.push_back(file);
+  return file_system_.get_path(name);
 }
 
-absl::Status evict_truncated_entries(FileSystem& file_system) {
-  QUORATE_DECLARE_OR_RETURN(entries, list_saved_files(file_system));
+void TruncatedEntries::sync_copies() {
+  const std::lock_guard sync_lock(sync_mutex_);
+  std::unique_lock lock(unsynced_files_mutex_);
+  const std::vector<std::shared_ptr<File>> files = std::exchange(unsynced_files_, {});
+  lock.unlock();
+  for (const std::shared_ptr<File>& file : files) {
+    absl::Status status = file->sync();
+    status.Update(file_system_.sync_directory());
+    if (!status.ok()) {
+      spdlog::warn("a copy of truncated entries is not durable: error={:?}", status.ToString());
+    }
+  }
+}
+
+absl::Status TruncatedEntries::evict_copy() {
+  const std::unique_lock files_lock(files_mutex_, std::try_to_lock);
+  if (!files_lock) {
+    return absl::OkStatus();
+  }
+  QUORATE_DECLARE_OR_RETURN(entries, list_saved_files(file_system_));
   const auto entry = std::ranges::find_if(entries, [](const DirectoryEntry& candidate) {
     return candidate.size >= min_evicted_file_size;
   });
   return entry == entries.end() ? absl::OkStatus()
-                                : remove_saved_file(file_system, *entry, "the disk is full");
+                                : remove_saved_file(file_system_, *entry, "the disk is full");
 }
 
 }  // namespace quorate::log_format

@@ -59,11 +59,14 @@ void Applier::apply_stable_batches() {
     return;
   }
   is_busy_ = true;
-  // A node that is rolled back to before a configuration change counts quorums as it did then.
+  // From version 4 on, every node follows the restart rule, so one rollback cannot lose an entry.
+  // Until then, a node that is rolled back to before a configuration change counts quorums as it
+  // did then.
   const bool is_sync_needed =
-      parts_.group.can_rollback_lose_entry(last_sequence_number) ||
-      view_.configuration_sequence_number !=
-          parts_.group.get_log().get_latest_view().configuration_sequence_number;
+      cluster_version_ < ClusterVersion::v4 &&
+      (parts_.group.can_rollback_lose_entry(last_sequence_number) ||
+       view_.configuration_sequence_number !=
+           parts_.group.get_log().get_latest_view().configuration_sequence_number);
   const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
   parts_.thread.run_async(
       parts_.apply_executor,

@@ -5,12 +5,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/status_macros.h"
+
 namespace quorate {
 namespace {
 
 // Frequent small flushes hurt the storage, so the log may exceed a small retention by this much.
 constexpr std::uint64_t max_unflushed_log_size = std::uint64_t{256} << 20U;
 constexpr Duration min_flush_interval = std::chrono::seconds(2);
+constexpr Duration path_check_interval = std::chrono::seconds(1);
 // Time for a flush and the eviction that it allows to free a full disk.
 constexpr Duration saved_entries_eviction_delay = std::chrono::seconds(5);
 // From DiskReserve::log_retention_limit to new_data_limit. Eviction and merges then keep up.
@@ -19,6 +22,10 @@ constexpr double max_disk_pressure = 0.65;
 
 std::uint64_t subtract_saturating(std::uint64_t minuend, std::uint64_t subtrahend) {
   return minuend - std::min(minuend, subtrahend);
+}
+
+bool is_below_write_limit(DiskSpace space) {
+  return space.free_bytes < DiskReserve(space.total_bytes).log_write_limit;
 }
 
 std::uint8_t to_percent(double fraction) {
@@ -69,6 +76,16 @@ NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space) {
   return load;
 }
 
+NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace storage_space,
+                           DiskSpace log_space) {
+  NodeLoad load = compute_node_load(storage, storage_space);
+  const NodeLoad log_load = compute_node_load({}, log_space);
+  load.new_data_capacity = std::min(load.new_data_capacity, log_load.new_data_capacity);
+  load.log_capacity = std::min(load.log_capacity, log_load.log_capacity);
+  load.disk_pressure_percent = std::max(load.disk_pressure_percent, log_load.disk_pressure_percent);
+  return load;
+}
+
 void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number) {
   if (is_running_ || parts_.thread.current_time < next_pass_time_) {
     return;
@@ -86,12 +103,14 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
   const bool may_evict_saved_entries =
       is_disk_full_ &&
       parts_.thread.current_time >= disk_state_change_time_ + saved_entries_eviction_delay;
+  const bool checks_paths = parts_.thread.current_time >= next_path_check_time_;
+  if (checks_paths) {
+    next_path_check_time_ = parts_.thread.current_time + path_check_interval;
+  }
+  const PassRequest request{first_unflushed_sequence_number, pinned_sequence_number, yielding_pin_,
+                            may_evict_saved_entries, checks_paths};
   parts_.thread.run_async(
-      parts_.maintenance_executor,
-      [=, this, yielding_pin = yielding_pin_] {
-        return run_pass(first_unflushed_sequence_number, pinned_sequence_number, yielding_pin,
-                        may_evict_saved_entries);
-      },
+      parts_.maintenance_executor, [this, request] { return run_pass(request); },
       [this](const absl::StatusOr<PassResult>& result) {
         if (result.ok()) {
           complete_pass(*result);
@@ -102,38 +121,39 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
 }
 
 absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
-    SequenceNumber first_unflushed_sequence_number,
-    std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin,
-    bool may_evict_saved_entries) const {
+    const PassRequest& request) const {
   Log& log = parts_.log;
-  const absl::StatusOr<DiskSpace> space = log.get_disk_space();
-  if (!space.ok()) {
-    return space.status();
+  if (request.checks_paths) {
+    QUORATE_RETURN_IF_ERROR(log.check_paths());
+    QUORATE_RETURN_IF_ERROR(parts_.storage.check_path());
   }
+  QUORATE_DECLARE_OR_RETURN(space, log.get_disk_space());
+  const DiskSpace storage_space = parts_.storage.get_disk_space().value_or(space);
+  const bool shares_disk = storage_space.file_system_id == space.file_system_id;
   const StorageStatistics storage = parts_.storage.get_statistics();
   const EvictionPlan plan = plan_eviction(
-      {parts_.options.log_retention_byte_count, first_unflushed_sequence_number},
-      pinned_sequence_number, {*space, log.get_size(), storage.disk_byte_count}, yielding_pin);
+      {parts_.options.log_retention_byte_count, request.first_unflushed_sequence_number},
+      request.pinned_sequence_number,
+      {space, log.get_size(), shares_disk ? storage.disk_byte_count : 0}, request.yielding_pin);
   if (absl::Status status =
           log.evict(plan.retention_byte_count, plan.first_required_sequence_number);
       !status.ok() && !absl::IsResourceExhausted(status)) {
     return status;
   }
-  const NodeLoad load = compute_node_load(storage, *space);
+  const NodeLoad load = compute_node_load(storage, storage_space, space);
   // They may hold the last copy of a commit, so they give way only if nothing else frees the disk.
-  if (may_evict_saved_entries &&
-      space->free_bytes < DiskReserve(space->total_bytes).log_write_limit) {
+  if (request.may_evict_saved_entries && is_below_write_limit(space)) {
     log.evict_saved_entries().IgnoreError();
   }
   const bool is_log_too_long =
       log.get_size() > 2 * parts_.options.log_retention_byte_count + max_unflushed_log_size &&
-      plan.first_required_sequence_number == first_unflushed_sequence_number;
+      plan.first_required_sequence_number == request.first_unflushed_sequence_number;
   return PassResult{
       .base_position = log.get_base_position(),
-      .space = *space,
+      .space = is_below_write_limit(storage_space) ? storage_space : space,
       .load = load,
       .needs_flush = is_log_too_long || load.new_data_capacity == 0 ||
-                     space->free_bytes < DiskReserve(space->total_bytes).pinned_log_limit};
+                     space.free_bytes < DiskReserve(space.total_bytes).pinned_log_limit};
 }
 
 void DiskMaintenance::complete_pass(const PassResult& result) {
@@ -147,7 +167,7 @@ void DiskMaintenance::complete_pass(const PassResult& result) {
     parts_.storage.request_flush();
   }
   const std::uint64_t reserved_size = DiskReserve(result.space.total_bytes).log_write_limit;
-  const bool is_disk_full = result.space.free_bytes < reserved_size;
+  const bool is_disk_full = is_below_write_limit(result.space);
   if (std::exchange(is_disk_full_, is_disk_full) != is_disk_full) {
     disk_state_change_time_ = parts_.thread.current_time;
     spdlog::warn("log writes {}: free_bytes={} reserved_bytes={}",

@@ -31,9 +31,12 @@ struct DiskUsage {
                                          std::optional<SequenceNumber> pinned_sequence_number,
                                          const DiskUsage& usage, SequenceNumber yielding_pin = {});
 [[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace space);
+// For a log on another disk than the storage.
+[[nodiscard]] NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace storage_space,
+                                         DiskSpace log_space);
 
-// Keeps the log within its retention and the disk, and measures this node's load. The work runs on
-// the maintenance executor, where nothing else can delay it.
+// Keeps the log within its retention and the disk, measures this node's load, and stops a node
+// whose files are gone. The work runs on the maintenance executor, where nothing else can delay it.
 class DiskMaintenance {
  public:
   struct Dependencies {
@@ -56,8 +59,17 @@ class DiskMaintenance {
   void set_yielding_pin(SequenceNumber sequence_number) { yielding_pin_ = sequence_number; }
 
  private:
+  struct PassRequest {
+    SequenceNumber first_unflushed_sequence_number;
+    std::optional<SequenceNumber> pinned_sequence_number;
+    SequenceNumber yielding_pin;
+    bool may_evict_saved_entries = false;
+    bool checks_paths = false;
+  };
+
   struct PassResult {
     LogPosition base_position;
+    // Of the log's disk, unless the storage's is full.
     DiskSpace space;
     NodeLoad load;
     // A flush would free space, by allowing eviction or by removing dropped tables.
@@ -65,10 +77,7 @@ class DiskMaintenance {
   };
 
   // Blocks. Uses only the thread-safe members of parts_.
-  [[nodiscard]] absl::StatusOr<PassResult> run_pass(
-      SequenceNumber first_unflushed_sequence_number,
-      std::optional<SequenceNumber> pinned_sequence_number, SequenceNumber yielding_pin,
-      bool may_evict_saved_entries) const;
+  [[nodiscard]] absl::StatusOr<PassResult> run_pass(const PassRequest& request) const;
   void complete_pass(const PassResult& result);
 
   Dependencies parts_;
@@ -79,6 +88,7 @@ class DiskMaintenance {
   // When is_disk_full_ last changed.
   MonotonicTime disk_state_change_time_;
   MonotonicTime next_pass_time_;
+  MonotonicTime next_path_check_time_;
   MonotonicTime next_flush_time_;
   // ReplicaCounters::applied_commit_count at the last requested flush.
   std::uint64_t flushed_commit_count_ = 0;

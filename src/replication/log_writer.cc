@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "common/status_macros.h"
 
 namespace quorate {
 namespace {
@@ -30,34 +31,23 @@ absl::Status perform_write(const LogWrite& write, Log& log) {
   } else if (write.truncation_sequence_number) {
     save_unstable_entries(log, *write.truncation_sequence_number);
   }
-  absl::Status status;
-  if (write.state && write.is_state_deferrable) {
+  LogChange change{.truncation_sequence_number = write.truncation_sequence_number,
+                   .batches = write.batches};
+  if (write.state && (write.is_state_deferrable || write.reset_position)) {
     log.write_metadata_later(encode(*write.state));
   } else if (write.state) {
-    status = log.write_metadata(encode(*write.state));
+    change.metadata = encode(*write.state);
   }
-  if (status.ok() && write.reset_position) {
-    status = log.reset(*write.reset_position);
+  if (write.reset_position) {
+    QUORATE_RETURN_IF_ERROR(log.reset(*write.reset_position));
   }
-  if (status.ok() && write.truncation_sequence_number) {
-    status = log.truncate_after(*write.truncation_sequence_number);
-  }
-  if (status.ok() && !write.batches.empty()) {
-    status = log.append(write.batches);
-    if (status.ok()) {
-      status = log.sync();
-    }
-  }
-  return status;
+  return log.write(std::move(change));
 }
 
 }  // namespace
 
 void LogWriter::start_write(LogWrite write) {
   parts_.cache.record_write(write);
-  if (parts_.group.get_log().get_stable_view().cluster_version >= ClusterVersion::v2) {
-    parts_.log.enable_recycling(parts_.options.random_seed | 1U);
-  }
   for (const Batch& batch : write.batches) {
     ++parts_.counters.appended_batch_count;
     parts_.counters.appended_byte_count += batch.get_bytes().size();

@@ -15,7 +15,7 @@ namespace {
 
 constexpr const char* identity_file_name = "identity";
 constexpr const char* temporary_directory_name = "temporary";
-constexpr int directory_format = 3;
+constexpr int directory_format = 4;
 
 const char* get_flag_file_name(DirectoryFlag flag) {
   constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded",
@@ -63,7 +63,7 @@ DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfi
   }
   const std::string identity = read_identity();
   if (identity != format_identity(directory_format) && identity != format_identity(1) &&
-      identity != format_identity(2)) {
+      identity != format_identity(2) && identity != format_identity(3)) {
     throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
                          root_files_->get_path(identity_file_name), identity,
                          format_identity(directory_format));

@@ -89,14 +89,6 @@ NodeSet Model::find_durable_nodes(LogPosition position) const {
   return nodes;
 }
 
-bool Model::can_rollback_lose_entry(std::size_t node_index, const StorageState& applied) const {
-  const NodeSet lacking_nodes = ~find_durable_nodes(applied.position);
-  const Configuration configuration = Configuration::from_view(decode_applied_view(applied));
-  return std::ranges::any_of(list_node_indexes(configuration.nodes), [&](std::size_t index) {
-    return configuration.is_quorum(NodeSet(lacking_nodes).set(index).reset(node_index));
-  });
-}
-
 void Model::check_durable_quorum(std::size_t node_index, LogPosition position) const {
   const NodeSet nodes = find_durable_nodes(position);
   QUORATE_EXPECT(std::ranges::any_of(

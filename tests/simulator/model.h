@@ -102,11 +102,6 @@ class Model {
   void check_snapshot(std::size_t node_index, const Snapshot& snapshot,
                       std::string_view property) const;
 
-  // True if a rollback of one other disk would let a quorum without node_index lack the last
-  // applied entry.
-  [[nodiscard]] bool can_rollback_lose_entry(std::size_t node_index,
-                                             const StorageState& applied) const;
-
   // The last entry that any node has applied, and the last commit acknowledged to any client.
   [[nodiscard]] SequenceNumber get_decided_sequence_number() const { return {entries_.size()}; }
   [[nodiscard]] SequenceNumber get_acknowledged_sequence_number() const { return acknowledged_; }

@@ -1,5 +1,6 @@
 #include "observed_disk.h"
 
+#include "common/assert.h"
 #include "log/segment.h"
 #include "storage/staged_rows.h"
 #include "violation.h"
@@ -9,25 +10,31 @@ namespace {
 
 class ObservedFile final : public File {
  public:
-  ObservedFile(std::shared_ptr<File> file, Model& model, std::size_t node_index)
-      : file_(std::move(file)), model_(model), node_index_(node_index) {}
+  ObservedFile(std::shared_ptr<File> file, std::uint64_t segment_id, Model& model,
+               std::size_t node_index, std::uint64_t& allocation_count)
+      : file_(std::move(file)),
+        segment_id_(segment_id),
+        model_(model),
+        node_index_(node_index),
+        allocation_count_(allocation_count) {}
 
   absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) override {
-    const auto header = log_format::read_segment_header(*file_, "");
-    for (const std::string_view part : parts) {
-      if (part.size() < Batch::header_size) {
-        continue;
-      }
-      std::string unmasked_bytes(part);
-      log_format::toggle_checksum_mask(unmasked_bytes, header.ok() ? header->checksum_mask : 0);
-      SharedBytes bytes(std::move(unmasked_bytes));
-      while (const std::optional<Batch> batch = Batch::parse_prefix(bytes)) {
+    QUORATE_ASSERT(parts.size() == 1, "part_count={}", parts.size());
+    const std::uint64_t end_offset = offset + parts.front().size();
+    allocation_count_ += end_offset > file_->get_size().value() ? 1 : 0;
+    absl::Status status = file_->write(offset, parts);
+    const auto trailer = log_format::read_sector_trailer(parts.front(), offset);
+    if (trailer && trailer->frame_offset > 0) {
+      // A frame's first sector may be written last.
+      written_offset_ = std::max(written_offset_, end_offset);
+      const log_format::Segment segment{file_, {segment_id_}};
+      log_format::RecordScanner scanner(segment, trailer->frame_offset, written_offset_);
+      while (const std::optional<Batch> batch = scanner.read_next_batch().value()) {
         model_.record_written_batch(*batch);
         unsynced_positions_.push_back(batch->get_last_position());
-        bytes = bytes.share_subview(bytes.get_view().substr(batch->get_bytes().size()));
       }
     }
-    return file_->write(offset, parts);
+    return status;
   }
 
   absl::Status sync() override {
@@ -53,22 +60,32 @@ class ObservedFile final : public File {
 
  private:
   std::shared_ptr<File> file_;
+  std::uint64_t segment_id_;
   Model& model_;
   std::size_t node_index_;
+  std::uint64_t& allocation_count_;
+  std::uint64_t written_offset_ = 0;
   std::vector<LogPosition> unsynced_positions_;
 };
 
 class ObservedFileSystem final : public FileSystem {
  public:
-  ObservedFileSystem(FileSystem& file_system, Model& model, std::size_t node_index)
-      : file_system_(file_system), model_(model), node_index_(node_index) {}
+  ObservedFileSystem(FileSystem& file_system, Model& model, std::size_t node_index,
+                     std::uint64_t& allocation_count)
+      : file_system_(file_system),
+        model_(model),
+        node_index_(node_index),
+        allocation_count_(allocation_count) {}
 
   absl::StatusOr<std::shared_ptr<File>> open_file(std::string_view name, OpenMode mode) override {
     auto file = file_system_.open_file(name, mode);
-    if (!file.ok() || !name.ends_with(".segment")) {
+    const std::optional<std::uint64_t> segment_id = log_format::parse_segment_name(name);
+    if (!file.ok() || !segment_id) {
       return file;
     }
-    return std::make_shared<ObservedFile>(*std::move(file), model_, node_index_);
+    allocation_count_ += mode == OpenMode::create_if_missing ? 1 : 0;
+    return std::make_shared<ObservedFile>(*std::move(file), *segment_id, model_, node_index_,
+                                          allocation_count_);
   }
 
   absl::Status rename_file(std::string_view old_name, std::string_view new_name) override {
@@ -90,6 +107,40 @@ class ObservedFileSystem final : public FileSystem {
   FileSystem& file_system_;
   Model& model_;
   std::size_t node_index_;
+  std::uint64_t& allocation_count_;
+};
+
+class SyncLimitingExecutor final : public Executor {
+ public:
+  SyncLimitingExecutor(Executor& executor, std::uint64_t max_sync_count,
+                       const SimulatedFileSystem& directory, const std::uint64_t& allocation_count)
+      : executor_(executor),
+        max_sync_count_(max_sync_count),
+        directory_(directory),
+        allocation_count_(allocation_count) {}
+
+  void post(Task task) override { executor_.post(wrap_task(std::move(task))); }
+  void post_after(Duration delay, Task task) override {
+    executor_.post_after(delay, wrap_task(std::move(task)));
+  }
+
+ private:
+  Task wrap_task(Task task) {
+    return [this, task = std::move(task)]() mutable {
+      const std::uint64_t old_sync_count = directory_.get_sync_count();
+      const std::uint64_t old_allocation_count = allocation_count_;
+      task();
+      const std::uint64_t sync_count = directory_.get_sync_count() - old_sync_count;
+      QUORATE_EXPECT(sync_count <= max_sync_count_ || allocation_count_ != old_allocation_count,
+                     "syncs", "a task has sync_count={}, expected at most {}", sync_count,
+                     max_sync_count_);
+    };
+  }
+
+  Executor& executor_;
+  std::uint64_t max_sync_count_;
+  const SimulatedFileSystem& directory_;
+  const std::uint64_t& allocation_count_;
 };
 
 absl::Status make_transfer_error() {
@@ -186,8 +237,16 @@ class ObservedStorage final : public Storage {
 }  // namespace
 
 std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& model,
-                                                std::size_t node_index) {
-  return std::make_unique<ObservedFileSystem>(file_system, model, node_index);
+                                                std::size_t node_index,
+                                                std::uint64_t& allocation_count) {
+  return std::make_unique<ObservedFileSystem>(file_system, model, node_index, allocation_count);
+}
+
+std::unique_ptr<Executor> limit_syncs_per_task(Executor& executor, std::uint64_t max_sync_count,
+                                               const SimulatedFileSystem& directory,
+                                               const std::uint64_t& allocation_count) {
+  return std::make_unique<SyncLimitingExecutor>(executor, max_sync_count, directory,
+                                                allocation_count);
 }
 
 std::unique_ptr<Storage> observe_storage(MemoryStorage& storage, bool& is_damaged,

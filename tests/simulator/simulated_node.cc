@@ -1,6 +1,5 @@
 #include "simulated_node.h"
 
-#include "log/stable_position_file.h"
 #include "observed_disk.h"
 #include "replication/lock_wiring.h"
 #include "transactions.h"
@@ -58,8 +57,12 @@ struct SimulatedNode::Process {
         maintenance_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         flush_thread(make_thread(node, {200ms})),
         endpoint(node.environment_.network, node.index_, *protocol_thread),
-        file_system(
-            observe_file_system(*node.disk_.log_directory, node.environment_.model, node.index_)),
+        file_system(observe_file_system(*node.disk_.log_directory, node.environment_.model,
+                                        node.index_, allocation_count)),
+        log_executor(
+            limit_syncs_per_task(*log_thread, 1, *node.disk_.log_directory, allocation_count)),
+        apply_executor(
+            limit_syncs_per_task(*apply_thread, 0, *node.disk_.log_directory, allocation_count)),
         storage(observe_storage(
             *node.disk_.storage, node.disk_.is_storage_damaged, *flush_thread,
             [&node] {
@@ -92,7 +95,10 @@ struct SimulatedNode::Process {
   std::shared_ptr<SimulatedExecutor> maintenance_thread;
   std::shared_ptr<SimulatedExecutor> flush_thread;
   SimulatedNetwork::Endpoint endpoint;
+  std::uint64_t allocation_count = 0;
   std::unique_ptr<FileSystem> file_system;
+  std::unique_ptr<Executor> log_executor;
+  std::unique_ptr<Executor> apply_executor;
   std::unique_ptr<Storage> storage;
   std::unique_ptr<Log> log;
   std::unique_ptr<Replica> replica;
@@ -143,7 +149,7 @@ absl::Status SimulatedNode::open_replica() {
   auto replica = Replica::open(
       options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
-       *process.log_thread, *process.apply_thread, *process.background_thread,
+       *process.log_executor, *process.apply_executor, *process.background_thread,
        *process.maintenance_thread, &runtime_directory_, fmt::to_string(reboot_count_)},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
@@ -192,20 +198,6 @@ void SimulatedNode::handle_state_change(NodeState state) {
                  "n{} is synced at entry {}, but entry {} was acknowledged before it started",
                  index_, snapshot->get_sequence_number(), process_->acknowledged_at_start);
   environment_.model.check_snapshot(index_, *snapshot, "P5");
-}
-
-void SimulatedNode::check_stable_position(SequenceNumber acknowledged_sequence_number) const {
-  if (is_disk_damaged_ ||
-      !environment_.model.can_rollback_lose_entry(index_, disk_.storage->get_applied_state())) {
-    return;
-  }
-  SimulatedFileSystem directory(0);
-  directory.restore_contents(disk_.log_directory->copy_durable_contents());
-  const LogPosition position = log_format::StablePositionFile(directory).read_position();
-  QUORATE_EXPECT(position.sequence_number >= acknowledged_sequence_number, "P1",
-                 "n{} acknowledges entry {}, but after a power loss and a peer's rollback it would "
-                 "truncate the entries after {}",
-                 index_, acknowledged_sequence_number, position);
 }
 
 LockClient& SimulatedNode::get_lock_client() const {

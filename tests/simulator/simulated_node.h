@@ -65,8 +65,6 @@ class SimulatedNode {
   [[nodiscard]] const Disk& get_disk() const { return disk_; }
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
-  // Where one rollback could hide the commit from a quorum, this disk must record it as stable.
-  void check_stable_position(SequenceNumber acknowledged_sequence_number) const;
   [[nodiscard]] bool is_synced() const;
   // True if the product must count the node as confirmed, after a start if it is not running.
   [[nodiscard]] bool must_be_confirmed() const { return must_be_confirmed_; }

@@ -146,7 +146,6 @@ OutcomeCallback Workload::make_outcome_recorder(SimulatedNode& node, std::uint64
     environment_.model.record_outcome(transaction_id, outcome,
                                       *node.get_disk().storage->get_snapshot());
     if (outcome.kind == OutcomeKind::committed) {
-      node.check_stable_position(outcome.sequence_number);
       Duration& last_commit_time = last_commit_times_[node.get_index()];
       last_commit_time = std::max(last_commit_time, submission_time);
     }

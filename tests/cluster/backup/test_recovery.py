@@ -121,7 +121,8 @@ def test_restore_never_changes_a_damaged_backup(cluster, backup_directory):
     output = cluster.run_command("archive", "--directory", backup_directory, "--once").stdout
     sequence_number = output.split()[-1]
     (segment,) = (backup_directory / "log").glob("*.segment")
-    intact_size = segment.stat().st_size
+    # One blank sector follows the entries.
+    intact_size = segment.stat().st_size - 512
     insert_key(cluster, 3)
     cluster.run_command("archive", "--directory", backup_directory, "--once")
     # An interrupted copy.

@@ -292,21 +292,19 @@ def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster,
 def read_archived_batches(backup_directory):
     """Yields the timestamp in microseconds and the bytes of each batch of the only segment."""
     (path,) = backup_directory.glob("log/*.segment")
-    contents = path.read_bytes()
-
-    def read_header(offset):
-        return struct.unpack_from("<8xI22xq", contents, offset)
-
-    # The segment's header, which holds no time, has a variable size.
-    offset = next(
-        offset
-        for offset in range(512, 8192)
-        if abs(read_header(offset)[1] / 1e6 - time.time()) < 600
-    )
+    sectors = path.read_bytes()
+    # The header takes two sectors. Each sector has 500 bytes of payload.
+    contents = b"".join(sectors[start : start + 500] for start in range(1024, len(sectors), 512))
+    offset = 0
     while offset < len(contents):
-        size, timestamp_us = read_header(offset)
-        yield timestamp_us, contents[offset : offset + size]
-        offset += size
+        tag = contents[offset : offset + 1]
+        offset += 1
+        if tag == b"N":
+            offset += 4 + struct.unpack_from("<I", contents, offset)[0]
+        elif tag == b"B":
+            size, timestamp_us = struct.unpack_from("<8xI22xq", contents, offset)
+            yield timestamp_us, contents[offset : offset + size]
+            offset += size
 
 
 def test_no_commit_is_dated_before_its_statement(start_cluster, tmp_path):

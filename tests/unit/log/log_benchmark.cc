@@ -45,21 +45,17 @@ void measure_appends(Log& log, bool preallocates, std::size_t batch_size, Durati
   for (std::int64_t index = 0; SteadyClock::now() < start_time + duration; ++index) {
     std::this_thread::sleep_until(start_time + index * interval);
     const Batch batch = make_batch(1, index + 1, 1, payload);
-    const std::uint64_t previous_size = log.get_size();
-    samples.push_back(measure_milliseconds([&] {
-      const absl::Status status = log.append({&batch, 1});
-      return status.ok() ? log.sync() : status;
-    }));
-    if (log.get_size() > previous_size + batch.get_bytes().size()) {
-      // The sync before a new segment belongs to it: it crosses the end of the old one.
-      roll_samples.push_back(samples.back() + samples[samples.size() - 2]);
+    const std::uint64_t sync_count = log.get_sync_count();
+    samples.push_back(measure_milliseconds([&] { return log.append({&batch, 1}); }));
+    if (log.get_sync_count() > sync_count + 1) {
+      roll_samples.push_back(samples.back());
     }
   }
   // The first segment is never preallocated.
   samples.erase(samples.begin(), samples.begin() + std::ssize(samples) / 4);
   print_percentiles("append and sync", std::move(samples));
   if (!roll_samples.empty()) {
-    print_percentiles("two syncs around a new segment", std::move(roll_samples));
+    print_percentiles("append to a new segment", std::move(roll_samples));
   }
 }
 

@@ -35,9 +35,9 @@ class CrashScenario {
   explicit CrashScenario(std::uint64_t seed)
       : random_(seed),
         file_system_(seed + 1),
-        options_{.segment_size = random_.draw_between(100, 6000)} {}
+        options_{.segment_size = random_.draw_between(100, 12000),
+                 .preallocation_size = random_.draw_percent(20) ? 0 : random_.draw_below(4000)} {}
 
-  void enable_recycling() { is_recycling_enabled_ = true; }
   void defer_syncs() { file_system_.defer_syncs(); }
 
   // Returns the first violated expectation, or an empty string.
@@ -50,9 +50,6 @@ class CrashScenario {
       }
       if (auto log = Log::open(file_system_, options_); log.ok()) {
         check_recovery(**log);
-        if (is_recycling_enabled_) {
-          (*log)->enable_recycling(random_.draw_bits() | 1U);
-        }
         for (int step = 0; step < 60 && violation_.empty() && run_operation(**log); ++step) {
           check_contents(**log, history_.batches.size());
         }
@@ -76,6 +73,13 @@ class CrashScenario {
   void check_recovery(const Log& log) {
     const LogRecovery& recovery = log.get_recovery();
     expect(recovery.metadata == metadata_ || recovery.metadata == pending_metadata_, "metadata");
+    if (const auto unchanged = std::exchange(unchanged_history_, std::nullopt)) {
+      if (log.get_state().last_position == unchanged->get_position(unchanged->batches.size())) {
+        history_ = *unchanged;
+      } else {
+        expect(recovery.metadata == pending_metadata_, "entries changed before the metadata");
+      }
+    }
     metadata_ = pending_metadata_ = recovery.metadata;
     expect(recovery.condition == (metadata_.empty() ? LogCondition::empty : LogCondition::intact),
            "condition: " + recovery.description);
@@ -99,7 +103,7 @@ class CrashScenario {
     const auto batches = read_all_batches(log, random_.draw_below(3000));
     expect(state.last_position == history_.get_position(batch_count), "last_position");
     expect(evicted_count && batches.ok() && *evicted_count + batches->size() == batch_count,
-           "retained range");
+           "retained range: " + batches.status().ToString());
     if (!violation_.empty()) {
       return;
     }
@@ -123,16 +127,8 @@ class CrashScenario {
   // Returns false after an I/O error.
   bool run_operation(Log& log) {
     const std::uint64_t choice = random_.draw_below(100);
-    if (choice < 45) {
-      return append_batches(log);
-    }
-    if (choice < 70) {
-      const bool is_synced = log.sync().ok();
-      history_.durable_count = is_synced ? history_.batches.size() : history_.durable_count;
-      return is_synced;
-    }
     if (choice < 78) {
-      return truncate_log(log);
+      return write_change(log);
     }
     if (choice < 90) {
       const LogPosition base_position = log.get_base_position();
@@ -145,7 +141,7 @@ class CrashScenario {
       return is_evicted;
     }
     if (choice < 98) {
-      pending_metadata_ = fmt::format("{:{}}", random_.draw_bits(), random_.draw_between(1, 1500));
+      draw_pending_metadata();
       const bool is_written = log.write_metadata(pending_metadata_).ok();
       metadata_ = is_written ? pending_metadata_ : metadata_;
       return is_written;
@@ -158,8 +154,11 @@ class CrashScenario {
     return true;
   }
 
-  bool append_batches(Log& log) {
-    const std::size_t old_count = history_.batches.size();
+  void draw_pending_metadata() {
+    pending_metadata_ = fmt::format("{:{}}", random_.draw_bits(), random_.draw_between(1, 1500));
+  }
+
+  void draw_batches() {
     for (std::uint64_t count = random_.draw_between(1, 4); count > 0; --count) {
       const bool is_view = random_.draw_percent(10);
       epoch_ += is_view ? random_.draw_below(2) : 0;
@@ -172,18 +171,38 @@ class CrashScenario {
                       is_uniform ? 470 : random_.draw_between(1, 900)),
           is_view ? BatchKind::view : BatchKind::data));
     }
-    return log.append(std::span(history_.batches).subspan(old_count)).ok();
   }
 
-  bool truncate_log(Log& log) {
-    const std::size_t count = random_.draw_between(*history_.find_count(log.get_base_position()),
-                                                   history_.batches.size());
-    history_.durable_count = std::min(history_.durable_count, count);
-    if (!log.truncate_after(history_.get_position(count).sequence_number).ok()) {
+  // Any combination of metadata, a truncation and batches.
+  bool write_change(Log& log) {
+    LogChange change;
+    unchanged_history_ = history_;
+    if (!metadata_.empty() && random_.draw_percent(25)) {
+      draw_pending_metadata();
+      change.metadata = pending_metadata_;
+    }
+    if (random_.draw_percent(15)) {
+      const std::size_t size = history_.batches.size();
+      const std::size_t max_count = size - *history_.find_count(log.get_base_position());
+      history_.durable_count =
+          size -
+          std::min(max_count, random_.draw_between(0, random_.draw_percent(50) ? 3 : max_count));
+      history_.batches.resize(history_.durable_count);
+      change.truncation_sequence_number =
+          history_.get_position(history_.durable_count).sequence_number;
+    }
+    if (random_.draw_percent(80)) {
+      // As in the protocol, other entries at the truncated positions have another epoch.
+      epoch_ += change.truncation_sequence_number ? 1 : 0;
+      draw_batches();
+    }
+    change.batches = std::span(history_.batches).subspan(history_.durable_count);
+    if (!log.write(change).ok()) {
       return false;
     }
-    history_.batches.resize(count);
-    history_.durable_count = count;
+    metadata_ = pending_metadata_;
+    history_.durable_count = history_.batches.size();
+    unchanged_history_.reset();
     return true;
   }
 
@@ -191,7 +210,8 @@ class CrashScenario {
   SimulatedFileSystem file_system_;
   LogOptions options_;
   History history_;
-  bool is_recycling_enabled_ = false;
+  // As it was before a write that failed.
+  std::optional<History> unchanged_history_;
   std::uint64_t epoch_ = 1;
   std::string metadata_;
   std::string pending_metadata_;
@@ -200,20 +220,12 @@ class CrashScenario {
 };
 
 TEST(LogCrashTest, RecoversEverythingSynced) {
-  for (std::uint64_t seed = 0; seed < 2000; ++seed) {
+  for (std::uint64_t seed = 0; seed < 3000; ++seed) {
     const std::string context = fmt::format("seed={}", seed);
     set_assertion_context(context);
     ASSERT_EQ(CrashScenario(seed).run(), "") << context;
   }
   set_assertion_context("");
-}
-
-TEST(LogCrashTest, RecoversEverythingSyncedFromRecycledSegments) {
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    CrashScenario scenario(seed);
-    scenario.enable_recycling();
-    ASSERT_EQ(scenario.run(), "") << "seed=" << seed;
-  }
 }
 
 TEST(LogCrashTest, ModelDetectsDeferredSyncs) {

@@ -7,6 +7,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "common/framed_record.h"
 #include "common/removed_files.h"
 #include "log_test_support.h"
 #include "simulated_file_system.h"
@@ -22,8 +23,14 @@ void append_entries(Log& log, std::uint64_t batch_count, std::size_t payload_siz
                                    std::string(payload_size, 'x'));
     ASSERT_TRUE(log.append({&batch, 1}).ok());
   }
-  ASSERT_TRUE(log.sync().ok());
 }
+
+// A header takes two sectors, and a write of one batch of 1,000 bytes takes three.
+constexpr std::size_t get_frame_offset(std::size_t batch_index) {
+  return 1024 + batch_index * 1536;
+}
+
+constexpr const char* active_name = "000000000004.segment";
 
 // Four segments of 10, 10, 10 and 5 batches, each of two entries.
 class LogTest : public testing::Test {
@@ -35,7 +42,7 @@ class LogTest : public testing::Test {
   }
 
   const LogRecovery& reopen_log() {
-    log = Log::open(file_system, {.segment_size = 10500}).value();
+    log = Log::open(file_system, {.segment_size = get_frame_offset(10) + 512}).value();
     return log->get_recovery();
   }
   void flip_byte(const std::string& name, std::size_t offset) {
@@ -79,19 +86,14 @@ TEST_F(LogTest, EarlierContentsOfARecycledSegmentCannotContinueTheLog) {
     return file_system.open_file(name, OpenMode::existing).value()->get_identity().value();
   };
   const std::uint64_t evicted_identity = get_identity("000000000001.segment");
-  log->enable_recycling(1);
   ASSERT_TRUE(log->evict(0, {21}).ok());
-  append_entries(*log, 6, 1000);
-  const char* name = "000000000005.segment";
-  ASSERT_EQ(get_identity(name), evicted_identity);
-
-  std::string contents = file_system.copy_contents().at(name);
-  const std::size_t end_offset = contents.find(std::string(1000, 'x')) + 1000;
-  contents.insert(end_offset, make_batch(1, 83, 1, "a row's bytes").get_bytes().get_view());
-  file_system.overwrite_file(name, contents);
+  // The file's earlier batches have exactly the positions that would follow.
+  ASSERT_TRUE(log->reset({}).ok());
+  append_entries(*log, 1, 1000);
+  ASSERT_EQ(get_identity("000000000005.segment"), evicted_identity);
   EXPECT_EQ(reopen_log().condition, LogCondition::intact);
-  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 82U);
-  EXPECT_EQ(read_all_batches(*log, 4096).value().size(), 31U);
+  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 2U);
+  EXPECT_EQ(read_all_batches(*log, 4096).value().size(), 1U);
 }
 
 TEST_F(LogTest, ReadErrorsAreDistinct) {
@@ -101,12 +103,13 @@ TEST_F(LogTest, ReadErrorsAreDistinct) {
   EXPECT_EQ(log->read(SequenceNumber{21}, 3500)->size(), 3 * 1042U);
   EXPECT_TRUE(absl::IsInvalidArgument(log->read(SequenceNumber{22}, 1).status()));
   EXPECT_TRUE(absl::IsOutOfRange(log->read(SequenceNumber{71}, 1).status()));
-  flip_byte("000000000002.segment", 2000);
+  flip_byte("000000000002.segment", get_frame_offset(1) + 100);
   EXPECT_EQ(log->read(SequenceNumber{21}, 3500)->size(), 1042U);
   const absl::Status status = log->read(SequenceNumber{23}, 3500).status();
   EXPECT_TRUE(absl::IsDataLoss(status));
   EXPECT_THAT(std::string(status.message()), HasSubstr("000000000002.segment"));
   ASSERT_TRUE(file_system.remove_file("000000000003.segment").ok());
+  EXPECT_TRUE(absl::IsDataLoss(log->check_paths(3)));
   EXPECT_TRUE(absl::IsDataLoss(log->read(SequenceNumber{41}, 1).status()));
 }
 
@@ -128,9 +131,9 @@ TEST_F(LogTest, TimestampIsThatOfTheContainingBatch) {
 }
 
 TEST_F(LogTest, EvictionStopsAtRetentionSize) {
-  ASSERT_TRUE(log->evict(20000, SequenceNumber{71}).ok());
+  ASSERT_TRUE(log->evict(30000, SequenceNumber{71}).ok());
   EXPECT_EQ(log->get_base_position().sequence_number.value, 40U);
-  EXPECT_LE(log->get_size(), 20000U);
+  EXPECT_LE(log->get_size(), 30000U);
 }
 
 TEST(RemovedFilesTest, FreesInStepsAndBoundsTheBacklog) {
@@ -153,12 +156,12 @@ TEST(RemovedFilesTest, FreesInStepsAndBoundsTheBacklog) {
 }
 
 TEST_F(LogTest, CorruptLastSyncedBatchIsDamage) {
-  flip_byte("000000000004.segment", 5500);
+  flip_byte("000000000004.segment", get_frame_offset(4) + 700);
   expect_damage("000000000004.segment", 0, 68);
 }
 
 TEST_F(LogTest, TruncatedActiveSegmentIsDamage) {
-  truncate_file("000000000004.segment", 2000);
+  truncate_file("000000000004.segment", get_frame_offset(1) + 100);
   expect_damage("000000000004.segment", 0, 62);
 }
 
@@ -173,7 +176,7 @@ TEST_F(LogTest, TruncatedClosedSegmentIsDamage) {
 }
 
 TEST_F(LogTest, ArchiveKeepsTheEntriesBeforeAGap) {
-  truncate_file("000000000002.segment", 5000);
+  truncate_file("000000000002.segment", get_frame_offset(4) + 700);
   ASSERT_TRUE(file_system.remove_file("000000000003.segment").ok());
   ASSERT_TRUE(file_system.remove_file("manifest-a").ok());
   for (const AccessMode mode : {AccessMode::read_only, AccessMode::read_write}) {
@@ -187,10 +190,91 @@ TEST_F(LogTest, ArchiveKeepsTheEntriesBeforeAGap) {
   }
 }
 
-TEST_F(LogTest, TruncationIntoCorruptSegmentIsRepairedByReopening) {
-  flip_byte("000000000002.segment", 2000);
-  EXPECT_TRUE(absl::IsDataLoss(log->truncate_after(SequenceNumber{30})));
-  expect_damage("000000000002.segment", 0, 22);
+TEST_F(LogTest, TruncationIntoCorruptSegmentKeepsTheDamageVisibleUntilItIsRemoved) {
+  flip_byte("000000000002.segment", get_frame_offset(1) + 100);
+  ASSERT_TRUE(log->truncate_after(SequenceNumber{30}).ok());
+  reopen_log();
+  EXPECT_TRUE(absl::IsDataLoss(read_all_batches(*log, 4096).status()));
+  ASSERT_TRUE(log->truncate_after(SequenceNumber{22}).ok());
+  append_entries(*log, 2, 1000);
+  reopen_log();
+  EXPECT_EQ(read_all_batches(*log, 4096).value().size(), 13U);
+}
+
+TEST_F(LogTest, EveryDamageToTheLastWriteIsReportedAfterAPowerLoss) {
+  file_system.lose_power();
+  const auto files = file_system.copy_contents();
+  const std::string& original = files.at(active_name);
+  for (std::size_t offset = get_frame_offset(4); offset < get_frame_offset(5); ++offset) {
+    std::string flipped = original;
+    flipped[offset] ^= 1;
+    const std::string truncated = original.substr(0, offset);
+    std::string zeroed = original.substr(0, offset / 512 * 512);
+    zeroed.resize(original.size());
+    for (const std::string& contents : {flipped, truncated, zeroed}) {
+      file_system.roll_back_contents(files);
+      file_system.overwrite_file(active_name, contents);
+      ASSERT_EQ(reopen_log().condition, LogCondition::damaged) << offset;
+    }
+  }
+}
+
+TEST_F(LogTest, OldSectorsAreATornTailOnlyInTheLastWrite) {
+  const std::string old_contents = file_system.copy_contents().at(active_name);
+  for (const LogCondition expected : {LogCondition::intact, LogCondition::damaged}) {
+    append_entries(*log, 1, 1000);
+    const auto files = file_system.copy_contents();
+    for (unsigned sector_mask = 1; sector_mask < 8; ++sector_mask) {
+      std::string contents = files.at(active_name);
+      for (std::size_t index = 0; index < 3; ++index) {
+        const std::size_t offset = get_frame_offset(5) + 512 * index;
+        if ((sector_mask >> index & 1U) != 0) {
+          contents.replace(offset, 512, old_contents, offset, 512);
+        }
+      }
+      file_system.overwrite_file(active_name, contents);
+      EXPECT_EQ(reopen_log().condition, expected) << sector_mask;
+      EXPECT_EQ(log->get_state().last_position.sequence_number.value, 70U);
+      file_system.roll_back_contents(files);
+    }
+    reopen_log();
+  }
+}
+
+TEST_F(LogTest, SectorAtAnotherOffsetIsDamage) {
+  std::string contents = file_system.copy_contents().at(active_name);
+  contents.replace(get_frame_offset(4), 512, contents.substr(get_frame_offset(6), 512));
+  file_system.overwrite_file(active_name, contents);
+  expect_damage(active_name, 0, 68);
+}
+
+TEST_F(LogTest, MetadataTruncationBatchesAndStablePositionTakeOneSync) {
+  const std::uint64_t sync_count = file_system.get_sync_count();
+  const LogPosition stable_position{Epoch{1}, SequenceNumber{64}};
+  ASSERT_TRUE(log->record_stable_position(stable_position, false).ok());
+  const std::string copy_name = log->save_entries_after({66}).value().substr(std::strlen("log/"));
+  const Batch batch = make_batch(2, 67, 1, "opening entry");
+  ASSERT_TRUE(log->write({"new promise", SequenceNumber{66}, {&batch, 1}}).ok());
+  EXPECT_EQ(file_system.get_sync_count(), sync_count + 1);
+  const auto durable_files = file_system.copy_durable_contents();
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  EXPECT_EQ(file_system.copy_durable_contents().at(copy_name).size(), 2 * 1042U);
+
+  file_system.roll_back_contents(durable_files);
+  EXPECT_EQ(reopen_log().metadata, "new promise");
+  EXPECT_EQ(log->get_recovery().stable_position, stable_position);
+  EXPECT_EQ(log->get_state().last_position, batch.get_last_position());
+}
+
+TEST_F(LogTest, TruncationsSurviveTheLossOfBothManifests) {
+  for (const std::uint64_t last_kept : {64U, 30U}) {
+    ASSERT_TRUE(log->truncate_after({last_kept}).ok());
+    append_entries(*log, 40, 10);
+    truncate_file("manifest-a", 0);
+    truncate_file("manifest-b", 0);
+    expect_damage("manifest-b", 0, last_kept + 80);
+    EXPECT_EQ(log->read({last_kept + 1}, 1)->size(), Batch::header_size + 10);
+  }
 }
 
 TEST_F(LogTest, TruncationBeforeASegmentDoesNotReadItsDamagedHeader) {
@@ -216,7 +300,7 @@ TEST_F(LogTest, LossOfOneManifestIsRepaired) {
 }
 
 TEST_F(LogTest, DamageIsReportedAfterCrashDuringRepair) {
-  flip_byte("000000000004.segment", 2000);
+  flip_byte("000000000004.segment", get_frame_offset(1) + 100);
   for (std::uint64_t operation_count = 0; operation_count < 20; ++operation_count) {
     file_system.fail_after(operation_count);
     Log::open(file_system).IgnoreError();
@@ -228,17 +312,16 @@ TEST_F(LogTest, DamageIsReportedAfterCrashDuringRepair) {
 
 TEST_F(LogTest, FailedSyncFailsLaterWrites) {
   const Batch batch = make_batch(1, 71, 1, "payload");
-  ASSERT_TRUE(log->append({&batch, 1}).ok());
-  file_system.fail_after(0);
-  EXPECT_FALSE(log->sync().ok());
+  file_system.fail_after(1);
+  EXPECT_FALSE(log->append({&batch, 1}).ok());
   file_system.clear_failure();
-  EXPECT_FALSE(log->sync().ok());
+  EXPECT_FALSE(log->append({&batch, 1}).ok());
   EXPECT_FALSE(log->write_metadata("later").ok());
 }
 
 TEST_F(LogTest, FullDiskIsResourceExhausted) {
   file_system.set_capacity(file_system.get_used_bytes() + 10);
-  const Batch batch = make_batch(1, 71, 1, "payload");
+  const Batch batch = make_batch(1, 71, 1, std::string(20000, 'x'));
   EXPECT_TRUE(absl::IsResourceExhausted(log->append({&batch, 1})));
   EXPECT_EQ(reopen_log().condition, LogCondition::intact);
   EXPECT_TRUE(log->evict(0, SequenceNumber{71}).ok());
@@ -249,12 +332,23 @@ TEST_F(LogTest, OpenReadsOnlyManifestAndActiveSegment) {
   append_entries(*log, 2000, 1000);
   const std::uint64_t read_bytes = file_system.get_read_bytes();
   reopen_log();
-  EXPECT_LT(file_system.get_read_bytes() - read_bytes, 20000U);
+  EXPECT_LT(file_system.get_read_bytes() - read_bytes, 2 * get_frame_offset(10));
+}
+
+TEST(LogSyncTest, OnlyAWriteBeyondThePreallocationTakesASecondSync) {
+  SimulatedFileSystem file_system(1);
+  const auto log = Log::open(file_system, {.preallocation_size = 8192}).value();
+  for (std::size_t index = 1; index <= 200; ++index) {
+    const bool is_large = index % 50 == 0;
+    const std::uint64_t sync_count = file_system.get_sync_count();
+    append_entries(*log, 1, is_large ? 20000 : 39 * index);
+    ASSERT_EQ(file_system.get_sync_count() - sync_count, is_large ? 2U : 1U) << index;
+  }
 }
 
 TEST(LogIndexTest, SeekScansBoundedDistance) {
   SimulatedFileSystem file_system(1);
-  const LogOptions options{.segment_size = 4 << 20};
+  const LogOptions options{.segment_size = 6 << 20};
   append_entries(*Log::open(file_system, options).value(), 5000, 1000);
   const auto log = Log::open(file_system, options).value();
   ASSERT_TRUE(log->read(SequenceNumber{7001}, 1).ok());
@@ -264,6 +358,71 @@ TEST(LogIndexTest, SeekScansBoundedDistance) {
     EXPECT_EQ(batch->get_header().first_sequence_number.value, sequence_number);
     EXPECT_LT(file_system.get_read_bytes() - read_bytes, 400'000U);
   }
+}
+
+// Two segments of two batches each, as releases before 0.4.0 wrote them. The second is recycled.
+class UnframedLogTest : public testing::Test {
+ protected:
+  UnframedLogTest() {
+    std::string extents;
+    std::uint64_t previous_size = 0;
+    for (const std::uint64_t id : {1U, 2U}) {
+      const LogPosition base{Epoch{id - 1}, SequenceNumber{2 * id - 2}};
+      const std::vector<LogPosition> epoch_starts(id - 1, {Epoch{1}, SequenceNumber{1}});
+      const std::uint64_t mask = id == 2 ? 0x55 : 0;
+      std::string body =
+          frame_record(encode(id, id - 1, previous_size, base, epoch_starts, std::string()) +
+                           (mask != 0 ? encode(mask) : ""),
+                       id);
+      const std::uint64_t data_offset = 512 + body.size();
+      for (const std::uint64_t number : {2 * id - 1, 2 * id}) {
+        std::string bytes(make_batch(1, number, 1, "payload").get_bytes().get_view());
+        bytes[0] = static_cast<char>(bytes[0] ^ mask);
+        body += bytes;
+      }
+      previous_size = 512 + body.size();
+      extents += encode(id, base, data_offset, previous_size);
+      std::string marker = frame_record(encode(previous_size));
+      marker.resize(512);
+      files[fmt::format("{:012}.segment", id)] = marker + body + "a torn tail";
+    }
+    files["manifest-a"] = frame_record(
+        encode(1U, 0U, LogCondition::intact, std::string(), std::string("promise"), 3U, 2U) +
+        extents);
+  }
+
+  void expect_continued_log(LogCondition condition, std::size_t batch_count) {
+    SimulatedFileSystem file_system(1);
+    file_system.restore_contents(files);
+    for (std::uint64_t operation_count = 0; operation_count < 30; ++operation_count) {
+      file_system.fail_after(operation_count);
+      Log::open(file_system, {.segment_size = 4096}).IgnoreError();
+      file_system.lose_power();
+    }
+    file_system.clear_failure();
+    append_entries(*Log::open(file_system).value(), 1, 10);
+    const auto log = Log::open(file_system).value();
+    EXPECT_EQ(log->get_recovery().condition, condition);
+    EXPECT_EQ(log->get_recovery().metadata, files.contains("manifest-a") ? "promise" : "");
+    EXPECT_EQ(read_all_batches(*log, 4096).value().size(), batch_count + 1);
+  }
+
+  SimulatedFileSystem::Contents files;
+};
+
+TEST_F(UnframedLogTest, IsContinuedInAFramedSegment) {
+  expect_continued_log(LogCondition::copied, 4);
+}
+
+TEST_F(UnframedLogTest, CorruptLastBatchIsDamage) {
+  std::string& contents = files.at("000000000002.segment");
+  contents[contents.rfind("payload")] ^= 1;
+  expect_continued_log(LogCondition::damaged, 3);
+}
+
+TEST_F(UnframedLogTest, OpensWithoutManifest) {
+  files.erase("manifest-a");
+  expect_continued_log(LogCondition::damaged, 4);
 }
 
 class PosixLogTest : public testing::Test {
@@ -314,6 +473,27 @@ TEST_F(PosixLogTest, DetectsCopyButNotRename) {
   EXPECT_EQ(recover_condition("copy"), LogCondition::copied);
 }
 
+TEST_F(PosixLogTest, WriteToADeletedSegmentFails) {
+  const auto file_system = open_posix_file_system(directory).value();
+  const auto log = Log::open(*file_system).value();
+  std::filesystem::remove(directory / "000000000001.segment");
+  EXPECT_TRUE(absl::IsFailedPrecondition(log->append({{make_batch(1, 1, 1, "payload")}})));
+}
+
+TEST_F(PosixLogTest, PathCheckDetectsAReplacedFileOrDirectory) {
+  const auto file_system = open_posix_file_system(directory / "log").value();
+  const auto log = Log::open(*file_system).value();
+  for (const char* name : {"log", "log/manifest-a", "log/manifest-b", "log/000000000001.segment"}) {
+    EXPECT_TRUE(log->check_paths().ok());
+    std::filesystem::rename(directory / name, directory / "moved");
+    EXPECT_TRUE(absl::IsFailedPrecondition(log->check_paths())) << name;
+    std::filesystem::copy(directory / "moved", directory / name);
+    EXPECT_TRUE(absl::IsFailedPrecondition(log->check_paths())) << name;
+    std::filesystem::remove_all(directory / name);
+    std::filesystem::rename(directory / "moved", directory / name);
+  }
+}
+
 TEST_F(PosixLogTest, ReadsAndEvictsConcurrentlyWithWriter) {
   const auto file_system = open_posix_file_system(directory).value();
   const auto log = Log::open(*file_system, {.segment_size = 20000}).value();
@@ -321,6 +501,7 @@ TEST_F(PosixLogTest, ReadsAndEvictsConcurrentlyWithWriter) {
   std::jthread evictor([&](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       EXPECT_TRUE(log->evict(50000, SequenceNumber{first_required}).ok());
+      EXPECT_TRUE(log->check_paths(4).ok());
     }
   });
   std::jthread reader([&](const std::stop_token& stop_token) {

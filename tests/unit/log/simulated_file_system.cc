@@ -47,6 +47,7 @@ class SimulatedFileSystem::SimulatedFile final : public File {
   }
 
   absl::Status sync() override {
+    ++owner_.sync_count_;
     absl::Status status = owner_.begin_modification();
     if (!status.ok()) {
       return status;
@@ -188,6 +189,7 @@ absl::Status SimulatedFileSystem::remove_file(std::string_view name) {
 }
 
 absl::Status SimulatedFileSystem::sync_directory() {
+  ++sync_count_;
   absl::Status status = begin_modification();
   if (status.ok()) {
     for (const DirectoryOperation& operation : std::exchange(unsynced_operations_, {})) {

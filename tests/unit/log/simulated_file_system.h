@@ -41,6 +41,8 @@ class SimulatedFileSystem final : public FileSystem {
   void set_capacity(std::uint64_t capacity) { capacity_ = capacity; }
   [[nodiscard]] std::uint64_t get_used_bytes() const;
   [[nodiscard]] std::uint64_t get_read_bytes() const { return read_bytes_; }
+  // Of files and of the directory.
+  [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }
   // A planted bug: sync() reports success and makes nothing durable until the next sync().
   void defer_syncs() { defers_syncs_ = true; }
 
@@ -77,6 +79,7 @@ class SimulatedFileSystem final : public FileSystem {
   bool defers_syncs_ = false;
   std::uint64_t capacity_ = std::uint64_t{1} << 40U;
   std::uint64_t read_bytes_ = 0;
+  std::uint64_t sync_count_ = 0;
 };
 
 }  // namespace quorate::simulation
