@@ -88,6 +88,25 @@ void measure_execution(benchmark::State& state, const char* text) {
   }
 }
 
+// Bind, Execute and Sync of a prepared statement, with its commit.
+void measure_session(benchmark::State& state, const char* text) {
+  Environment environment;
+  environment.transaction.reset();
+  TestClient client(environment.database);
+  Session& session = client.get_session();
+  session.prepare_statement("measured", text, {});
+  const bool needs_new_key = std::string_view(text).starts_with("INSERT");
+  for (std::int64_t iteration = 0; state.KeepRunning(); ++iteration) {
+    const std::string key = std::to_string(needs_new_key ? iteration : iteration % parcel_count);
+    std::ignore = session.begin_message();
+    session.bind_portal({.statement_name = "measured",
+                         .parameters = std::array{std::optional<std::string_view>(key)}});
+    session.execute_portal("", 0);
+    session.commit_implicit_transaction();
+    std::ignore = client.finish_request();
+  }
+}
+
 }  // namespace
 }  // namespace quorate::sql
 
@@ -95,7 +114,7 @@ int main(int argc, char** argv) {
   using namespace quorate::sql;
   for (const auto& [stage, measure] :
        {std::pair("parse", &measure_parsing), std::pair("plan", &measure_planning),
-        std::pair("execute", &measure_execution)}) {
+        std::pair("execute", &measure_execution), std::pair("session", &measure_session)}) {
     for (const auto& [name, text] : statements) {
       benchmark::RegisterBenchmark(fmt::format("{}/{}", stage, name).c_str(), measure, text);
     }

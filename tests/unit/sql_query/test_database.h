@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/strings/str_join.h>
@@ -63,17 +64,21 @@ class TestClient : private ClientChannel {
       session_.commit_implicit_transaction();
     });
   }
+  // For single messages, after which finish_request() returns their result.
+  [[nodiscard]] Session& get_session() { return session_; }
+  QueryResult finish_request() {
+    std::ignore = session_.finish_request();
+    return std::exchange(result_, {});
+  }
 
  private:
   QueryResult run_request(const auto& send_messages) {
-    result_ = {};
     try {
       send_messages();
     } catch (...) {
       session_.report_current_exception();
     }
-    std::ignore = session_.finish_request();
-    return std::move(result_);
+    return finish_request();
   }
 
   void send_parameter_description(std::span<const Type> parameter_types) override {
