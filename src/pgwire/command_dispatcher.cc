@@ -37,21 +37,6 @@ std::string_view read_name(FieldReader& fields) {
   return sql::truncate_name(name);
 }
 
-// Call it from a catch block.
-bool restart_after_conflict(sql::Session& session) {
-  try {
-    throw;
-  } catch (const ConflictError& conflict) {
-    if (!session.can_restart()) {
-      return false;
-    }
-    session.restart_transaction(conflict);
-    return true;
-  } catch (...) {
-    return false;
-  }
-}
-
 }  // namespace
 
 bool CommandDispatcher::handle_message(const Message& message) {
@@ -64,14 +49,14 @@ bool CommandDispatcher::handle_message(const Message& message) {
   }
   if (!try_handle_message(message)) {
     do {
-      replay_messages();
+      handle_logged_messages();
     } while (!try_handle_message(message));
     session_.finish_restart();
   }
   return true;
 }
 
-void CommandDispatcher::replay_messages() {
+void CommandDispatcher::handle_logged_messages() {
   std::string messages = std::exchange(restart_log_, {});
   for (Decoder decoder{std::string_view(messages)}; !decoder.is_at_end();) {
     Message message{.type = decoder.read_fixed<char>()};
@@ -98,7 +83,7 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
     restart_log_.clear();
     is_restart_log_complete_ = true;
   } else if (!is_restart_log_complete_) {
-    session_.forbid_restart();
+    session_.discard_restart_point();
   }
   const bool ends_request = message.type == 'S' || message.type == 'Q' || message.type == 'F';
   is_between_requests_ = is_between_requests_ && (message.type == 'H' || message.type == 'C');
@@ -109,7 +94,7 @@ bool CommandDispatcher::try_handle_message(const Message& message) {
   } catch (const sql::ConnectionClosedError&) {
     throw;
   } catch (...) {
-    if (restart_after_conflict(session_)) {
+    if (session_.try_restart_transaction()) {
       if (session_.restarts_within_query()) {
         restart_log_.clear();
         is_restart_log_complete_ = true;

@@ -29,7 +29,7 @@ class CommandDispatcher {
   // Returns false if the session has restarted its transaction.
   [[nodiscard]] bool try_handle_message(const Message& message);
   // Handles the messages of restart_log_ again.
-  void replay_messages();
+  void handle_logged_messages();
   void log_message(const Message& message);
   void dispatch_message(const Message& message);
   void handle_parse(FieldReader& fields);

@@ -156,6 +156,16 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.commit_count);
   metrics.add_value("quorate_conflicts_total", "Certifications lost by this node's clients",
                     report.transactions.conflict_count);
+  metrics.add_value("quorate_revalidations_total", "Comparisons of reads with a later snapshot",
+                    report.transactions.revalidation_count);
+  metrics.add_value("quorate_snapshot_refreshes_total",
+                    "Moves of a running transaction to a later snapshot",
+                    report.transactions.refresh_count);
+  metrics.add_value("quorate_statement_retries_total", "Statements that this node ran again",
+                    report.engine.statement_retry_count);
+  metrics.add_value("quorate_transaction_retries_total",
+                    "Implicit transactions that this node ran again",
+                    report.engine.local_rerun_count);
   metrics.add_value("quorate_implicit_locks_total",
                     "Locks requested for transactions that kept losing",
                     report.transactions.implicit_lock_count);

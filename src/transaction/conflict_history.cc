@@ -24,6 +24,9 @@ void SharedConflictHistories::count_bounds(const ConflictHistory& history, int i
     get_bound_count(interval.begin) += increment;
     get_bound_count(interval.end) += increment;
   }
+  if (!history.cursor_table_key.empty()) {
+    get_bound_count(history.cursor_table_key) += increment;
+  }
 }
 
 ConflictHistory SharedConflictHistories::extract_history(HistoryList::iterator history) {
@@ -59,16 +62,30 @@ std::optional<ConflictHistory> SharedConflictHistories::take_history(KeyRange ra
   if (get_bound_count(range.begin) == 0 && (range.end.empty() || get_bound_count(range.end) == 0)) {
     return std::nullopt;
   }
+  return take_history_if([&](const ConflictHistory& history) {
+    return std::ranges::any_of(history.intervals, [&](const KeyInterval& interval) {
+      return interval.begin == range.begin || interval.end == range.end;
+    });
+  });
+}
+
+std::optional<ConflictHistory> SharedConflictHistories::take_cursor_history(
+    std::string_view table_key) {
+  if (get_bound_count(table_key) == 0) {
+    return std::nullopt;
+  }
+  return take_history_if(
+      [&](const ConflictHistory& history) { return history.cursor_table_key == table_key; });
+}
+
+std::optional<ConflictHistory> SharedConflictHistories::take_history_if(
+    absl::FunctionRef<bool(const ConflictHistory&)> is_match) {
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   const std::scoped_lock lock(mutex_);
   while (!histories_.empty() && histories_.front().is_expired(current_time)) {
     extract_history(histories_.begin());
   }
-  const auto found = std::ranges::find_if(histories_, [&](const ConflictHistory& copy) {
-    return std::ranges::any_of(copy.intervals, [&](const KeyInterval& interval) {
-      return interval.begin == range.begin || interval.end == range.end;
-    });
-  });
+  const auto found = std::ranges::find_if(histories_, is_match);
   return found == histories_.end() ? std::nullopt : std::optional(extract_history(found));
 }
 

@@ -7,8 +7,11 @@
 #include <list>
 #include <mutex>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
+
+#include <absl/functional/function_ref.h>
 
 #include "certification/key_interval_set.h"
 #include "common/time.h"
@@ -24,8 +27,9 @@ struct ConflictHistory {
   bool is_large = false;
   // The last conflict was on a key that the transaction had only read.
   bool has_read_conflict = false;
-  // An attempt had its lock, but kept its snapshot for an open cursor.
-  bool has_preserved_cursor = false;
+  // Set if an attempt had its lock, but a cursor pinned its snapshot: the first key of that
+  // cursor's table. A retry is then recognized by its cursor, and locks before it.
+  std::string cursor_table_key;
   // Of the last attempt, without its waits for locks.
   Duration attempt_duration{0};
   MonotonicTime abort_time;
@@ -47,6 +51,8 @@ class SharedConflictHistories {
   // Removes the oldest history with an interval that shares a bound with `range`: a scan that stops
   // early repeats only the bound at which it starts. Usually two atomic loads.
   [[nodiscard]] std::optional<ConflictHistory> take_history(KeyRange range);
+  // Removes the oldest history with that cursor_table_key.
+  [[nodiscard]] std::optional<ConflictHistory> take_cursor_history(std::string_view table_key);
 
  private:
   using HistoryList = std::list<ConflictHistory>;
@@ -54,6 +60,8 @@ class SharedConflictHistories {
   [[nodiscard]] std::atomic<int>& get_bound_count(std::string_view bound);
   void count_bounds(const ConflictHistory& history, int increment);
   ConflictHistory extract_history(HistoryList::iterator history);
+  [[nodiscard]] std::optional<ConflictHistory> take_history_if(
+      absl::FunctionRef<bool(const ConflictHistory&)> is_match);
 
   // By hash: how many bounds of the histories' intervals have it.
   std::array<std::atomic<int>, 4096> bound_counts_{};

@@ -30,14 +30,28 @@ void Cursor::State::record_passed_range() const {
   read_set->add(read);
 }
 
-void Cursor::State::open_rows(KeyRange range) {
-  rows = transaction->snapshot->scan(range, direction);
-  snapshot = transaction->snapshot;
-  if (auto written_rows = transaction->writes.scan(range, direction, write_position)) {
-    transaction->has_command_read_writes = true;
-    rows = make_overlay_iterator(std::move(written_rows), std::move(rows), direction,
-                                 transaction->get_write_expiry_time(visibility));
+Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
+  State& state = *state_;
+  state.locks.get_implicit_locks().observe_read(range, mode.intent);
+  auto cursor = std::make_unique<Cursor::State>();
+  cursor->direction = direction;
+  cursor->read_set = state.select_read_set(mode.intent);
+  if (cursor->read_set != nullptr) {
+    cursor->begin = range.begin;
+    cursor->end = range.end;
   }
+  cursor->has_view = state.get_view() != nullptr;
+  state.cursors.push_back(cursor.get());
+  cursor->transaction = &state;
+  cursor->snapshot = state.snapshot;
+  cursor->rows = cursor->snapshot->scan(range, direction);
+  if (auto written_rows =
+          state.writes.scan(range, direction, state.get_visible_position(mode.visibility))) {
+    state.has_statement_read_writes = true;
+    cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
+                                         direction, state.get_write_expiry_time(mode.visibility));
+  }
+  return Cursor(std::move(cursor));
 }
 
 Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -50,18 +64,6 @@ bool Cursor::next() {
   QUORATE_ASSERT(state.transaction != nullptr, "cursor is used after its transaction ended");
   if (state.is_started && state.current_row == nullptr) {
     return false;
-  }
-  // The advance has validated the passed range, so the cursor might as well have started there.
-  if (state.snapshot != state.transaction->snapshot && state.read_set != nullptr) [[unlikely]] {
-    KeyInterval remaining{state.begin, state.end};
-    if (const StoredRow* row = std::exchange(state.current_row, nullptr)) {
-      if (state.direction == ScanDirection::forward) {
-        remaining.begin.assign(row->key).push_back('\0');
-      } else {
-        remaining.end = row->key;
-      }
-    }
-    state.open_rows({remaining.begin, remaining.end});
   }
   state.is_started = true;
   RowVersion version;

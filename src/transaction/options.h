@@ -16,7 +16,7 @@ namespace quorate {
 
 class SessionLocks;
 
-enum class IsolationLevel : std::uint8_t { serializable, snapshot };
+enum class IsolationLevel : std::uint8_t { serializable, snapshot, read_committed };
 
 // Decides which concurrent commits make this transaction abort. One that writes the catalog
 // certifies its `plain` and `search` reads at every level.
@@ -49,11 +49,40 @@ struct ReadMode {
 // A point in the transaction's sequence of writes.
 struct WritePosition {
   std::uint32_t write_count = 0;
-  // Set in a savepoint: the traced commands before it. A command need not write.
-  std::uint32_t command_count = 0;
 };
 
-// What Transaction::confirm_reads() checks.
+struct ReadSetPosition {
+  // The offset is valid only while the set has this generation.
+  std::uint32_t generation = 0;
+  std::uint32_t offset = 0;
+};
+
+struct TracePosition {
+  std::uint32_t command_count = 0;
+  std::uint32_t offset = 0;
+};
+
+// A point to which a transaction can return. The default is its start.
+struct Savepoint {
+  WritePosition writes;
+  ReadSetPosition reads;
+  ReadSetPosition query_reads;
+  TracePosition trace;
+  std::uint64_t lock_position = 0;
+};
+
+// What Transaction::validate_reads() compares.
+enum class ReadScope : std::uint8_t {
+  // Schema objects and sequences.
+  catalog,
+  // Also at least the rows that the running statement depends on.
+  statement,
+  // All that the commit would certify, within the ConfirmationScope.
+  certified,
+  // Every read, at every isolation level.
+  all,
+};
+
 enum class ConfirmationScope : std::uint8_t {
   transaction,
   // Ignores the commands that the last one does not depend on, which a replay may yet repair.

@@ -7,7 +7,6 @@
 #include "common/assert.h"
 #include "common/removal_spill_scope.h"
 #include "runtime/fiber.h"
-#include "transaction/commit/revalidator.h"
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
@@ -21,8 +20,6 @@ namespace {
 constexpr std::size_t max_spilling_tree_size = std::size_t{16} << 20U;
 // Every point read tests each of them.
 constexpr std::size_t max_empty_range_count = 8;
-// Each compares all the reads of the transaction.
-constexpr std::uint32_t max_full_confirmation_count = 64;
 
 // A reference to a row that the snapshot has too does not depend on the command that updated it.
 void trace_own_write(Transaction::State& state, const BufferedWrite& write, ReadIntent intent) {
@@ -40,7 +37,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                             ReadMode mode) {
   if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
     trace_own_write(state, *write, mode.intent);
-    state.has_command_read_writes = true;
+    state.has_statement_read_writes = true;
     const StoredRow row = make_uncommitted_row(*write);
     if (value != nullptr) {
       value->assign(row.value);
@@ -124,30 +121,6 @@ void add_write(Transaction::State& state, Mutation mutation) {
   charge_writes(state);
 }
 
-void validate_after_barrier(Transaction::State& state,
-                            absl::FunctionRef<void(Revalidator&)> validate) {
-  // A forwarded transaction's outcome is certified and ordered even when it is an error.
-  if (state.is_replay) {
-    return;
-  }
-  const SequenceNumber barrier_sequence_number = state.wait_for_barrier();
-  state.record_cursor_ranges();
-  try {
-    ++state.services.counters.revalidation_count;
-    Revalidator revalidator(state, state.services.storage, *state.services.channel, state.client);
-    validate(revalidator);
-  } catch (ConflictError& conflict) {
-    conflict.barrier_sequence_number = barrier_sequence_number;
-    state.locks.get_implicit_locks().record_conflict(conflict);
-    throw;
-  }
-}
-
-void record_undone_write(Transaction::State& state) {
-  state.reads.record_undone_write();
-  state.query_reads.record_undone_write();
-}
-
 }  // namespace
 
 std::string get_prefix_end(std::string_view prefix) {
@@ -171,6 +144,8 @@ Transaction::State::State(TransactionServices& node_services,
 }
 
 Transaction::State::~State() {
+  QUORATE_ASSERT(!is_in_statement(), "a transaction is destroyed within a statement");
+  detach_views();
   for (Cursor::State* cursor : cursors) {
     cursor->transaction = nullptr;
     cursor->rows.reset();
@@ -182,14 +157,6 @@ void Transaction::State::record_cursor_ranges() {
   for (const Cursor::State* cursor : cursors) {
     cursor->record_passed_range();
   }
-}
-
-bool Transaction::State::has_open_cursor() const {
-  return std::ranges::any_of(cursors,
-                             [](const Cursor::State* cursor) {
-                               return !cursor->is_started || cursor->current_row != nullptr;
-                             }) ||
-         (client != nullptr && client->has_unread_cursor());
 }
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
@@ -216,23 +183,6 @@ bool Transaction::contains(std::string_view key, ReadMode mode) {
 SequenceNumber Transaction::read_committed_version(std::string_view key) {
   certify_key(key);
   return read_row(*state_->snapshot, key, nullptr).sequence_number;
-}
-
-Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode) {
-  state_->locks.get_implicit_locks().observe_read(range, mode.intent);
-  auto cursor = std::make_unique<Cursor::State>();
-  cursor->direction = direction;
-  cursor->read_set = state_->select_read_set(mode.intent);
-  if (cursor->read_set != nullptr) {
-    cursor->begin = range.begin;
-    cursor->end = range.end;
-  }
-  cursor->write_position = state_->get_visible_position(mode.visibility);
-  cursor->visibility = mode.visibility;
-  state_->cursors.push_back(cursor.get());
-  cursor->transaction = state_.get();
-  cursor->open_rows(range);
-  return Cursor(std::move(cursor));
 }
 
 Cursor Transaction::scan_prefix(std::string_view prefix, ScanDirection direction, ReadMode mode) {
@@ -297,7 +247,7 @@ void Transaction::put(std::string_view key, std::string_view value, WallTime exp
 void Transaction::remove(std::string_view key) {
   if ((state_->reads.has_write_expiry() || state_->query_reads.has_write_expiry()) &&
       has_written_key(key)) [[unlikely]] {
-    record_undone_write(*state_);
+    state_->record_undone_write();
   }
   add_write(*state_, {.kind = MutationKind::remove, .key = key});
 }
@@ -305,68 +255,28 @@ void Transaction::remove(std::string_view key) {
 void Transaction::discard_range(KeyRange range) {
   range.end = std::min(range.end, key_space_end);
   if (range.begin < range.end) {
-    record_undone_write(*state_);
+    state_->record_undone_write();
     add_write(*state_, {MutationKind::discard_range, range.begin, range.end});
   }
 }
 
-WritePosition Transaction::begin_statement() {
-  state_->reads.begin_statement();
-  state_->query_reads.begin_statement();
-  state_->locks.begin_statement();
-  return state_->statement_start = state_->restart_position = state_->writes.get_position();
-}
-
-void Transaction::resume_statement(WritePosition statement_start) {
-  state_->statement_start = statement_start;
+WritePosition Transaction::get_write_position() const {
+  return state_->writes.get_position();
 }
 
 bool Transaction::is_written_by_current_statement(std::string_view key,
                                                   std::optional<WritePosition> end) const {
   const auto* write = state_->writes.find(key, end.value_or(state_->writes.get_position()));
-  return write != nullptr && write->position >= state_->statement_start.write_count;
+  return write != nullptr &&
+         write->position >= state_->get_visible_position(Visibility::statement_start).write_count;
 }
 
 bool Transaction::has_written_key(std::string_view key) const {
   return state_->writes.find(key, state_->writes.get_position()) != nullptr;
 }
 
-WritePosition Transaction::create_savepoint() const {
-  return {state_->writes.get_position().write_count, state_->trace.get_last_command()};
-}
-
-void Transaction::roll_back_to(WritePosition savepoint) {
-  state_->writes.roll_back_to(savepoint);
-  state_->trace.roll_back_to(savepoint);
-  record_undone_write(*state_);
-  std::erase_if(state_->ttl_changes, [&](const State::UncommittedTtlChange& change) {
-    return change.position.write_count > savepoint.write_count;
-  });
-  if (state_->expiry_deferral_position.value_or(savepoint).write_count >= savepoint.write_count) {
-    state_->expiry_deferral_position.reset();
-  }
-}
-
 void Transaction::set_isolation_level(IsolationLevel level) {
   state_->isolation_level = level;
-}
-
-void Transaction::begin_command(bool is_for_write) {
-  state_->is_command_writing = state_->has_command_queried = false;
-  if (state_->confirmation_count >= max_full_confirmation_count) [[unlikely]] {
-    if (!state_->command_reads) {
-      state_->command_reads = std::make_unique<DetachedReadSet>();
-      state_->reads.set_copy(state_->command_reads->reads);
-    }
-    state_->command_reads->reads.clear();
-    state_->has_command_read_writes = false;
-  }
-  state_->locks.begin_command(is_for_write);
-}
-
-void Transaction::advance_past_own_commit(SequenceNumber entry) {
-  ignore_own_commit(entry);
-  std::ignore = state_->try_advance_snapshot(AdvancePoint::between_commands);
 }
 
 bool Transaction::has_used_range(KeyRange range) const {
@@ -398,9 +308,10 @@ void Transaction::end_traced_command(bool is_replayable) {
 
 void Transaction::require_certification() {
   require_primary(*state_);
-  state_->requires_certification = state_->is_command_writing = true;
+  state_->requires_certification = true;
+  state_->record_effect(Effect::write);
   // A query has called a function that writes. Its reads are not kept apart from earlier ones.
-  if (std::exchange(state_->has_command_queried, false)) [[unlikely]] {
+  if (std::exchange(state_->has_statement_queried, false)) [[unlikely]] {
     state_->reads.add_all(state_->query_reads);
     for (Cursor::State* cursor : state_->cursors) {
       cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
@@ -418,51 +329,6 @@ void Transaction::wait_for_barrier() {
 
 void Transaction::waive_certification() {
   state_->requires_certification = false;
-}
-
-void Transaction::confirm_reads() {
-  validate_after_barrier(*state_, [this](Revalidator& revalidator) {
-    if (state_->confirmation_scope == ConfirmationScope::last_command &&
-        state_->trace.is_enabled()) {
-      std::ignore = revalidator.validate_reads(state_->encode_last_command_dependencies());
-    } else {
-      revalidator.advance_snapshot();
-    }
-  });
-}
-
-void Transaction::confirm_command_reads() {
-  State& state = *state_;
-  if (!state.command_reads || state.has_command_read_writes || !state.is_command_writing) {
-    state.confirmation_count += state.command_reads ? 0 : 1;
-    confirm_reads();
-    return;
-  }
-  validate_after_barrier(state, [&state](const Revalidator& revalidator) {
-    std::string reads;
-    state.reads.append_untraced_reads(reads);
-    state.command_reads->reads.visit_recorded_reads(
-        [&reads](const CertifiedRead& read) { append_read(reads, read); });
-    std::ignore = revalidator.validate_reads(reads);
-  });
-}
-
-void Transaction::confirm_all_reads() {
-  validate_after_barrier(*state_, [this](Revalidator& revalidator) {
-    revalidator.advance_snapshot();
-    std::string reads;
-    state_->query_reads.visit_recorded_reads(
-        [&reads](const CertifiedRead& read) { append_read(reads, read); });
-    std::ignore = revalidator.validate_reads(reads);
-  });
-}
-
-void Transaction::confirm_catalog_reads() {
-  validate_after_barrier(*state_, [this](const Revalidator& revalidator) {
-    std::string reads;
-    state_->reads.append_untraced_reads(reads);
-    std::ignore = revalidator.validate_reads(reads);
-  });
 }
 
 CommitResult Transaction::commit(const CommitOptions& options) {
@@ -485,7 +351,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   add_fiber_working_set(&state.reads, sizeof(state.reads));
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
-  // A serializable transaction has such reads from TransactionLocks::read_before_grants().
+  // A serializable transaction has such reads from its cursors.
   if (state.writes.has_catalog_writes() ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);

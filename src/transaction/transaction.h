@@ -10,12 +10,14 @@
 #include <vector>
 
 #include "common/cluster_version.h"
+#include "common/effect_set.h"
 #include "common/identifiers.h"
 #include "common/mutation.h"
 #include "common/time.h"
 #include "storage/snapshot.h"
 #include "transaction/errors.h"
 #include "transaction/options.h"
+#include "transaction/statement/retry_policy.h"
 
 namespace quorate {
 
@@ -58,7 +60,7 @@ class Cursor {
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
 // subclasses of TransactionError. Those marked "Waits" suspend the calling fiber, or block the
 // thread if there is none; reads do so while they wait for the disk. Not thread-safe.
-// common/mutation.h defines valid keys.
+// common/mutation.h defines valid keys, and statement_frame.h what a statement sees.
 class Transaction {
  public:
   struct State;
@@ -124,30 +126,52 @@ class Transaction {
   // The commit conflicts unless it precedes `deadline`, or no written row has that deadline.
   void certify_deadline(WallTime deadline);
 
-  // Makes all earlier writes visible to Visibility::statement_start, and returns that position.
-  // TransactionLocks::restart_statement() undoes only what follows the last call.
-  WritePosition begin_statement();
-  // Returns to the visibility of an earlier statement, to continue a suspended portal.
-  void resume_statement(WritePosition statement_start);
+  [[nodiscard]] WritePosition get_write_position() const;
   // With `end`, only the writes before that position count.
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
   [[nodiscard]] bool has_written_key(std::string_view key) const;
 
-  [[nodiscard]] WritePosition create_savepoint() const;
-  // Undoes the later writes; WritePosition{} undoes all. Reads stay certified.
-  void roll_back_to(WritePosition savepoint);
+  [[nodiscard]] Savepoint create_savepoint();
+  // Undoes the later writes and releases the later locks. Reads stay certified.
+  void roll_back_to(const Savepoint& savepoint);
+  // Undoes the reads and writes of a statement whose frames and cursors have ended, and which has
+  // had no result. Its locks last until TransactionLocks::release_unused_locks().
+  void discard_statement(const Savepoint& start);
+
+  // Adds to the effects of every active frame.
+  void record_effect(Effect effect);
+  // Those of the outermost frame.
+  [[nodiscard]] EffectSet get_statement_effects() const;
+  // Whether the innermost frame has a view.
+  [[nodiscard]] bool is_in_query() const;
+  // Performs the recovery that the retry policy chooses, so it may wait or throw RetryRequest.
+  void request_retry(RetryReason reason);
+  // The same, but throws ConflictError if nothing can be retried.
+  [[noreturn]] void require_retry(RetryReason reason);
+
+  // Waits for a barrier, and throws ConflictError if a read is stale. Call it before reporting an
+  // error or a missing row to a write.
+  void validate_reads(ReadScope scope);
+  // Moves to this node's latest snapshot, on which the transaction might as well have started.
+  // Throws ConflictError if anything that it has read or written differs there. Returns false,
+  // without an effect, if a view pins the snapshot.
+  [[nodiscard]] bool refresh_snapshot();
+  // Call before each statement. Refreshes, if that shows it the commits of its locks' previous
+  // holders. If not, its reads are certified at every level.
+  void refresh_after_grants(bool is_for_write);
+  // The next two return whether the snapshot now includes every commit that was acknowledged before
+  // the statement. The first refreshes only if an earlier attempt has lost on a row that it read.
+  [[nodiscard]] bool refresh_after_lost_search();
+  [[nodiscard]] bool refresh_for_retry(RetryReason reason);
 
   // Precondition: no row has been read.
   void set_isolation_level(IsolationLevel level);
-  // Call before each command of the client, which may consist of several statements. It counts as
-  // one that only reads until require_certification(). After a lock, the snapshot may advance here.
-  void begin_command(bool is_for_write = false);
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.
   [[nodiscard]] CommandId begin_traced_command();
   void end_traced_command(bool is_replayable);
-  // Call when the command turns out to write or lock. At every level, commit() then certifies all
+  // Call when the statement turns out to write or lock. At every level, commit() then certifies all
   // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
   // primary component.
   void require_certification();
@@ -158,15 +182,6 @@ class Transaction {
   void waive_certification();
   // Waits until this node has applied every commit acknowledged so far. The snapshot stays.
   void wait_for_barrier();
-  // Waits. Call before reporting an error or a missing row to a write. Throws ConflictError if a
-  // certified read is stale, which makes that answer doubtful.
-  void confirm_reads();
-  // As confirm_reads(), but may ignore the rows that the current command does not depend on.
-  void confirm_command_reads();
-  // As confirm_reads(), for every read at every level, whatever the ConfirmationScope.
-  void confirm_all_reads();
-  // As confirm_reads(), but ignores the rows.
-  void confirm_catalog_reads();
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify and no lock to confirm. The transaction is
   // finished either way.
@@ -175,10 +190,6 @@ class Transaction {
   // Takes the place of commit() in a replay.
   [[nodiscard]] WriteSet make_write_set();
 
-  // Advances the snapshot past `entry`, which the caller has committed separately, and whose writes
-  // this transaction overwrites or does not depend on. Throws ConflictError if another commit has
-  // changed what it has read or written.
-  void advance_past_own_commit(SequenceNumber entry);
   // Whether it has read or written within `range`. True while any cursor exists.
   [[nodiscard]] bool has_used_range(KeyRange range) const;
   [[nodiscard]] TransactionLocks& get_locks();
@@ -202,6 +213,9 @@ class Transaction {
   [[nodiscard]] bool is_replay() const;
 
  private:
+  friend class ReadView;
+  friend class StatementFrame;
+
   std::unique_ptr<State> state_;
 };
 

@@ -1,8 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <string>
-#include <vector>
 
 #include "common/time.h"
 
@@ -26,10 +24,6 @@ class TransactionClient {
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
   // Another session may now be granted the lock. Called on any thread; must not block.
   virtual void handle_advisory_lock_loss() {}
-  // Whether a suspended query has yet to read its first row.
-  [[nodiscard]] virtual bool has_unread_cursor() const { return false; }
-  // The key prefixes of the tables that suspended queries may still read.
-  [[nodiscard]] virtual std::vector<std::string> list_cursor_table_prefixes() const { return {}; }
 };
 
 // `client` may be null. Precondition: no submission that could commit the transaction is undecided.

@@ -12,6 +12,7 @@
 
 #include "storage/expiry_history.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/statement_frame.h"
 #include "transaction/transaction.h"
 
 namespace quorate {
@@ -26,17 +27,25 @@ struct Transaction::State final : RunningTransaction {
     if (intent == ReadIntent::uncertified) {
       return nullptr;
     }
-    const bool may_skip =
-        intent == ReadIntent::search ||
-        (intent == ReadIntent::plain && !is_command_writing && !certifies_queries);
-    if (may_skip && isolation_level != IsolationLevel::serializable) {
-      has_command_queried = true;
+    const bool is_query = intent == ReadIntent::plain && is_plain_query();
+    // One snapshot is serializable without writes, and commit() certifies query_reads with them. So
+    // a lock that follows a cursor does not make the cursor's rows conflict.
+    if (isolation_level == IsolationLevel::serializable
+            ? is_query && get_view() != nullptr && get_view()->is_for_cursor_
+            : is_query || intent == ReadIntent::search) {
+      has_statement_queried = true;
       return &query_reads;
     }
     return &reads;
   }
+  // False if the statement writes, or reads under a lock whose previous holder it may not see.
+  [[nodiscard]] bool is_plain_query() const {
+    const EffectSet effects = get_statement_effects();
+    return !effects.contains(Effect::write) && !effects.contains(Effect::lock_grant) &&
+           !(get_view() != nullptr ? get_view()->lacks_grants_ : lacks_grants);
+  }
   [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
-    return visibility == Visibility::latest ? writes.get_position() : statement_start;
+    return visibility == Visibility::latest ? writes.get_position() : frame->write_position_;
   }
   // The time by which the transaction's own writes expire, for a read with `visibility`.
   [[nodiscard]] WallTime get_write_expiry_time(Visibility visibility) const {
@@ -50,9 +59,35 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
                                             ReadSet* read_set) const;
   void record_cursor_ranges() override;
-  [[nodiscard]] bool has_open_cursor() const override;
-  void detach_snapshot() override { empty_ranges.clear(); }
+  void record_undone_write() {
+    reads.record_undone_write();
+    query_reads.record_undone_write();
+  }
 
+  [[nodiscard]] bool is_in_statement() const { return frame != &root_frame; }
+  // That of the innermost frame, or null.
+  [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
+  [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
+  [[nodiscard]] bool is_view_in_frame(const ReadView& view) const;
+  [[nodiscard]] RetryState get_retry_state(RetryReason reason) const;
+  void record_effect(Effect effect) override;
+  Recovery request_retry(RetryReason reason) override;
+  // An outermost frame begins.
+  void begin_statement_reads();
+  void detach_views();
+
+  [[nodiscard]] bool is_snapshot_pinned() const;
+  // Throws ConflictError if anything that the transaction has read or written differs in `later`.
+  void compare_with_snapshot(const Snapshot& later);
+  void record_conflict(const ConflictError& conflict);
+  bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
+  bool refresh_snapshot() override { return move_to_snapshot(get_latest_snapshot()); }
+  void refresh_after_grants() override;
+
+  StatementFrame root_frame;
+  // The innermost one.
+  StatementFrame* frame = &root_frame;
+  absl::InlinedVector<ReadView*, 2> views;
   TransactionLocks locks;
   ConfirmationScope confirmation_scope;
   WriteMemoryCharge write_memory{services.write_memory};
@@ -68,39 +103,35 @@ struct Transaction::State final : RunningTransaction {
   // Where defer_expiry() took effect.
   std::optional<WritePosition> expiry_deferral_position;
   absl::InlinedVector<Cursor::State*, 4> cursors;
-  // The current command's certified reads, once the transaction has been confirmed often.
-  std::unique_ptr<DetachedReadSet> command_reads;
-  std::uint32_t confirmation_count = 0;
-  // The current command may have read a write, which depends on the reads of other commands.
-  bool has_command_read_writes = false;
-  bool is_command_writing = false;
+  // The running statement's certified reads, once the transaction has been validated often.
+  std::unique_ptr<DetachedReadSet> statement_reads;
+  std::uint32_t full_validation_count = 0;
+  // The running statement may have read a write, which depends on the reads of other statements.
+  bool has_statement_read_writes = false;
   // The last charge of `writes` to write_memory, or their spill, has failed.
   bool has_uncharged_writes = false;
-  // The current command has added to query_reads.
-  bool has_command_queried = false;
+  // The running statement has added to query_reads.
+  bool has_statement_queried = false;
   bool is_finished = false;
 };
 
 struct Cursor::State {
   ~State();
   void record_passed_range() const;
-  // Reads `range` in the transaction's current snapshot.
-  void open_rows(KeyRange range);
 
   // Null once the transaction is destroyed.
   Transaction::State* transaction = nullptr;
-  // That of `rows`. A cursor with a read_set follows the transaction's snapshot at its next row.
+  // That of `rows`.
   std::shared_ptr<const Snapshot> snapshot;
   std::unique_ptr<RowIterator> rows;
-  // The transaction's own writes that it sees.
-  WritePosition write_position;
-  Visibility visibility = Visibility::statement_start;
   ScanDirection direction = ScanDirection::forward;
   // The transaction's set that records the passed range, or null.
   ReadSet* read_set = nullptr;
   // Empty without a read_set.
   std::string begin;
   std::string end;
+  // Otherwise the cursor itself pins the snapshot.
+  bool has_view = false;
   bool is_started = false;
   // Null at the end.
   const StoredRow* current_row = nullptr;

@@ -40,7 +40,7 @@ void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {
 }
 
 void SchemaSession::defer_check(DeferredCheck check) {
-  check.write_position = context_.transaction->create_savepoint();
+  check.write_position = context_.transaction->get_write_position();
   deferred_checks_.push_back(std::move(check));
 }
 
@@ -57,7 +57,7 @@ void SchemaSession::run_deferred_checks(Oid table_oid) {
     if (!check.completion_position &&
         (check.child_table_oid == table_oid || check.parent_table_oid == table_oid)) {
       check.run_check(context_);
-      check.completion_position = context_.transaction->create_savepoint();
+      check.completion_position = context_.transaction->get_write_position();
     }
   }
 }
@@ -105,6 +105,8 @@ void SchemaSession::finish_rollback() {
 }
 
 void SchemaSession::finish_rollback_to(WritePosition savepoint) {
+  // Only a transaction's single statement has such tasks.
+  post_commit_tasks_.clear();
   std::erase_if(deferred_checks_, [&](const DeferredCheck& check) {
     return check.write_position.write_count > savepoint.write_count;
   });

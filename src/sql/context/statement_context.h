@@ -53,6 +53,7 @@ struct StatementContext {
   bool is_read_only = false;
   // The client sees the results before the commit.
   bool is_in_block = false;
+  // Set for a utility statement.
   bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.
   bool is_snapshot_current = false;
@@ -60,6 +61,8 @@ struct StatementContext {
   bool requires_primary = false;
   // The statement is an UPDATE or DELETE that also ran in the attempt that last lost a conflict.
   bool is_retried_search = false;
+  // SKIP LOCKED has found no row, and a cursor prevents a later snapshot.
+  bool certifies_skipping_search = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
   bool has_unconfirmed_answer = false;
   // Bytes that one statement may materialize.

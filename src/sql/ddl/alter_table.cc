@@ -172,6 +172,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   if (named == nullptr) {
     return;
   }
+  ddl.get_client().require_unused_relation(*named, "ALTER TABLE");
   SchemaSession::from_context(ddl.context).run_deferred_checks(named->oid);
 
   // A failed online validation undoes only its own subcommand.

@@ -13,6 +13,7 @@
 #include "sql/table/row_writer.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 namespace {
@@ -241,6 +242,7 @@ std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, Stateme
   for (const ResultColumn& column : plan->columns) {
     types.push_back(column.type);
   }
+  const QueryFrame frame(*context.transaction);
   Execution execution(plan, {}, context);
   client.begin_copy_out(types.size(), true);
   // Clients expect the header in the message of the first row.
@@ -275,6 +277,7 @@ std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
     names.push_back(column.name);
   }
   const std::vector<bool> forces_quotes = select_columns(options.force_quote, names);
+  const QueryFrame frame(*context.transaction);
   Execution execution(plan, {}, context);
 
   std::string line;
@@ -364,7 +367,6 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
                                          .source_text = source_text});
   }
   context.transaction->require_certification();
-  context.transaction->begin_statement();
   return CopyLoader(table, std::move(columns), options, context, client).load_rows(filter);
 }
 

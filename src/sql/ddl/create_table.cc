@@ -8,6 +8,7 @@
 #include "sql/planner/definition_text.h"
 #include "sql/table/row_writer.h"
 #include "sql/table/sequences.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 namespace {
@@ -264,6 +265,7 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
   const Relation& created = ddl.catalog.get_relation(table->oid);
   const std::shared_ptr<const WritePlan> write_plan = create_write_plan(created, ddl.context);
   RowWriter writer(*write_plan, ddl.context);
+  const QueryFrame frame(*ddl.context.transaction);
   Execution execution(plan, options.parameters, ddl.context);
   Row row(created.columns.size());
   while (execution.next()) {

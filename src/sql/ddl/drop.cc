@@ -58,6 +58,7 @@ void drop_named_index(DdlContext& ddl, ObjectDropper& dropper, Oid index_oid) {
     throw_required_by("index " + constraint->name,
                       fmt::format("constraint {} on table {}", constraint->name, table.name));
   }
+  ddl.get_client().require_unused_relation(table, "DROP INDEX");
   dropper.drop_index(table.oid, index_oid);
 }
 
@@ -145,6 +146,7 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
 
 void ObjectDropper::remove_relation(Oid relation_oid) {
   const Relation* relation = &ddl_.catalog.get_relation(relation_oid);
+  ddl_.get_client().require_unused_relation(*relation, "DROP TABLE");
   const std::string description = describe_relation(*relation);
   record_dropped_object(relation_oid, relation->name, description);
   for (const Index& index : relation->indexes) {

@@ -122,6 +122,7 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
                     "CREATE INDEX CONCURRENTLY cannot run inside a transaction block");
   }
   const Relation& table = ddl.resolve_owned_table(*statement.relation);
+  ddl.get_client().require_unused_relation(table, "CREATE INDEX");
   require_default_storage(statement.table_space, statement.access_method, "btree");
   if (statement.n_index_including_params > 0) {
     throw_unsupported("INCLUDE");

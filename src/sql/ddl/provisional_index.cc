@@ -92,12 +92,16 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   if (!entry) {
     return false;
   }
+  ddl.context.transaction->record_effect(Effect::separate_commit);
   // The build reads later snapshots than that entry, so its errors need no confirmation.
   ddl.context.is_snapshot_current = true;
   StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
   builder.context.role_oid = ddl.context.role_oid;
   run_online_change(builder.context, table.oid, index.oid, builder.memory.get());
-  ddl.context.transaction->advance_past_own_commit(entry);
+  // The block overwrites that entry's descriptors. A cursor may prevent the refresh, and the commit
+  // then compares the snapshots instead.
+  ddl.context.transaction->ignore_own_commit(entry);
+  std::ignore = ddl.context.transaction->refresh_snapshot();
   // The build has copied the committed deadlines.
   ddl.context.transaction->repeat_ttl_changes(
       make_storage_prefix(table.get_clustered_index().storage_id),

@@ -28,7 +28,7 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
 // truncate.cc
 // In a block, locks a table that is empty already. That is no schema change, so the blocks with
 // which pg_restore loads tables do not conflict. Returns false if truncate_tables() is needed.
-[[nodiscard]] bool try_truncate_empty_table(StatementContext& context,
+[[nodiscard]] bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
                                             const PgQuery__TruncateStmt& statement);
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
 

@@ -13,9 +13,11 @@ namespace {
 // A larger table has removed rows to reclaim, and they would slow the search for a live one.
 constexpr std::uint64_t max_empty_table_size = std::uint64_t{1} << 20U;
 
-void require_truncatable_table(const Relation& table, const StatementContext& context) {
+void require_truncatable_table(const Relation& table, const StatementContext& context,
+                               UtilityClient& client) {
   require_relation_kind(table, RelationKind::table);
   require_privilege(*context.catalog, context.role_oid, table, Privilege::truncate);
+  client.require_unused_relation(table, "TRUNCATE");
 }
 
 bool is_empty_table(Transaction& transaction, const Relation& table, ReadIntent intent) {
@@ -45,14 +47,15 @@ void require_complete_foreign_key(const StatementContext& context, const Relatio
 
 }  // namespace
 
-bool try_truncate_empty_table(StatementContext& context, const PgQuery__TruncateStmt& statement) {
+bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
+                              const PgQuery__TruncateStmt& statement) {
   if (!context.is_in_block || context.is_read_only || statement.n_relations != 1 ||
       statement.restart_seqs != 0) {
     return false;
   }
   const Relation& table = context.catalog->resolve_relation(
       get_name(*statement.relations[0]->range_var), context.search_path);
-  require_truncatable_table(table, context);
+  require_truncatable_table(table, context, client);
   Transaction& transaction = *context.transaction;
   if (!table.referencing_table_oids.empty() ||
       !is_empty_table(transaction, table, ReadIntent::uncertified)) {
@@ -67,7 +70,7 @@ bool try_truncate_empty_table(StatementContext& context, const PgQuery__Truncate
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
   std::vector<const Relation*> tables;
   const auto add_table = [&](const Relation& table) {
-    require_truncatable_table(table, ddl.context);
+    require_truncatable_table(table, ddl.context, ddl.get_client());
     if (std::ranges::count(tables, &table) == 0) {
       tables.push_back(&table);
     }

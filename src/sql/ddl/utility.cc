@@ -216,7 +216,7 @@ class StatementRunner {
         return run_ddl("DROP " + get_object_type_name(node.drop_stmt->remove_type), drop_objects,
                        *node.drop_stmt);
       case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
-        return try_truncate_empty_table(context_, *node.truncate_stmt)
+        return try_truncate_empty_table(context_, client_, *node.truncate_stmt)
                    ? "TRUNCATE TABLE"
                    : run_ddl("TRUNCATE TABLE", truncate_tables, *node.truncate_stmt);
       case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
@@ -275,7 +275,6 @@ class StatementRunner {
       throw_sql_error(SqlState::read_only_sql_transaction,
                       "cannot execute {} in a read-only transaction", tag);
     }
-    context_.transaction->begin_statement();
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
     translate_dependent_definitions(ddl);

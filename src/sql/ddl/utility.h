@@ -37,6 +37,17 @@ class UtilityClient {
   virtual void write_copy_data(std::string_view line) = 0;
   virtual void finish_copy_out() = 0;
 
+  // Whether a cursor or portal of the session reads the relation.
+  [[nodiscard]] virtual bool is_relation_in_use(Oid /*relation_oid*/) { return false; }
+  // Throws 55006 if so. `command_name` is that of a statement that would change its rows or layout.
+  void require_unused_relation(const Relation& relation, std::string_view command_name) {
+    if (relation.kind == RelationKind::table && is_relation_in_use(relation.oid)) {
+      throw_sql_error(SqlState::object_in_use,
+                      "cannot {} \"{}\" because it is being used by active queries in this session",
+                      command_name, relation.name);
+    }
+  }
+
   // Validates `command` and applies it to a Role::settings.
   virtual void edit_role_settings(std::map<std::string, std::string>& /*settings*/,
                                   const PgQuery__VariableSetStmt& /*command*/) {

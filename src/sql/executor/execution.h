@@ -15,13 +15,13 @@ class PlanInstance;
 
 // One run of a plan, as a stream of rows. Not thread-safe.
 //
-// Other statements of the transaction may run between calls of next(); the stream keeps seeing the
-// data as of its start. A writing plan calls Transaction::require_certification(), and completes
-// all its writes and constraint checks, in the first call of next(). After an exception, only
-// destruction is valid.
+// It reads through the view of the transaction's innermost StatementFrame, which the constructor
+// and next() need. Other statements may run between the calls. A writing plan calls
+// Transaction::require_certification(), and completes all its writes and constraint checks, in the
+// first call of next(). After an exception, only destruction is valid.
 class Execution {
  public:
-  // Checks privileges and context.is_read_only, and calls Transaction::begin_statement().
+  // Checks privileges and context.is_read_only.
   // Copies `parameters`, which have plan->parameter_types.
   // `context` and its transaction must stay valid for every call of next(), but not for
   // destruction.

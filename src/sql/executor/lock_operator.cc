@@ -57,13 +57,13 @@ class LockOperator final : public Operator {
         }
         if (!lock_next_batch()) {
           lock_remaining_rows();
-          throw StatementRestart();
+          get_transaction().require_retry(RetryReason::changed_rows);
         }
       }
       row_index = locked_indexes_[next_index_++];
     } while (is_outdated_by_own_write(row_index));
     if (!first_output_position_) {
-      first_output_position_ = get_transaction().create_savepoint();
+      first_output_position_ = get_transaction().get_write_position();
     }
     for (const std::vector<std::string>& keys : keys_) {
       // A read, unlike certify_key(), also records the row's expiry.

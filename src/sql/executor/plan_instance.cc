@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <ranges>
 
-#include "sql/catalog/schema_session.h"
+#include "common/assert.h"
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/expression/constant_folding.h"
 #include "sql/table/row_writer.h"
-#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -103,12 +102,12 @@ Operator& PlanInstance::create_operator(const PlanNode& node) {
 }
 
 void PlanInstance::start(std::span<const Value> parameters, StatementContext& context) {
+  QUORATE_ASSERT(context.transaction->is_in_query(), "an execution starts outside a query's frame");
   context_ = &context;
   frame.evaluation = context.evaluation;
   frame.let_value = nullptr;
   memory.open(context);
   std::ranges::copy(parameters, parameters_.begin());
-  statement_start_ = context.transaction->begin_statement();
   state_ = State::not_started;
   modified_row_count = returned_row_count_ = 0;
 }
@@ -122,12 +121,7 @@ bool PlanInstance::next() {
                                     ? is_writing_ || may_write_sequence
                                     : state_ == State::streaming && may_write_sequence;
   if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
-    // A cursor runs in a later command than start(), and must not undo the statements in between.
-    context_->transaction->begin_statement();
     context_->transaction->require_certification();
-  }
-  if (state_ == State::not_started || state_ == State::streaming) {
-    context_->transaction->resume_statement(statement_start_);
   }
   if (state_ == State::not_started) {
     for (const ExpressionPtr& part : body_.constant_parts) {
@@ -165,48 +159,23 @@ std::uint64_t PlanInstance::get_row_count() const {
                                                                : modified_row_count;
 }
 
-void PlanInstance::run_to_completion() {
-  Transaction& transaction = *context_->transaction;
-  TransactionLocks& locks = transaction.get_locks();
-  if (!target_slots.empty() && !context_->is_snapshot_current) {
-    context_->is_snapshot_current = locks.try_refresh_snapshot();
-  }
-  while (true) {
-    try {
-      run_once();
-      break;
-    } catch (const StatementRestart&) {
-      reset_operators();
-    }
-    const std::optional<SequenceNumber> catalog_version = transaction.get_catalog_version();
-    locks.restart_statement();
-    // The plan stays valid, because the restart has validated its look-ups.
-    if (transaction.get_catalog_version() != catalog_version) {
-      SchemaSession::from_context(*context_).refresh_catalog();
-    }
-    modified_row_count = 0;
-  }
-  locks.release_unused_locks();
-  confirm_answer_in_block();
-}
-
 void PlanInstance::confirm_answer_in_block() {
   if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false) &&
       !context_->is_snapshot_current) {
-    context_->transaction->confirm_command_reads();
+    context_->transaction->validate_reads(ReadScope::statement);
   }
 }
 
 void PlanInstance::require_current_snapshot() const {
-  if (!context_->is_snapshot_current) {
-    context_->transaction->wait_for_barrier();
-    context_->is_snapshot_current = true;
-    throw StatementRestart();
+  if (context_->certifies_skipping_search) {
+    context_->has_unconfirmed_answer = true;
+  } else if (!context_->is_snapshot_current) {
+    context_->transaction->require_retry(RetryReason::uncertified_search);
   }
 }
 
-void PlanInstance::run_once() {
-  // SKIP LOCKED may need this restart later, when setval has forbidden it.
+void PlanInstance::run_to_completion() {
+  // SKIP LOCKED may need this retry later, when setval has forbidden it.
   if (body_.has_setval_call && !skip_locked_slots.empty()) {
     require_current_snapshot();
   }
@@ -227,6 +196,7 @@ void PlanInstance::run_once() {
   for (RowWriter* writer : row_writers_) {
     writer->finish_statement();
   }
+  confirm_answer_in_block();
 }
 
 void PlanInstance::buffer_explanation() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <exception>
 #include <memory>
 #include <optional>
 #include <span>
@@ -31,10 +30,6 @@ struct NodeStatistics {
   std::chrono::nanoseconds elapsed_time{};
 };
 using PlanStatistics = absl::node_hash_map<const PlanNode*, NodeStatistics>;
-
-// Thrown by an operator whose rows have turned out to be stale. The plan then runs again on a later
-// snapshot. A plan that locks has returned no row by then.
-struct StatementRestart : std::exception {};
 
 // The operators and slots that run one plan, one execution at a time. Not thread-safe.
 class PlanInstance final : public ExecutionState {
@@ -74,7 +69,8 @@ class PlanInstance final : public ExecutionState {
   // Its foreign keys are checked when all of the statement's writes are done.
   void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
   [[nodiscard]] RowWriter& get_first_row_writer() const { return *row_writers_.front(); }
-  // Throws StatementRestart unless the snapshot includes every commit from before the statement.
+  // For a search with SKIP LOCKED. Retries the statement unless the snapshot includes every commit
+  // from before it, or the search is certified.
   void require_current_snapshot() const;
 
   Frame frame;
@@ -96,7 +92,6 @@ class PlanInstance final : public ExecutionState {
 
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
-  void run_once();
   void confirm_answer_in_block();
   void reset_operators();
   void buffer_explanation();
@@ -104,7 +99,6 @@ class PlanInstance final : public ExecutionState {
   const PlanBody& body_;
   bool is_writing_;
   StatementContext* context_ = nullptr;
-  WritePosition statement_start_;
   State state_ = State::not_started;
   std::vector<Value> slots_;
   std::vector<Value> parameters_;

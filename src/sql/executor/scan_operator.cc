@@ -6,6 +6,7 @@
 #include "sql/planner/optimizer.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/sequences.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -191,10 +192,11 @@ class IndexScanOperator final : public Operator {
   }
 
   [[nodiscard]] ReadIntent get_read_intent() const {
-    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0) {
+    const StatementContext& context = instance.get_context();
+    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
+        !context.certifies_skipping_search) {
       return ReadIntent::uncertified;
     }
-    const StatementContext& context = instance.get_context();
     if (context.is_retried_search && context.is_snapshot_current) {
       const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
       if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
@@ -354,7 +356,13 @@ class VirtualScanOperator final : public Operator {
     const Relation& relation = *scan_.table->relation;
     const VirtualRowProducer produce_rows =
         relation.sequence ? make_sequence_row_producer(*relation.sequence) : relation.row_producer;
-    produce_rows(instance.get_context(), [&](std::span<const Value> row) {
+    // A cursor lists the schema as of its view.
+    StatementContext& context = instance.get_context();
+    const Catalog* planned = instance.get_body().catalog.get();
+    const ScopedAssignment view_catalog(
+        context.catalog,
+        context.catalog->get_version() == planned->get_version() ? context.catalog : planned);
+    produce_rows(context, [&](std::span<const Value> row) {
       std::ranges::transform(scan_.needed_columns, values.begin(),
                              [&](ColumnIndex column) { return row[column]; });
       rows_.append_row(values);

@@ -12,7 +12,6 @@
 namespace quorate::sql {
 
 inline constexpr FunctionOptions stable_options{.volatility = Volatility::stable};
-inline constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
 inline constexpr FunctionOptions non_strict_options{.is_strict = false};
 inline constexpr FunctionOptions one_optional_parameter{.optional_parameter_count = 1};
 

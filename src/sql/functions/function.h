@@ -89,7 +89,14 @@ struct FunctionOptions {
   std::uint8_t optional_parameter_count = 0;
   // An ordered-set aggregate whose first argument is the same for a whole group.
   bool has_direct_argument = false;
+  // A volatile function changes only SessionVariables, or records its other effects. Otherwise a
+  // call has Effect::undeclared, and nothing that contains it runs again.
+  bool records_effects = false;
 };
+
+// Those of the built-in volatile functions.
+inline constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call,
+                                                  .records_effects = true};
 
 struct FunctionDefinition {
   std::string name;
@@ -142,9 +149,13 @@ struct ResolvedFunction {
       }
     }
     const FunctionCall call{arguments, *this, context};
-    if (definition->options.volatility == Volatility::volatile_call &&
-        context.volatile_call_handler != nullptr) [[unlikely]] {
-      return context.volatile_call_handler->call_function(call);
+    if (definition->options.volatility == Volatility::volatile_call) [[unlikely]] {
+      if (!definition->options.records_effects && context.record_effect) {
+        context.record_effect(Effect::undeclared);
+      }
+      if (context.volatile_call_handler != nullptr) {
+        return context.volatile_call_handler->call_function(call);
+      }
     }
     return definition->scalar_function(call);
   }

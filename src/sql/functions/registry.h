@@ -18,7 +18,7 @@ namespace quorate::sql {
 //
 //   FunctionRegistry registry = make_builtin_registry();
 //   registry.add_function("nextval", {types::regclass}, types::int8, get_next_value,
-//                         {.volatility = Volatility::volatile_call});
+//                         volatile_options);
 //
 // COALESCE, NULLIF, GREATEST, LEAST, CASE, AND, OR, NOT, IS, IN, ANY, ALL, ARRAY[] and ROW() are
 // syntax, which the binder builds from select_common_type(), compare_values() and these operators.

@@ -6,6 +6,7 @@
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/statement_runner.h"
+#include "sql/session/statement_types.h"
 #include "sql/session/transaction_commands.h"
 
 namespace quorate::sql {
@@ -30,20 +31,26 @@ Portal& resolve_cursor(SessionState& session, std::string_view name) {
   return *cursor;
 }
 
-void open_execution(SessionState& session, Portal& cursor) {
-  cursor.has_failed = true;
-  session.transaction.open_attempt({.is_for_write = cursor.statement->is_writing});
-  session.transaction.mark_snapshot_used();
-  session.environment.revalidate_statement(cursor.statement);
-  if (!cursor.statement->is_writing) {
-    ImplicitLocks& locks = session.transaction.find_attempt()->get_locks().get_implicit_locks();
-    for (const std::string& prefix : cursor.list_table_prefixes()) {
+bool has_data_modifying_with(const Plan& plan) {
+  return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
+}
+
+// For a query whose rows a later command may read. Needs the portal's frame.
+void open_execution(SessionState& session, Portal& portal) {
+  StatementContext& context = session.environment.get_context();
+  revalidate_portal(session, portal);
+  if (portal.is_named && portal.streams_table_rows()) {
+    ImplicitLocks& locks = context.transaction->get_locks().get_implicit_locks();
+    for (const std::string& prefix : portal.list_table_prefixes()) {
       locks.observe_cursor({prefix, get_prefix_end(prefix)});
     }
   }
-  start_cursor_query(session, cursor);
-  cursor.is_started = true;
-  cursor.has_failed = false;
+  portal.execution.emplace(portal.statement->plan, portal.parameters, context);
+}
+
+WritePosition get_write_position(SessionState& session) {
+  const Transaction* attempt = session.transaction.find_attempt();
+  return attempt != nullptr ? attempt->get_write_position() : WritePosition();
 }
 
 // The plan, parse tree and parameters, which outlive the transaction and its memory account.
@@ -53,6 +60,16 @@ std::size_t estimate_retained_size(const Portal& cursor) {
     size += parameter.get_heap_size();
   }
   return size;
+}
+
+void materialize_rows(Portal& cursor, const StatementContext& context) {
+  if (cursor.is_holdable) {
+    cursor.rows.charge_memory(estimate_retained_size(cursor), context);
+  }
+  while (cursor.execution->next()) {
+    cursor.rows.append_row(cursor.execution->get_row(), context);
+  }
+  cursor.execution.reset();
 }
 
 void require_scrolling(const Portal& cursor) {
@@ -111,26 +128,15 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
 
 }  // namespace
 
-void start_cursor_query(SessionState& session, Portal& cursor) {
-  StatementContext& context = session.environment.get_context();
-  cursor.execution.emplace(cursor.statement->plan, cursor.parameters, context);
-  cursor.started_past_grants = context.transaction->get_locks().is_snapshot_past_grants();
-}
-
-void read_cursor_rows(SessionState& session, const Portal& cursor,
-                      absl::FunctionRef<void()> read_rows) {
-  const StatementContext& context = session.environment.get_context();
-  // An index scan or a join looks up rows in every FETCH. Stored rows need no transaction.
-  if (cursor.execution && (cursor.is_unread_cursor() || context.is_read_only) &&
-      cursor.started_past_grants) {
-    context.transaction->get_locks().read_before_grants(context.is_read_only, read_rows);
-  } else {
-    read_rows();
+void open_bound_query(SessionState& session, Portal& portal) {
+  const Plan& plan = *portal.statement->plan;
+  if (plan.command != CommandKind::select || (plan.is_writing && has_data_modifying_with(plan))) {
+    return;
   }
-}
-
-bool has_data_modifying_with(const Plan& plan) {
-  return std::ranges::any_of(plan.body->common_tables, &CommonTable::is_writing);
+  portal.write_position = get_write_position(session);
+  if (portal.streams_table_rows()) {
+    run_in_portal(session, portal, [&] { open_execution(session, portal); });
+  }
 }
 
 std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal) {
@@ -163,20 +169,15 @@ void run_declare_command(SessionState& session, Portal& portal) {
   cursor.is_cursor = true;
   cursor.is_holdable = is_holdable;
   cursor.is_scrollable = is_scrollable;
-  open_execution(session, cursor);
-  if (is_holdable || is_scrollable) {
-    StatementContext& context = session.environment.get_context();
-    cursor.has_failed = true;
-    if (is_holdable) {
-      cursor.rows.charge_memory(estimate_retained_size(cursor), context);
+  cursor.is_started = true;
+  cursor.write_position = get_write_position(session);
+  run_in_portal(session, cursor, [&] {
+    session.transaction.mark_snapshot_used();
+    open_execution(session, cursor);
+    if (is_holdable || is_scrollable) {
+      materialize_rows(cursor, session.environment.get_context());
     }
-    while (cursor.execution->next()) {
-      cursor.rows.append_row(cursor.execution->get_row(), context);
-    }
-    cursor.execution.reset();
-    cursor.has_failed = false;
-  }
-  cursor.was_suspended = true;
+  });
   session.send_command_complete("DECLARE CURSOR");
 }
 
@@ -185,12 +186,6 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   Portal& cursor = resolve_cursor(session, command.portalname);
   if (!find_cursor_plan(cursor)) {
     throw_unsupported("FETCH from a portal that is not a read-only query");
-  }
-  if (cursor.execution) {
-    cursor.is_started = true;
-    session.transaction.open_attempt({});
-  } else if (!cursor.is_started) {
-    open_execution(session, cursor);
   }
   StatementContext& context = session.environment.get_context();
   const std::shared_ptr<const Plan> plan = find_cursor_plan(cursor);
@@ -208,9 +203,23 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
       session.channel.send_row(row, format, *context.evaluation);
     }
   };
-  read_cursor_rows(session, cursor,
-                   [&] { visit_fetched_rows(context, cursor, command, visit_row); });
-  cursor.was_suspended = true;
+  if (const bool was_started = std::exchange(cursor.is_started, true);
+      was_started && !cursor.execution) {
+    visit_fetched_rows(context, cursor, command, visit_row);
+  } else {
+    run_in_portal(session, cursor, [&] {
+      session.transaction.mark_snapshot_used();
+      row_count = 0;
+      portal.rows.clear();
+      if (!cursor.execution) {
+        open_execution(session, cursor);
+      }
+      visit_fetched_rows(context, cursor, command, visit_row);
+      if (cursor.is_past_end) {
+        cursor.execution.reset();
+      }
+    });
+  }
   if (!is_move) {
     portal.rows_plan = plan;
   }

@@ -9,8 +9,6 @@ struct PgQuery__ClosePortalStmt;
 
 namespace quorate::sql {
 
-[[nodiscard]] bool has_data_modifying_with(const Plan& plan);
-
 // Null unless FETCH can read from `portal`.
 [[nodiscard]] std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal);
 
@@ -23,11 +21,7 @@ void run_declare_command(SessionState& session, Portal& portal);
 [[nodiscard]] std::string run_close_command(SessionState& session,
                                             const PgQuery__ClosePortalStmt& command);
 
-// Creates the execution of a query whose rows a later command may read. Needs an attached
-// transaction.
-void start_cursor_query(SessionState& session, Portal& cursor);
-// Calls `read_rows`, which reads from such a query.
-void read_cursor_rows(SessionState& session, const Portal& cursor,
-                      absl::FunctionRef<void()> read_rows);
+// Completes the Bind of a query. A SELECT keeps seeing the rows as they are now.
+void open_bound_query(SessionState& session, Portal& portal);
 
 }  // namespace quorate::sql

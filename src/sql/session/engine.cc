@@ -106,6 +106,7 @@ EngineStatistics Engine::get_statistics() const {
     statistics.error_count += shard->error_count;
     statistics.slow_statement_count += shard->slow_statement_count;
     statistics.local_rerun_count += shard->local_rerun_count;
+    statistics.statement_retry_count += shard->statement_retry_count;
     statistics.plan_cache_miss_count += shard->plan_cache_miss_count;
   }
   return statistics;

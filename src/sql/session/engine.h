@@ -42,6 +42,7 @@ struct EngineStatistics {
   std::uint64_t slow_statement_count = 0;
   // Implicit transactions that ran again on this node after a conflict.
   std::uint64_t local_rerun_count = 0;
+  std::uint64_t statement_retry_count = 0;
   std::uint64_t plan_cache_miss_count = 0;
   // See NodeMemory.
   std::uint64_t request_memory_size = 0;

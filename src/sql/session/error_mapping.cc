@@ -87,6 +87,8 @@ SqlError convert_current_exception(const Catalog& catalog) {
 bool is_current_exception_transaction_error() {
   try {
     throw;
+  } catch (const ConflictError&) {
+    return false;
   } catch (const LockError&) {
     return false;
   } catch (const TransactionLimitError&) {

@@ -15,7 +15,6 @@ namespace {
 
 // No row has such a key.
 constexpr std::string_view advisory_key_prefix = "\xFF";
-constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
 
 // As pg_locks shows it.
 struct AdvisoryKey {
@@ -39,7 +38,7 @@ std::string encode_advisory_key(const FunctionCall& call) {
 // A change of the session's locks outlasts a rollback, so its transaction cannot run again.
 SessionState& get_session_for_change(const FunctionCall& call) {
   auto& session = call.context.get_service<SessionState>();
-  session.forbid_rerun();
+  session.record_effect(Effect::external);
   return session;
 }
 
@@ -67,9 +66,7 @@ Value unlock_advisory_key(const FunctionCall& call) {
   SessionState& session = get_session_for_change(call);
   const bool was_held =
       session.transaction.get_locks().unlock_advisory_key(encode_advisory_key(call), mode);
-  if (was_held) {
-    session.environment.get_context().transaction->get_locks().forbid_restart();
-  } else {
+  if (!was_held) {
     session.send_notice(
         {SqlState::warning, fmt::format("you don't own a lock of type {}", get_mode_name(mode))});
   }

@@ -44,9 +44,7 @@ bool Portal::advance() {
   if (is_past_end) {
     return false;
   }
-  const bool had_failed = std::exchange(has_failed, true);
   is_past_end = execution ? !execution->next() : position >= rows.get_row_count();
-  has_failed = had_failed;
   ++position;
   return !is_past_end;
 }
@@ -69,17 +67,27 @@ std::set<std::string> Portal::list_table_prefixes() const {
   return prefixes;
 }
 
-void Portal::reset() {
+bool Portal::streams_table_rows() const {
+  return !statement->is_writing && !statement->plan->body->required_privileges.empty();
+}
+
+void Portal::rewind() {
   execution.reset();
+  view.reset();
+  rows.clear();
+  position = 0;
+  is_past_end = false;
+}
+
+void Portal::reset() {
+  rewind();
   statement = nullptr;
   parameters = std::vector<Value>();
   source_hash.reset();
   result_formats.clear();
-  rows.clear();
+  write_position.reset();
   rows_plan = nullptr;
-  position = 0;
-  started_past_grants = false;
-  has_unconfirmed_types = is_started = was_suspended = is_past_end = has_failed = false;
+  has_unconfirmed_types = is_started = has_failed = false;
 }
 
 Portal& PortalSet::create_portal(std::string_view name, StatementPointer statement) {
@@ -96,6 +104,7 @@ Portal& PortalSet::create_portal(std::string_view name, StatementPointer stateme
       throw_sql_error(SqlState::duplicate_cursor, "cursor \"{}\" already exists", name);
     }
     portal = &position->second;
+    portal->is_named = true;
   }
   portal->statement = std::move(statement);
   portal->creation_index = created_count_++;
@@ -134,23 +143,17 @@ void PortalSet::visit_portals(absl::FunctionRef<void(Portal&)> visit) {
   });
 }
 
-bool PortalSet::has_unread_cursor() const {
-  return unnamed_portal_.is_unread_cursor() ||
-         std::ranges::any_of(named_portals_,
-                             [](const auto& entry) { return entry.second.is_unread_cursor(); });
-}
-
-std::vector<std::string> PortalSet::list_cursor_table_prefixes() {
-  std::set<std::string> prefixes;
-  visit_portals([&prefixes](const Portal& portal) {
-    // A writing plan reads all its rows at once.
-    if (!portal.execution || !portal.was_suspended || portal.is_past_end ||
-        portal.statement->plan->is_writing) {
-      return;
+bool PortalSet::is_relation_in_use(Oid relation_oid) {
+  bool is_in_use = false;
+  visit_portals([&](const Portal& portal) {
+    if (portal.is_cursor ? !portal.is_held : portal.execution && portal.write_position) {
+      is_in_use |= std::ranges::any_of(portal.statement->plan->body->required_privileges,
+                                       [&](const RequiredPrivilege& required) {
+                                         return required.relation->oid == relation_oid;
+                                       });
     }
-    prefixes.merge(portal.list_table_prefixes());
   });
-  return {prefixes.begin(), prefixes.end()};
+  return is_in_use;
 }
 
 void PortalSet::finish_transaction(bool is_committed) {

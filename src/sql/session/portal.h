@@ -15,6 +15,7 @@
 #include "sql/executor/execution.h"
 #include "sql/session/client_channel.h"
 #include "sql/session/compiled_statement.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 
@@ -54,12 +55,12 @@ struct Portal {
   }
   // Equal for the same text and parameters, whether or not a literal template runs the text.
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
-  // It is a read-only query that an earlier command has started, and has yet to read a row.
-  [[nodiscard]] bool is_unread_cursor() const {
-    return execution && was_suspended && position == 0 && !statement->plan->is_writing;
-  }
+  // Whether its query reads tables as its rows are fetched. A writing one reads them all at once.
+  [[nodiscard]] bool streams_table_rows() const;
   // The key prefixes of the tables that its plan uses.
   [[nodiscard]] std::set<std::string> list_table_prefixes() const;
+  // Returns to the state before its execution and view.
+  void rewind();
   void reset();
 
   // Null in a closed portal.
@@ -68,6 +69,13 @@ struct Portal {
   // Set if `statement` is a literal template: a hash of the client's own text.
   std::optional<std::uint64_t> source_hash;
   FormatList result_formats;
+  // For a SELECT, the transaction's position at the Bind or DECLARE.
+  std::optional<WritePosition> write_position;
+  // Between its commands, it has a view only if streams_table_rows().
+  std::optional<ReadView> view;
+  // The session's, at the creation of the view.
+  std::uint64_t view_output_position = 0;
+  std::uint64_t view_statement_count = 0;
   std::optional<Execution> execution;
   // One-based; zero is before the first row.
   std::uint64_t position = 0;
@@ -75,10 +83,7 @@ struct Portal {
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;
-  // Its `execution` has outlasted the command that started it.
-  bool was_suspended = false;
-  // TransactionLocks::is_snapshot_past_grants() when that command started it.
-  bool started_past_grants = false;
+  bool is_named = false;
   bool is_past_end = false;
   // Its statement threw, so it cannot continue.
   bool has_failed = false;
@@ -101,14 +106,20 @@ class PortalSet {
   // Null if absent.
   [[nodiscard]] Portal* find_portal(std::string_view name);
   void close_portal(std::string_view name);
+  // Call before planning the successor of the unnamed portal, which must no longer pin the
+  // snapshot.
+  void release_unnamed_view() {
+    if (unnamed_portal_.view) {
+      unnamed_portal_.reset();
+    }
+  }
   void visit_portals(absl::FunctionRef<void(Portal&)> visit);
   void close_portals_if(absl::FunctionRef<bool(Portal&)> should_close);
   // Closes all but the holdable cursors that have committed.
   void finish_transaction(bool is_committed);
 
-  // See TransactionClient.
-  [[nodiscard]] bool has_unread_cursor() const;
-  [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes();
+  // Whether a cursor or an unfinished query of the transaction names the relation.
+  [[nodiscard]] bool is_relation_in_use(Oid relation_oid);
   [[nodiscard]] std::uint64_t get_created_count() const { return created_count_; }
   [[nodiscard]] const auto& get_named_portals() const { return named_portals_; }
 

@@ -36,11 +36,10 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   const bool has_room =
       entries_.size() < max_entry_count && portal.statement->text.size() <= max_replay_size &&
       values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
-  const CommandId command = !is_disabled_ && has_room && !portal.statement->literal_context
+  const CommandId command = has_room && !portal.statement->literal_context
                                 ? transaction.begin_traced_command()
                                 : no_command;
   if (command == no_command) {
-    has_all_queries_ = false;
     run_query();
     return;
   }
@@ -64,17 +63,22 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   evaluation.volatile_call_handler = &recorder;
   const absl::Cleanup end_command = [&] {
     evaluation.volatile_call_handler = nullptr;
-    has_all_queries_ &= is_replayable;
     transaction.end_traced_command(is_replayable);
   };
   entry.result = run_query();
-  // set_config() would not take effect in a replay.
-  is_replayable =
-      values_.size() <= max_replay_size && entry.settings == environment_.share_settings();
+  is_replayable = values_.size() <= max_replay_size &&
+                  can_replay_statement(transaction.get_statement_effects());
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();
   entries_.reserve(initial_entry_capacity);
   entries_.push_back(std::move(entry));
+}
+
+void ReplayLog::discard_entries_after(CommandId command) {
+  while (!entries_.empty() && entries_.back().command > command) {
+    entries_.pop_back();
+  }
+  values_.resize(entries_.empty() ? 0 : entries_.back().end_offset);
 }
 
 // The allocator gives the next transaction of this thread the same memory, still in the cache. By
@@ -82,8 +86,7 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
 void ReplayLog::clear_entries() {
   entries_ = std::vector<Entry>();
   std::string().swap(values_);
-  is_disabled_ = has_immediate_constraints_ = false;
-  has_all_queries_ = true;
+  has_immediate_constraints_ = false;
 }
 
 void ReplayLog::prefetch_entries() const {
@@ -92,9 +95,6 @@ void ReplayLog::prefetch_entries() const {
 }
 
 std::optional<std::string> ReplayLog::encode_commands(const CommandList& commands) {
-  if (is_disabled_) {
-    return std::nullopt;
-  }
   std::string encoded;
   encoded.reserve(initial_request_capacity);
   Encoder encoder(encoded);

@@ -29,15 +29,13 @@ class ReplayLog final : public CommandEncoder {
                     absl::FunctionRef<ResultSummary()> run_query);
   // Whether `run_query` must compute ResultSummary::row_digest.
   [[nodiscard]] bool requires_digests() const {
-    return !is_disabled_ && environment_.get_settings().replays_transactions;
+    return environment_.get_settings().replays_transactions;
   }
-  // The transaction has done something that the log does not describe.
-  void disable_replay() { is_disabled_ = true; }
-  // A statement runs outside the log, so a replay must retain its reads and writes.
-  void record_retained_statement() { has_all_queries_ = false; }
   // The transaction has made a constraint immediate. A replay then defers none, which is as strict
   // as any timing.
   void require_immediate_constraints() { has_immediate_constraints_ = true; }
+  // Forgets the queries that a retry has discarded.
+  void discard_entries_after(CommandId command);
   // For the next transaction.
   void clear_entries();
   // See add_fiber_working_set().
@@ -75,8 +73,6 @@ class ReplayLog final : public CommandEncoder {
   // Ascending by command.
   std::vector<Entry> entries_;
   std::string values_;
-  bool is_disabled_ = false;
-  bool has_all_queries_ = true;
   bool has_immediate_constraints_ = false;
 };
 

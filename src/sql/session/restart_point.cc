@@ -9,17 +9,18 @@
 namespace quorate::sql {
 
 bool RestartPoint::advance_point(std::size_t statement_index) {
-  const SessionTransaction& transaction = session_.transaction;
+  SessionTransaction& transaction = session_.transaction;
   if (!transaction.is_active()) {
-    is_allowed_ = true;
+    has_point_ = true;
     restart_count_ = 0;
     session_.monitor.end_restart();
-  } else if (!is_allowed_ || transaction.has_used_snapshot || is_output_buffered()) {
+  } else if (!has_point_ || transaction.has_used_snapshot || is_output_buffered()) {
     return false;
   }
   statement_index_ = statement_index;
   output_position_ = session_.channel.get_output_position();
-  checkpoint_ = transaction.create_checkpoint();
+  settings_ = transaction.get_settings().create_checkpoint();
+  variables_ = session_.environment.get_evaluation().variables;
   replacements_.clear();
   portals_.clear();
   if (transaction.is_active()) {
@@ -39,52 +40,44 @@ void RestartPoint::save_portal(std::string_view name, const Portal& portal) {
   }
   // Its Bind message is not handled again, so another catalog could not decode the parameters.
   if (std::ranges::any_of(portal.statement->get_parameter_types(), depends_on_catalog)) {
-    is_allowed_ = false;
+    has_point_ = false;
   }
   portals_.push_back({std::string(name), portal.statement, portal.parameters, portal.result_formats,
-                      portal.has_unconfirmed_types, portal.is_started});
+                      portal.has_unconfirmed_types, portal.is_started, portal.write_position});
 }
 
 void RestartPoint::record_replacement(std::string_view name,
                                       std::optional<PreparedStatement> previous) {
-  if (is_allowed_) {
+  if (has_point_) {
     replacements_.push_back({std::string(name), std::move(previous)});
   }
 }
 
-void RestartPoint::forbid_restart() {
-  is_allowed_ = false;
+void RestartPoint::discard_point() {
+  has_point_ = false;
   statement_index_ = 0;
   portals_ = std::vector<BoundPortal>();
   replacements_ = std::vector<Replacement>();
 }
 
 void RestartPoint::finish_request() {
-  forbid_restart();
-  checkpoint_.settings.reset();
-  checkpoint_.initial_settings.reset();
-  checkpoint_.lasting_settings.reset();
+  discard_point();
+  settings_ = {};
 }
 
 bool RestartPoint::is_output_buffered() const {
   return output_position_ >= session_.channel.get_flushed_position();
 }
 
-bool RestartPoint::can_restart() const {
-  return is_allowed_ && restart_count_ < max_restart_count && is_output_buffered() &&
-         session_.environment.get_settings().retries_implicit_transactions;
-}
-
 bool RestartPoint::is_attempt_linearizable() const {
   return restart_count_ > 0 && is_output_buffered();
 }
 
-void RestartPoint::restart_transaction(const ConflictError& conflict) {
-  restart_count_ += conflict.was_staged ? staged_restart_weight : 1;
+void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number, bool was_staged) {
+  restart_count_ += was_staged ? staged_restart_weight : 1;
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   const bool has_several_statements =
       session_.has_multiple_statements || session_.statement_count > 1;
-  session_.transaction.mark_searches_lost();
   roll_back_transaction(session_);
   session_.channel.retract_output(output_position_);
   for (; !replacements_.empty(); replacements_.pop_back()) {
@@ -97,11 +90,14 @@ void RestartPoint::restart_transaction(const ConflictError& conflict) {
     portal.result_formats = saved.result_formats;
     portal.has_unconfirmed_types = saved.has_unconfirmed_types;
     portal.is_started = saved.is_started;
+    portal.write_position = saved.write_position;
   }
   session_.has_multiple_statements = false;
   session_.statement_count = 0;
-  session_.transaction.restore_checkpoint(checkpoint_);
-  session_.transaction.begin_rerun(conflict.barrier_sequence_number);
+  session_.effects = {};
+  session_.transaction.get_settings().restore_checkpoint(settings_);
+  session_.environment.get_evaluation().variables = variables_;
+  session_.transaction.begin_rerun(barrier_sequence_number);
   session_.monitor.begin_restart(has_several_statements);
 }
 

@@ -17,8 +17,6 @@
 
 namespace quorate::sql {
 
-// The client then gets 40001.
-inline constexpr int max_restart_count = 32;
 // Each attempt of a staged transaction replicates its writes, so it counts as this many.
 inline constexpr int staged_restart_weight = 16;
 
@@ -33,23 +31,23 @@ class RestartPoint {
   bool advance_point(std::size_t statement_index);
   // Records that a prepared statement replaced `previous`.
   void record_replacement(std::string_view name, std::optional<PreparedStatement> previous);
-  // The transaction has committed, or has had an effect that restart_transaction() does not undo.
-  void forbid_restart();
-  // As forbid_restart(), unless a restart would bind every portal again.
+  // The transaction has committed or become a block, or its messages cannot be handled again.
+  void discard_point();
+  // As discard_point(), unless a restart would bind every portal again.
   void require_repeated_binds() {
     if (!portals_.empty()) {
-      forbid_restart();
+      discard_point();
     }
   }
-  // As forbid_restart(), and releases the saved settings, which an idle session must not retain.
+  // As discard_point(), and releases the saved settings, which an idle session must not retain.
   void finish_request();
 
-  [[nodiscard]] bool can_restart() const;
+  // Whether there is a point, and the client has received nothing since.
+  [[nodiscard]] bool is_valid() const { return has_point_ && is_output_buffered(); }
   // Undoes everything since the point, the output included. The next attempt reads a linearizable
-  // snapshot. Precondition: can_restart().
-  void restart_transaction(const ConflictError& conflict);
+  // snapshot. Precondition: is_valid().
+  void restart_transaction(SequenceNumber barrier_sequence_number, bool was_staged);
 
-  [[nodiscard]] const SessionVariables& get_variables() const { return checkpoint_.variables; }
   [[nodiscard]] int get_restart_count() const { return restart_count_; }
   // Whether the snapshot was taken after a restart and the client has received nothing since.
   // Errors and unchanged rows on it need no confirmation.
@@ -65,6 +63,7 @@ class RestartPoint {
     FormatList result_formats;
     bool has_unconfirmed_types = false;
     bool is_started = false;
+    std::optional<WritePosition> write_position;
   };
   struct Replacement {
     std::string name;
@@ -75,11 +74,12 @@ class RestartPoint {
   void save_portal(std::string_view name, const Portal& portal);
 
   Session::State& session_;
-  bool is_allowed_ = false;
+  bool has_point_ = false;
   int restart_count_ = 0;
   std::size_t statement_index_ = 0;
   std::uint64_t output_position_ = 0;
-  SessionCheckpoint checkpoint_;
+  TransactionSettings::Checkpoint settings_;
+  SessionVariables variables_;
   std::vector<BoundPortal> portals_;
   std::vector<Replacement> replacements_;
 };

@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "sql/planner/plan_body.h"
+#include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/session/setting_commands.h"
@@ -69,11 +70,11 @@ void send_result_description(SessionState& session, const CompiledStatement& sta
 Session::State::State(Engine::State& engine, ClientChannel& client_channel)
     : channel(client_channel),
       environment(engine),
-      monitor(environment, portals),
+      monitor(environment),
       transaction(environment, monitor),
       prepared_statements(engine.memory) {
   environment.get_evaluation().set_service(this);
-  environment.get_evaluation().begin_irreversible_effect = [this] { begin_irreversible_effect(); };
+  environment.get_evaluation().record_effect = [this](Effect effect) { record_effect(effect); };
 }
 
 void Session::State::begin_work() {
@@ -83,6 +84,7 @@ void Session::State::begin_work() {
   monitor.begin_work();
   if (!transaction.is_active()) {
     statement_count = 0;
+    effects = {};
   }
   transaction.ensure_active(environment.get_evaluation().statement_time);
 }
@@ -116,24 +118,25 @@ void Session::State::replace_prepared_statement(std::string_view name,
       name, prepared_statements.replace_statement(name, std::move(statement)));
 }
 
-void Session::State::forbid_rerun() {
-  ++irreversible_effect_count;
-  restart_point.forbid_restart();
-  replay_log.disable_replay();
+void Session::State::record_effect(Effect effect) {
+  if (Transaction* attempt = transaction.find_attempt()) {
+    if (effect == Effect::sequence_assignment) {
+      transaction.confirm_login(/*is_for_write=*/true);
+      if (!restart_point.is_attempt_linearizable()) {
+        attempt->request_retry(RetryReason::irreversible_effect);
+      }
+    }
+    attempt->record_effect(effect);
+  }
+  effects |= {effect};
 }
 
-// A restart costs the same barrier as a confirmation, and cannot fail on rows that keep changing.
-void Session::State::begin_irreversible_effect() {
-  transaction.confirm_login(/*is_for_write=*/true);
-  Transaction& attempt = *environment.get_context().transaction;
-  if (!restart_point.is_attempt_linearizable()) {
-    if (restart_point.can_restart()) {
-      transaction.forget_searches();
-      throw ConflictError({}, {}, attempt.get_snapshot_sequence_number());
-    }
-    attempt.confirm_all_reads();
-  }
-  forbid_rerun();
+RetryState Session::State::get_retry_state() const {
+  const Settings& settings = environment.get_settings();
+  return {.transaction_effects = effects,
+          .transaction_retry_count = restart_point.get_restart_count(),
+          .has_restart_point = settings.retries_implicit_transactions && restart_point.is_valid(),
+          .replays_blocks = settings.replays_transactions};
 }
 
 Session::~Session() {
@@ -152,15 +155,31 @@ bool Session::begin_message() {
 }
 
 bool Session::can_restart() const {
-  return state_->restart_point.can_restart();
+  return choose_recovery(RetryReason::conflict, state_->get_retry_state()) ==
+         Recovery::retry_transaction;
 }
 
-void Session::forbid_restart() {
-  state_->restart_point.forbid_restart();
+void Session::discard_restart_point() {
+  state_->restart_point.discard_point();
 }
 
-void Session::restart_transaction(const ConflictError& conflict) {
-  state_->restart_point.restart_transaction(conflict);
+bool Session::try_restart_transaction() {
+  try {
+    throw;
+  } catch (const RetryRequest&) {
+    state_->restart_point.restart_transaction({}, /*was_staged=*/false);
+    return true;
+  } catch (const ConflictError& conflict) {
+    if (!can_restart()) {
+      return false;
+    }
+    state_->transaction.mark_searches_lost();
+    state_->restart_point.restart_transaction(conflict.barrier_sequence_number,
+                                              conflict.was_staged);
+    return true;
+  } catch (...) {
+    return false;
+  }
 }
 
 bool Session::restarts_within_query() const {
@@ -226,6 +245,9 @@ void Session::bind_portal(const BindRequest& request) {
   session.begin_work();
   PreparedStatement& prepared =
       session.prepared_statements.resolve_statement(request.statement_name);
+  if (request.portal_name.empty()) {
+    session.portals.release_unnamed_view();
+  }
   if (request.parameter_formats.size() > 1 &&
       request.parameter_formats.size() != request.parameters.size()) {
     throw_sql_error(SqlState::protocol_violation,
@@ -270,6 +292,7 @@ void Session::bind_portal(const BindRequest& request) {
     }
     if (portal.statement->kind == StatementKind::query) {
       static_cast<void>(make_row_format(*portal.statement->plan, portal.result_formats));
+      open_bound_query(session, portal);
     }
     portal.has_failed = false;
   }
@@ -346,7 +369,8 @@ void Session::report_current_exception() {
     if (ends_snapshot) {
       session.transaction.invalidate_attempt(std::current_exception());
     }
-    session.transaction.fail_block();
+    const Subtransaction* savepoint = session.savepoints.find_innermost();
+    session.transaction.fail_block(savepoint != nullptr ? &savepoint->get_settings() : nullptr);
   } else {
     roll_back_transaction(session);
   }

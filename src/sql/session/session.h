@@ -82,13 +82,14 @@ class Session {
 
   // Call before each message. Returns true if a restart would begin with this message.
   [[nodiscard]] bool begin_message();
-  // Whether a ConflictError may be followed by restart_transaction() instead of being reported.
+  // Whether the transaction could be retried, so that the caller must keep its messages.
   [[nodiscard]] bool can_restart() const;
-  // The caller has not kept the messages that a restart needs.
-  void forbid_restart();
-  // Undoes the messages since begin_message() last returned true. The caller handles them again,
-  // and then calls finish_restart().
-  void restart_transaction(const ConflictError& conflict);
+  // The caller has not kept them.
+  void discard_restart_point();
+  // Call it from a catch block. If the exception leads to a retry of the transaction, undoes the
+  // messages since begin_message() last returned true, and returns true. The caller handles them
+  // again, and then calls finish_restart().
+  [[nodiscard]] bool try_restart_transaction();
   // Whether an earlier statement of the last Query message ended a transaction. Only that message
   // is then handled again.
   [[nodiscard]] bool restarts_within_query() const;

@@ -13,7 +13,6 @@ namespace quorate::sql {
 namespace {
 
 constexpr FunctionOptions stable_options{.volatility = Volatility::stable};
-constexpr FunctionOptions volatile_options{.volatility = Volatility::volatile_call};
 // How soon pg_sleep notices a cancellation.
 constexpr Duration sleep_step = std::chrono::milliseconds(20);
 
@@ -119,7 +118,7 @@ std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
     throw SqlError(SqlState::insufficient_privilege,
                    "must be a member of the role whose session is being signaled");
   }
-  session.forbid_rerun();
+  session.record_effect(Effect::external);
   return target;
 }
 
@@ -170,8 +169,9 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function("current_setting", {types::text, types::boolean}, types::text,
                         get_current_setting,
                         {.volatility = Volatility::stable, .optional_parameter_count = 1});
-  registry.add_function("set_config", {types::text, types::text, types::boolean}, types::text,
-                        set_config, {.volatility = Volatility::volatile_call, .is_strict = false});
+  registry.add_function(
+      "set_config", {types::text, types::text, types::boolean}, types::text, set_config,
+      {.volatility = Volatility::volatile_call, .is_strict = false, .records_effects = true});
   registry.add_function(
       "pg_client_encoding", {}, types::name,
       [](const FunctionCall& call) { return read_setting(call, "client_encoding", false); },

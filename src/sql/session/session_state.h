@@ -20,6 +20,7 @@
 #include "sql/session/session_transaction.h"
 #include "sql/session/statement_environment.h"
 #include "sql/session/statement_monitor.h"
+#include "sql/session/subtransaction.h"
 
 namespace quorate::sql {
 
@@ -38,10 +39,10 @@ struct Session::State {
   // Nullopt removes the statement.
   void replace_prepared_statement(std::string_view name,
                                   std::optional<PreparedStatement> statement);
-  // The transaction has an effect that cannot be undone, so it must not run again.
-  void forbid_rerun();
-  // See EvaluationContext::begin_irreversible_effect.
-  void begin_irreversible_effect();
+  // Adds to the effects of the transaction and its active frames. Call it before the effect.
+  void record_effect(Effect effect);
+  // Omits the running statement.
+  [[nodiscard]] RetryState get_retry_state() const;
   // Whether statements share a transaction on purpose: in a block, or in one Query message.
   [[nodiscard]] bool is_in_statement_group() const {
     return transaction.is_in_block() || has_multiple_statements;
@@ -51,6 +52,7 @@ struct Session::State {
   StatementEnvironment environment;
   StatementMonitor monitor;
   SessionTransaction transaction;
+  SavepointStack savepoints{*this};
   PortalSet portals;
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
@@ -61,8 +63,8 @@ struct Session::State {
   std::unique_ptr<DescribedCatalog> outdated_catalog;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
   StatementPointer online_change;
-  // Counts the calls of forbid_rerun().
-  std::uint32_t irreversible_effect_count = 0;
+  // Of the latest transaction. They outlast its rollback, which may precede a retry.
+  EffectSet effects;
   bool has_multiple_statements = false;
   // The transaction has executed the unnamed statement with its unconfirmed types.
   bool has_run_unnamed_write = false;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "sql/session/error_mapping.h"
-#include "sql/session/settings_memory.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -17,6 +16,11 @@ IsolationLevel get_isolation_level(const Settings& settings) {
   return settings.is_serializable_now() ? IsolationLevel::serializable : IsolationLevel::snapshot;
 }
 
+[[noreturn]] void throw_late_read_consistency() {
+  throw SqlError(SqlState::active_sql_transaction,
+                 "quorate.read_consistency must be set before the transaction's first query");
+}
+
 }  // namespace
 
 void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
@@ -26,39 +30,20 @@ void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
   ensure_active(evaluation.statement_time);
 }
 
-SessionCheckpoint SessionTransaction::create_checkpoint() const {
-  return {environment_.share_settings(), initial_settings_, lasting_settings_,
-          environment_.get_evaluation().variables};
-}
-
-void SessionTransaction::restore_checkpoint(const SessionCheckpoint& checkpoint) {
-  environment_.use_settings(checkpoint.settings);
-  initial_settings_ = checkpoint.initial_settings;
-  lasting_settings_ = checkpoint.lasting_settings;
-  environment_.get_evaluation().variables = checkpoint.variables;
-}
-
-void SessionTransaction::fail_block() {
+void SessionTransaction::fail_block(const TransactionSettings::Checkpoint* savepoint) {
   status_ = TransactionStatus::failed;
-  if (savepoints_.empty()) {
-    failed_settings_ = share_mode_settings();
-    discard_attempt();
+  if (savepoint != nullptr) {
+    settings_.restore_checkpoint(*savepoint);
+    return;
   }
-  if (initial_settings_) {
-    environment_.use_settings(savepoints_.empty() ? initial_settings_
-                                                  : savepoints_.back().settings);
-  }
+  failed_settings_ = share_mode_settings();
+  discard_attempt();
+  settings_.finish_transaction(/*is_committed=*/false);
 }
 
 void SessionTransaction::finish_transaction(bool is_committed) {
   discard_attempt();
-  if (initial_settings_) {
-    environment_.use_settings(is_committed ? lasting_settings_ : initial_settings_);
-    initial_settings_ = lasting_settings_ = nullptr;
-  }
-  if (savepoints_.capacity() > 0) {
-    savepoints_ = std::vector<Savepoint>();
-  }
+  settings_.finish_transaction(is_committed);
   failed_settings_ = nullptr;
   attempt_error_ = nullptr;
   rerun_barrier_.reset();
@@ -129,8 +114,7 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
       request.is_linearizable || rerun_barrier_ || environment_.get_settings().is_linearizable;
   if (attempt_ && request.is_linearizable && !is_snapshot_linearizable_) {
     if (has_run_query) {
-      throw SqlError(SqlState::active_sql_transaction,
-                     "quorate.read_consistency must be set before the transaction's first query");
+      throw_late_read_consistency();
     }
     if (!has_used_snapshot) {
       discard_attempt();
@@ -139,40 +123,68 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   bool needs_attempt = !attempt_;
   if (attempt_ && !has_run_query) {
     attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
-    if (has_used_snapshot && !request.is_linearizable) {
-      // Throws if the node's state refuses a new snapshot, which the advance does not check.
-      std::ignore = take_snapshot(request);
-    }
-    needs_attempt =
-        has_used_snapshot && !attempt_->get_locks().advance_to_first_query(request.is_linearizable);
-    if (has_used_snapshot) {
-      is_snapshot_linearizable_ = request.is_linearizable;
-    }
+    needs_attempt = has_used_snapshot && !request.has_view && !refresh_for_first_query(request);
   }
   if (needs_attempt) {
-    const bool may_client_retry =
-        !is_read_only() &&
-        (is_in_block() ||
-         (request.is_for_write && !environment_.get_settings().retries_implicit_transactions));
-    Transaction attempt = take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
-                                                 : rerun_barrier_ ? AttemptKind::server_rerun
-                                                                  : AttemptKind::first);
-    // Not discard_attempt(), which would undo SET CONSTRAINTS.
-    if (attempt_) {
-      environment_.detach_transaction();
-    }
-    attempt_.emplace(std::move(attempt));
-    is_snapshot_linearizable_ = request.is_linearizable;
-    forget_searches();
-    has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
+    begin_attempt(request);
   }
-  record_statement(request.is_for_write);
-  attempt_->begin_command(request.is_for_write);
-  environment_.get_context().is_in_block = is_in_block();
-  environment_.get_context().has_savepoints = has_savepoints();
-  environment_.get_context().is_snapshot_current = is_snapshot_linearizable_ && !is_in_block();
-  environment_.get_context().is_retried_search = false;
-  environment_.get_context().is_read_only = is_read_only();
+  StatementContext& context = environment_.get_context();
+  context.is_in_block = is_in_block();
+  context.is_read_only = is_read_only();
+  context.is_retried_search = context.certifies_skipping_search = false;
+  context.is_snapshot_current =
+      (is_snapshot_linearizable_ && !is_in_block()) ||
+      (request.searches_rows && !environment_.get_settings().is_serializable_now() &&
+       attempt_->refresh_after_lost_search());
+  attach_attempt(request);
+}
+
+bool SessionTransaction::refresh_for_first_query(SnapshotRequest request) {
+  // Waits for a barrier if necessary, and throws if the node's state refuses a new snapshot.
+  std::ignore = take_snapshot(request);
+  try {
+    if (attempt_->refresh_snapshot()) {
+      is_snapshot_linearizable_ = request.is_linearizable;
+    } else if (request.is_linearizable && !is_snapshot_linearizable_) {
+      throw_late_read_consistency();
+    }
+  } catch (const ConflictError&) {
+    // A schema object has changed. Another attempt would not have the locks.
+    if (attempt_->get_locks().get_request_count() > 0) {
+      throw;
+    }
+    return false;
+  }
+  return true;
+}
+
+void SessionTransaction::begin_attempt(SnapshotRequest request) {
+  const bool may_client_retry =
+      !is_read_only() &&
+      (is_in_block() ||
+       (request.is_for_write && !environment_.get_settings().retries_implicit_transactions));
+  Transaction attempt = take_snapshot(request, may_client_retry ? AttemptKind::client_retriable
+                                               : rerun_barrier_ ? AttemptKind::server_rerun
+                                                                : AttemptKind::first);
+  // Not discard_attempt(), which would undo SET CONSTRAINTS.
+  if (attempt_) {
+    environment_.detach_transaction();
+  }
+  attempt_.emplace(std::move(attempt));
+  is_snapshot_linearizable_ = request.is_linearizable;
+  searches_ = {};
+  has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
+}
+
+void SessionTransaction::attach_attempt(SnapshotRequest request) {
+  has_write_statement_ |= request.is_for_write;
+  is_error_confirmed_ = false;
+  if (!request.has_view) {
+    attempt_->refresh_after_grants(request.is_for_write);
+    if (environment_.get_settings().forced_retry == ForcedRetry::refresh) [[unlikely]] {
+      std::ignore = attempt_->refresh_snapshot();
+    }
+  }
   environment_.attach_transaction(*attempt_);
 }
 
@@ -195,7 +207,7 @@ void SessionTransaction::confirm_answers() {
   StatementContext& context = environment_.get_context();
   if (attempt_ && std::exchange(context.has_unconfirmed_answer, false) &&
       !context.is_snapshot_current) {
-    attempt_->confirm_reads();
+    attempt_->validate_reads(ReadScope::certified);
   }
 }
 
@@ -251,73 +263,11 @@ void SessionTransaction::invalidate_attempt(std::exception_ptr error) {
   attempt_error_ = std::move(error);
 }
 
-void SessionTransaction::create_savepoint(std::string_view name, std::uint64_t portal_count) {
-  if (savepoints_.size() >= max_savepoint_count) {
-    throw_sql_error(SqlState::program_limit_exceeded,
-                    "a transaction cannot have more than {} savepoints", max_savepoint_count);
-  }
-  savepoints_.push_back(
-      {.name = std::string(name),
-       .write_position = attempt_ ? attempt_->create_savepoint() : WritePosition(),
-       .lock_position = attempt_ ? attempt_->get_locks().get_position() : 0,
-       .settings = environment_.share_settings(),
-       .lasting_settings = lasting_settings_ ? lasting_settings_ : environment_.share_settings(),
-       .portal_count = portal_count,
-       .constraint_timing = environment_.get_schema().constraint_timing});
-}
-
-std::vector<SessionTransaction::Savepoint>::iterator SessionTransaction::find_savepoint(
-    std::string_view name) {
-  for (auto position = savepoints_.end(); position != savepoints_.begin();) {
-    if ((--position)->name == name) {
-      return position;
-    }
-  }
-  throw_sql_error(SqlState::invalid_savepoint_specification, "savepoint \"{}\" does not exist",
-                  name);
-}
-
-std::shared_ptr<const Settings> SessionTransaction::release_savepoint(std::string_view name) {
-  const auto savepoint = find_savepoint(name);
-  std::shared_ptr<const Settings> settings = std::move(savepoint->settings);
-  savepoints_.erase(savepoint, savepoints_.end());
-  return settings;
-}
-
-std::uint64_t SessionTransaction::roll_back_to_savepoint(std::string_view name) {
-  savepoints_.erase(find_savepoint(name) + 1, savepoints_.end());
-  const Savepoint& savepoint = savepoints_.back();
-  if (attempt_) {
-    attempt_->roll_back_to(savepoint.write_position);
-    attempt_->get_locks().release_locks_after(savepoint.lock_position);
-    environment_.attach_transaction(*attempt_);
-    environment_.get_schema().finish_rollback_to(savepoint.write_position);
-  }
-  if (initial_settings_) {
-    environment_.use_settings(savepoint.settings);
-    lasting_settings_ = savepoint.lasting_settings;
-  }
-  environment_.get_schema().constraint_timing = savepoint.constraint_timing;
-  status_ = TransactionStatus::in_block;
-  return savepoint.portal_count;
-}
-
 void SessionTransaction::change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change) {
-  const auto copy_and_change = [this, change](const Settings& settings) {
-    auto copy = std::make_shared<Settings>(settings);
-    change(*copy);
-    return charge_settings(environment_.get_engine().memory, std::move(copy));
-  };
-  if (!initial_settings_) {
-    initial_settings_ = lasting_settings_ = environment_.share_settings();
+  if (attempt_) {
+    attempt_->record_effect(Effect::setting_change);
   }
-  std::shared_ptr<const Settings> settings = copy_and_change(environment_.get_settings());
-  if (!is_local) {
-    lasting_settings_ = lasting_settings_ == environment_.share_settings()
-                            ? settings
-                            : copy_and_change(*lasting_settings_);
-  }
-  environment_.use_settings(std::move(settings));
+  settings_.change_settings(is_local, change);
 }
 
 }  // namespace quorate::sql

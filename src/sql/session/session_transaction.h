@@ -5,38 +5,31 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <string_view>
 #include <utility>
-#include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/session/credentials.h"
 #include "sql/session/statement_environment.h"
+#include "sql/session/transaction_settings.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 
-inline constexpr std::size_t max_savepoint_count = 1'000'000;
-
 struct SnapshotRequest {
   bool is_for_write = false;
   // Whatever quorate.read_consistency says.
   bool is_linearizable = false;
+  // The statement reads through an existing view, so a refresh would not help it.
+  bool has_view = false;
+  // The statement updates, deletes or locks the rows that it finds.
+  bool searches_rows = false;
 };
 
-// What statements can change in a session, apart from its prepared statements and portals.
-struct SessionCheckpoint {
-  std::shared_ptr<const Settings> settings;
-  std::shared_ptr<const Settings> initial_settings;
-  std::shared_ptr<const Settings> lasting_settings;
-  SessionVariables variables;
-};
-
-// A session's transaction as SQL sees it: its status, savepoints and transactional settings. Its
-// attempt is the Transaction that holds its snapshot and its writes, from the first statement that
-// reads data. Not thread-safe.
+// A session's transaction as SQL sees it: its status and transactional settings. Its attempt is
+// the Transaction that holds its snapshot and its writes, from the first statement that reads data.
+// Not thread-safe.
 class SessionTransaction {
  public:
   SessionTransaction(StatementEnvironment& environment, TransactionClient& client)
@@ -52,32 +45,26 @@ class SessionTransaction {
   // Begins the next attempt of a transaction that was rolled back. Its snapshots are linearizable;
   // see TransactionOptions::barrier_sequence_number.
   void begin_rerun(SequenceNumber barrier_sequence_number);
-  [[nodiscard]] SessionCheckpoint create_checkpoint() const;
-  void restore_checkpoint(const SessionCheckpoint& checkpoint);
-  // Turns the active transaction into a block.
+  // Turns the active transaction into a block, or lets a failed block continue.
   void begin_block() { status_ = TransactionStatus::in_block; }
-  // Until a rollback, the block accepts no further statement.
-  void fail_block();
+  // Until a rollback, the block accepts no further statement. `savepoint` has the settings of its
+  // innermost savepoint, or is null.
+  void fail_block(const TransactionSettings::Checkpoint* savepoint);
   // Ends the transaction. With `is_committed`, commit_attempt() has succeeded or had no work.
   void finish_transaction(bool is_committed);
 
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
+  // Refreshes the existing attempt's snapshot if that is due, and loads its catalog.
+  void attach_attempt(SnapshotRequest request);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
                                           std::optional<AttemptKind> attempt_kind = std::nullopt);
-  // A statement is about to be planned or run on the snapshot.
-  void record_statement(bool is_writing) {
-    has_write_statement_ |= is_writing;
-    is_error_confirmed_ = false;
-  }
   // An UPDATE or DELETE is about to run. `fingerprint` is a hash of its text and parameters. Sets
   // StatementContext::is_retried_search.
   void record_search(std::uint64_t fingerprint);
   // The attempt has lost a conflict, so the same searches count as retries until a write commits.
   void mark_searches_lost() { lost_searches_ = std::exchange(searches_, {}); }
-  // The attempt ends without having lost.
-  void forget_searches() { searches_ = {}; }
   // Both wait, and throw ConflictError if the answer to a write may come from a lagging snapshot.
   // Call the first before the client receives `error`, and the second before it receives results of
   // an implicit transaction ahead of its commit.
@@ -92,15 +79,9 @@ class SessionTransaction {
   // a rollback to a savepoint.
   void invalidate_attempt(std::exception_ptr error);
 
-  // `portal_count` is the number of portals that the session has ever created.
-  void create_savepoint(std::string_view name, std::uint64_t portal_count);
-  // Returns the settings at the savepoint.
-  std::shared_ptr<const Settings> release_savepoint(std::string_view name);
-  // Returns the savepoint's portal_count.
-  std::uint64_t roll_back_to_savepoint(std::string_view name);
-
-  // Applies `change` to the settings until the transaction ends or, unless `is_local`, beyond.
+  // See TransactionSettings.
   void change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change);
+  [[nodiscard]] TransactionSettings& get_settings() { return settings_; }
 
   // The client has logged in on a node without a quorum. Every snapshot must accept `credentials`
   // until a linearizable one has; otherwise the session gets 28000 and is terminated.
@@ -126,7 +107,6 @@ class SessionTransaction {
     const Settings& settings = environment_.get_settings();
     return settings.is_read_only.value_or(settings.is_read_only_by_default);
   }
-  [[nodiscard]] bool has_savepoints() const { return !savepoints_.empty(); }
   // Null before the first query.
   [[nodiscard]] Transaction* find_attempt() { return attempt_ ? &*attempt_ : nullptr; }
   // Also null after only LOCK TABLE and SET CONSTRAINTS: the first query takes a later snapshot.
@@ -148,17 +128,10 @@ class SessionTransaction {
   bool has_run_query = false;
 
  private:
-  struct Savepoint {
-    std::string name;
-    WritePosition write_position;
-    std::uint64_t lock_position = 0;
-    std::shared_ptr<const Settings> settings;
-    std::shared_ptr<const Settings> lasting_settings;
-    std::uint64_t portal_count = 0;
-    ConstraintTiming constraint_timing;
-  };
-
-  std::vector<Savepoint>::iterator find_savepoint(std::string_view name);
+  // Moves to the snapshot that the first query would have taken, if statements that read no rows
+  // have begun the attempt. Returns false if the attempt must be replaced instead.
+  [[nodiscard]] bool refresh_for_first_query(SnapshotRequest request);
+  void begin_attempt(SnapshotRequest request);
   void check_login(Transaction& snapshot);
 
   StatementEnvironment& environment_;
@@ -176,12 +149,9 @@ class SessionTransaction {
   SessionLocks locks_;
   std::optional<Transaction> attempt_;
   std::exception_ptr attempt_error_;
-  // Both are null until the transaction changes a setting. The second applies after a commit.
-  std::shared_ptr<const Settings> initial_settings_;
-  std::shared_ptr<const Settings> lasting_settings_;
+  TransactionSettings settings_{environment_};
   // Those before the error, in a failed block without savepoints.
   std::shared_ptr<const Settings> failed_settings_;
-  std::vector<Savepoint> savepoints_;
   // The fingerprints of record_search() in the latest attempt, and in the last one that lost.
   absl::flat_hash_set<std::uint64_t> searches_;
   absl::flat_hash_set<std::uint64_t> lost_searches_;

@@ -59,7 +59,7 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
   if (name == "transaction_read_only" && value == "on") {
     return;
   }
-  if (transaction.has_run_query || transaction.has_savepoints()) {
+  if (transaction.has_run_query || session.savepoints.find_innermost() != nullptr) {
     throw SqlError(SqlState::active_sql_transaction,
                    name == "transaction_isolation"
                        ? "SET TRANSACTION ISOLATION LEVEL must be called before any query"

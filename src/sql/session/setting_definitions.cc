@@ -15,6 +15,8 @@ using enum SettingType;
 
 constexpr std::string_view isolation_levels =
     "serializable|repeatable read|read committed|read uncommitted";
+// In the order of ForcedRetry.
+constexpr std::string_view forced_retries = "off|validation|refresh|statement|transaction|replay";
 constexpr std::string_view no_effect = "Accepted for compatibility; has no effect.";
 
 template <auto field>
@@ -30,6 +32,11 @@ void apply_isolation_level(Settings& settings, std::string_view value) {
 template <Duration Settings::* field>
 void apply_duration(Settings& settings, std::string_view value) {
   settings.*field = std::chrono::milliseconds(parse_setting_number(duration, value));
+}
+
+void apply_forced_retry(Settings& settings, std::string_view value) {
+  settings.forced_retry = static_cast<ForcedRetry>(
+      std::ranges::count(forced_retries.substr(0, forced_retries.find(value)), '|'));
 }
 
 void apply_message_level(Settings& settings, std::string_view value) {
@@ -137,6 +144,9 @@ std::vector<SettingDefinition> list_effective_settings() {
       {"quorate.allow_stale_reads", "off", boolean, user,
        "Permits reading the last consistent prefix outside the primary component.",
        apply_boolean<&Settings::allows_stale_reads>},
+      set_choices(forced_retries, {"quorate.force_retry", "off", enumeration, superuser,
+                                   "For tests: repeats or validates all work that permits it.",
+                                   apply_forced_retry}),
       {"quorate.replay_transactions", "off", boolean, user,
        "Runs a conflicting block again, and commits it if the client's results are unchanged.",
        apply_boolean<&Settings::replays_transactions>},

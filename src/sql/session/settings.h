@@ -18,6 +18,9 @@ namespace quorate::sql {
 inline constexpr std::size_t max_setting_size = 8192;
 inline constexpr std::size_t max_custom_setting_count = 1000;
 
+// What quorate.force_retry makes a session do wherever the retry policy permits it.
+enum class ForcedRetry : std::uint8_t { off, validation, refresh, statement, transaction, replay };
+
 // One session's configuration. Sessions share it as const, and copy it to change it.
 struct Settings {
   // Canonical text by lower-case name, for the settings that were assigned. The other fields,
@@ -49,6 +52,9 @@ struct Settings {
   // by default, because two blocks that wrote the row concurrently then both commit. Turn it on for
   // counters and totals. See journal/replay.md.
   bool replays_transactions = false;
+  // For tests, which compare a session's results with and without it. It only costs time. See
+  // journal/statement-frames.md.
+  ForcedRetry forced_retry = ForcedRetry::off;
   bool sends_notices = true;
   bool sends_warnings = true;
 

@@ -164,6 +164,7 @@ void run_statements(SessionState& session, std::string_view text) {
 void run_simple_query(SessionState& session, std::string_view text) {
   session.begin_work();
   session.replace_prepared_statement("", std::nullopt);
+  session.portals.release_unnamed_view();
   run_statements(session, text);
   if (session.transaction.is_in_block() || !session.transaction.is_active()) {
     return;

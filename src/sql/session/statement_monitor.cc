@@ -17,8 +17,8 @@ constexpr std::uint32_t max_slow_log_lines_per_second = 10;
 
 }  // namespace
 
-StatementMonitor::StatementMonitor(StatementEnvironment& environment, PortalSet& portals)
-    : environment_(environment), portals_(portals), memory_(environment.get_engine().memory) {
+StatementMonitor::StatementMonitor(StatementEnvironment& environment)
+    : environment_(environment), memory_(environment.get_engine().memory) {
   environment.get_evaluation().check_interrupts = [this] {
     check_time_slice();
     throw_if_interrupted();

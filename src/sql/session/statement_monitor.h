@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "sql/session/portal.h"
 #include "sql/session/session_registry.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/transaction_client.h"
@@ -17,7 +16,7 @@ namespace quorate::sql {
 class StatementMonitor final : public TransactionClient {
  public:
   // Installs the interrupt check of `environment`.
-  StatementMonitor(StatementEnvironment& environment, PortalSet& portals);
+  explicit StatementMonitor(StatementEnvironment& environment);
   ~StatementMonitor() override;
   StatementMonitor(const StatementMonitor&) = delete;
   StatementMonitor& operator=(const StatementMonitor&) = delete;
@@ -57,10 +56,6 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
-  [[nodiscard]] bool has_unread_cursor() const override { return portals_.has_unread_cursor(); }
-  [[nodiscard]] std::vector<std::string> list_cursor_table_prefixes() const override {
-    return portals_.list_cursor_table_prefixes();
-  }
   void abandon_work(Duration grace_period);
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
@@ -71,7 +66,6 @@ class StatementMonitor final : public TransactionClient {
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
-  PortalSet& portals_;
   std::shared_ptr<SessionRecord> record_ = std::make_shared<SessionRecord>();
   RequestMemory memory_;
   StatementPointer running_statement_;

@@ -11,6 +11,7 @@
 #include "sql/session/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 namespace {
@@ -49,6 +50,7 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
   evaluation.volatile_call_handler = &player;
   const absl::Cleanup remove_player = [&] { evaluation.volatile_call_handler = nullptr; };
 
+  const QueryFrame frame(*environment.get_context().transaction);
   Execution execution(plan, parameters, environment.get_context());
   ResultSummary summary;
   std::string rows;

@@ -35,7 +35,7 @@ class SessionUtilityClient final : public UtilityClient {
     if (is_binary) {
       check_table_descriptions(session_, table, columns);
     }
-    session_.forbid_rerun();
+    session_.record_effect(Effect::copy_input);
     session_.channel.begin_copy_in(columns.size(),
                                    is_binary ? ValueFormat::binary : ValueFormat::text);
   }
@@ -50,6 +50,9 @@ class SessionUtilityClient final : public UtilityClient {
   }
   void write_copy_data(std::string_view line) override { session_.channel.send_copy_data(line); }
   void finish_copy_out() override { session_.channel.end_copy_out(); }
+  bool is_relation_in_use(Oid relation_oid) override {
+    return session_.portals.is_relation_in_use(relation_oid);
+  }
   void edit_role_settings(std::map<std::string, std::string>& settings,
                           const PgQuery__VariableSetStmt& command) override {
     apply_to_role_settings(session_, command, settings);
@@ -60,34 +63,20 @@ class SessionUtilityClient final : public UtilityClient {
   bool sends_notices_;
 };
 
-// Whether a newer catalog could make the statement succeed.
-bool is_schema_error(const SqlError& error) {
-  return (get_error_class(error) == "42" && error.sqlstate != SqlState::syntax_error) ||
-         error.sqlstate == SqlState::invalid_schema_name ||
-         error.sqlstate == SqlState::dependent_objects_still_exist || error.routine == "enum_in";
-}
-
-// A replay of other statements retains all that a utility statement has done.
-void restrict_replay(ReplayLog& replay_log, const Node& utility) {
+EffectSet get_utility_effects(const Node& utility) {
   switch (utility.node_case) {
     case PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT:
-      if (utility.constraints_set_stmt->deferred == 0) {
-        replay_log.require_immediate_constraints();
-      }
-      [[fallthrough]];
     case PG_QUERY__NODE__NODE_COPY_STMT:
     case PG_QUERY__NODE__NODE_LOCK_STMT:
     case PG_QUERY__NODE__NODE_VACUUM_STMT:
-      replay_log.record_retained_statement();
-      break;
+      return {};
     default:
-      replay_log.disable_replay();
+      return {Effect::schema_change};
   }
 }
 
-// Lists the kinds of statement that a rerun and a replay are known to repeat correctly. One of them
-// may still forbid that while it runs, as COPY FROM and setval() do.
-void restrict_repetition(SessionState& session, const CompiledStatement& statement) {
+// The effects that every statement of a kind has. It records others while it runs.
+EffectSet get_declared_effects(const CompiledStatement& statement) {
   switch (statement.kind) {
     case StatementKind::query:
     case StatementKind::execute:
@@ -95,12 +84,18 @@ void restrict_repetition(SessionState& session, const CompiledStatement& stateme
     case StatementKind::set:
     case StatementKind::show:
     case StatementKind::unlisten:
-      break;
+      return {};
     case StatementKind::utility:
-      restrict_replay(session.replay_log, *statement.parsed.node);
-      break;
+      return get_utility_effects(*statement.parsed.node);
+    case StatementKind::prepare:
+    case StatementKind::deallocate:
+    case StatementKind::declare_cursor:
+    case StatementKind::fetch:
+    case StatementKind::close_cursor:
+    case StatementKind::discard:
+      return {Effect::session_object};
     default:
-      session.forbid_rerun();
+      return {Effect::undeclared};
   }
 }
 
@@ -116,7 +111,6 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
       result.row_digest = extend_digest(result.row_digest, portal.get_row());
     }
     if (++result.row_count == max_row_count) {
-      portal.was_suspended = true;
       session.channel.send_portal_suspended();
       return result;
     }
@@ -137,102 +131,74 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
   return result;
 }
 
-// A query that start_bound_queries() has started has the plan of that attempt's snapshot.
-void discard_unused_attempt(SessionState& session) {
-  session.portals.visit_portals([](Portal& portal) {
-    if (!portal.is_started) {
-      portal.execution.reset();
-    }
-  });
-  session.transaction.discard_attempt();
-}
-
-bool reads_rows(const CompiledStatement& statement) {
-  return statement.kind != StatementKind::utility ||
-         (statement.parsed.node->node_case != PG_QUERY__NODE__NODE_LOCK_STMT &&
-          statement.parsed.node->node_case != PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT);
-}
-
-// A query sees the transaction's writes as of its Bind, so it starts before the next write.
-void start_bound_queries(SessionState& session) {
-  session.portals.visit_portals([&session](Portal& portal) {
-    if (portal.is_started || portal.has_failed || portal.execution ||
-        portal.statement->kind != StatementKind::query ||
-        portal.statement->plan->command != CommandKind::select ||
-        has_data_modifying_with(*portal.statement->plan)) {
-      return;
-    }
-    try {
-      revalidate_portal(session, portal);
-      start_cursor_query(session, portal);
-      portal.was_suspended = true;
-      session.transaction.mark_snapshot_used();
-    } catch (const SqlError& error) {
-      // Any other error recurs at the portal's own Execute.
-      if (error.sqlstate == SqlState::query_canceled) {
-        throw;
-      }
-    }
-  });
-}
-
-void run_data_statement_once(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+void run_utility(SessionState& session, Portal& portal) {
   StatementEnvironment& environment = session.environment;
-  const bool is_first = !session.transaction.has_used_snapshot;
-  session.transaction.mark_snapshot_used(reads_rows(*portal.statement));
-  if (portal.execution && !is_first) {
-    // A replay would run it after the writes that it must not see.
-    session.replay_log.disable_replay();
-    read_cursor_rows(session, portal, [&] { send_rows(session, portal, max_row_count); });
-    return;
+  const Node& node = *portal.statement->parsed.node;
+  const bool sets_constraints = node.node_case == PG_QUERY__NODE__NODE_CONSTRAINTS_SET_STMT;
+  const bool is_query = !sets_constraints && node.node_case != PG_QUERY__NODE__NODE_LOCK_STMT;
+  if (sets_constraints && node.constraints_set_stmt->deferred == 0) {
+    session.replay_log.require_immediate_constraints();
   }
-  if (portal.statement->is_writing || portal.statement->kind == StatementKind::utility) {
-    start_bound_queries(session);
-  }
-  if (portal.statement->kind == StatementKind::utility) {
+  const bool is_only_statement =
+      !session.transaction.has_used_snapshot && !session.is_in_statement_group();
+  environment.get_context().requires_primary = portal.statement->is_writing;
+  environment.get_context().has_savepoints = session.savepoints.find_innermost() != nullptr;
+  run_in_portal(session, portal, [&] {
+    session.transaction.mark_snapshot_used(is_query);
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
     }
     SessionUtilityClient client(session);
-    session.send_command_complete(execute_utility_statement(
-        portal.statement->parsed, environment.get_context(), client,
-        {.is_only_statement = is_first && !session.is_in_statement_group(),
-         .parameter_types = portal.statement->get_parameter_types(),
-         .parameters = portal.parameters}));
-    if (environment.get_schema().has_post_commit_tasks()) {
-      session.online_change = portal.statement;
-    }
-    return;
-  }
-  revalidate_portal(session, portal);
-  if (const CommandKind command = portal.statement->plan->command;
-      (command == CommandKind::update || command == CommandKind::remove) &&
-      !environment.get_settings().is_serializable_now()) {
-    session.transaction.record_search(portal.compute_fingerprint());
-  }
-  session.replay_log.record_query(portal, max_row_count, [&] {
-    portal.execution.emplace(portal.statement->plan, portal.parameters, environment.get_context());
-    return send_rows(session, portal, max_row_count);
+    session.send_command_complete(
+        execute_utility_statement(portal.statement->parsed, environment.get_context(), client,
+                                  {.is_only_statement = is_only_statement,
+                                   .parameter_types = portal.statement->get_parameter_types(),
+                                   .parameters = portal.parameters}));
   });
+  if (environment.get_schema().has_post_commit_tasks()) {
+    session.online_change = portal.statement;
+  }
 }
 
-void run_data_statement(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  session.environment.get_context().requires_primary = portal.statement->is_writing;
-  portal.has_failed = true;
-  run_with_snapshot(session, portal.statement->is_writing,
-                    [&] { run_data_statement_once(session, portal, max_row_count); });
-  portal.has_failed = false;
+void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
+  StatementContext& context = session.environment.get_context();
+  context.requires_primary = portal.statement->is_writing;
+  run_in_portal(session, portal, [&] {
+    session.transaction.mark_snapshot_used();
+    if (!portal.execution) {
+      revalidate_portal(session, portal);
+    }
+    if (const CommandKind command = portal.statement->plan->command;
+        (command == CommandKind::update || command == CommandKind::remove) &&
+        !session.environment.get_settings().is_serializable_now()) {
+      session.transaction.record_search(portal.compute_fingerprint());
+    }
+    session.replay_log.record_query(portal, max_row_count, [&] {
+      if (!portal.execution) {
+        portal.execution.emplace(portal.statement->plan, portal.parameters, context);
+      }
+      return send_rows(session, portal, max_row_count);
+    });
+  });
 }
 
 void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   if (!portal.rows_plan && !describe_result(session, portal)) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "portal cannot be run again");
   }
-  session.forbid_rerun();
+  session.record_effect(Effect::session_object);
   if (portal.execution) {
-    session.transaction.open_attempt({});
+    run_in_portal(session, portal, [&] {
+      // A retry has rewound a locking cursor that had not yet run.
+      if (!portal.execution) {
+        portal.execution.emplace(portal.statement->plan, portal.parameters,
+                                 session.environment.get_context());
+      }
+      send_rows(session, portal, max_row_count);
+    });
+  } else {
+    send_rows(session, portal, max_row_count);
   }
-  send_rows(session, portal, max_row_count);
 }
 
 // Runs a statement that returns no rows and changes only the session. Returns the command tag.
@@ -260,77 +226,6 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
 }
 
 }  // namespace
-
-void run_with_catalog(SessionState& session, SnapshotRequest request,
-                      absl::FunctionRef<void()> action) {
-  StatementEnvironment& environment = session.environment;
-  if (Transaction* attempt = session.transaction.find_query_attempt()) {
-    session.transaction.record_statement(request.is_for_write);
-    // After a lock wait, the catalog must include the previous holder's changes.
-    attempt->begin_command(request.is_for_write);
-    environment.attach_transaction(*attempt);
-    action();
-    return;
-  }
-  Transaction snapshot = session.transaction.take_snapshot(request);
-  const absl::Cleanup detach = [&session] {
-    session.environment.get_context().transaction = session.transaction.find_attempt();
-  };
-  try {
-    environment.attach_transaction(snapshot);
-    action();
-  } catch (const SqlError& error) {
-    if (request.is_linearizable || !may_depend_on_snapshot(error)) {
-      throw;
-    }
-    try {
-      snapshot = session.transaction.take_snapshot(
-          {.is_for_write = request.is_for_write, .is_linearizable = true});
-    } catch (const TransactionError&) {
-      if (request.is_for_write) {
-        throw;
-      }
-      throw error;
-    }
-    environment.attach_transaction(snapshot);
-    action();
-  }
-}
-
-void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
-  SessionTransaction& transaction = session.transaction;
-  transaction.open_attempt({.is_for_write = is_for_write});
-  const bool can_replace = !transaction.has_run_query && !transaction.is_snapshot_linearizable();
-  // Its locks and constraint modes must stay, so open_attempt() advances the snapshot instead.
-  const bool keeps_attempt = transaction.has_used_snapshot;
-  const std::uint64_t output_position = session.channel.get_output_position();
-  const std::uint32_t effect_count = session.irreversible_effect_count;
-  const SessionCheckpoint checkpoint =
-      can_replace ? transaction.create_checkpoint() : SessionCheckpoint();
-  try {
-    action();
-  } catch (const SqlError& error) {
-    if (!can_replace || (keeps_attempt && transaction.has_run_query) || !is_schema_error(error) ||
-        session.irreversible_effect_count != effect_count ||
-        output_position < session.channel.get_flushed_position()) {
-      throw;
-    }
-    if (!keeps_attempt) {
-      discard_unused_attempt(session);
-    }
-    transaction.restore_checkpoint(checkpoint);
-    try {
-      transaction.open_attempt({.is_for_write = is_for_write, .is_linearizable = true});
-    } catch (const TransactionError&) {
-      if (is_for_write) {
-        throw;
-      }
-      throw error;
-    }
-    session.channel.retract_output(output_position);
-    action();
-  }
-}
 
 void check_block_state(const SessionState& session, const CompiledStatement& statement) {
   if (session.transaction.get_status() == TransactionStatus::failed &&
@@ -391,7 +286,7 @@ void complete_online_change(SessionState& session) {
     node.index_stmt = &index_command;
   }
   session.monitor.begin_work();
-  discard_unused_attempt(session);
+  session.transaction.discard_attempt();
   try {
     run_with_snapshot(session, true, [&] {
       session.transaction.mark_snapshot_used();
@@ -430,14 +325,16 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
     return;
   }
   ++session.statement_count;
-  restrict_repetition(session, *portal.statement);
+  session.effects |= get_declared_effects(*portal.statement);
   switch (portal.statement->kind) {
     case StatementKind::execute:
       bind_execute_command(session, portal);
       [[fallthrough]];
     case StatementKind::query:
+      run_query(session, portal, max_row_count);
+      break;
     case StatementKind::utility:
-      run_data_statement(session, portal, max_row_count);
+      run_utility(session, portal);
       break;
     case StatementKind::show:
       run_show_command(session, portal);

@@ -4,19 +4,9 @@
 #include <memory>
 #include <span>
 
-#include <absl/functional/function_ref.h>
-
-#include "sql/session/session_state.h"
+#include "sql/session/frame_runner.h"
 
 namespace quorate::sql {
-
-// Calls `action` with the catalog of the transaction's snapshot or, before its first query,
-// of a temporary snapshot. Here and below, a schema error on a snapshot that may lag behind a
-// change made through another node leads to one more call, on a linearizable snapshot.
-void run_with_catalog(SessionState& session, SnapshotRequest request,
-                      absl::FunctionRef<void()> action);
-// Calls `action` on the transaction's snapshot, taking it if necessary.
-void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action);
 
 // Throws 25P02 if the block has failed and `statement` does not end it.
 void check_block_state(const SessionState& session, const CompiledStatement& statement);

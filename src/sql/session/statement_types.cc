@@ -57,7 +57,7 @@ bool has_inferred_parameters(const CompiledStatement& statement) {
 void confirm_plan(SessionState& session, Transaction& attempt, const CompiledStatement& statement) {
   if (!session.restart_point.is_attempt_linearizable()) {
     session.environment.get_context().catalog->repeat_reads(statement.plan->body->catalog_reads);
-    attempt.confirm_catalog_reads();
+    attempt.validate_reads(ReadScope::catalog);
   }
 }
 
@@ -216,7 +216,7 @@ StatementPointer try_plan_statement(SessionState& session, StatementPointer stat
 }
 
 void throw_description_conflict(SessionState& session) {
-  session.forbid_rerun();
+  session.restart_point.discard_point();
   throw_schema_conflict(session);
 }
 

@@ -14,24 +14,24 @@ void finish_transaction(SessionState& session, bool is_committed) {
   }
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
+  session.savepoints.clear();
   session.replay_log.clear_entries();
   session.online_change = nullptr;
   finalize_unnamed_types(session, is_committed);
 }
 
-// After a conflict, an implicit transaction first restarts here, because the rejection serves as a
-// barrier: if it now fails or writes nothing, as a resend does, it needs no second round trip.
-// Later attempts alternate, because the sequencer may decline every replay.
-ReplayPolicy choose_replay_policy(const SessionState& session) {
-  if (!session.restart_point.can_restart()) {
-    return session.environment.get_settings().replays_transactions
-               ? ReplayPolicy::if_hot_or_conflicting
-               : ReplayPolicy::never;
+// Applies quorate.force_retry, so it may throw RetryRequest.
+ReplayPolicy prepare_commit(const SessionState& session) {
+  const RetryState state = session.get_retry_state();
+  const ForcedRetry forced = session.environment.get_settings().forced_retry;
+  constexpr RetryReason reason = RetryReason::forced_transaction_retry;
+  if (forced == ForcedRetry::transaction && state.transaction_retry_count == 0 &&
+      choose_recovery(reason, state) == Recovery::retry_transaction) [[unlikely]] {
+    throw RetryRequest(reason, Recovery::retry_transaction);
   }
-  const int restart_count = session.restart_point.get_restart_count();
-  return restart_count == 0       ? ReplayPolicy::if_hot
-         : restart_count % 2 == 1 ? ReplayPolicy::always
-                                  : ReplayPolicy::never;
+  const ReplayPolicy policy = choose_replay_policy(state);
+  return forced == ForcedRetry::replay && policy != ReplayPolicy::never ? ReplayPolicy::always
+                                                                        : policy;
 }
 
 std::string run_begin_command(SessionState& session, const PgQuery__TransactionStmt& command) {
@@ -42,7 +42,7 @@ std::string run_begin_command(SessionState& session, const PgQuery__TransactionS
   session.transaction.confirm_answers();
   apply_transaction_modes(session, QUORATE_NODES(command, options), "");
   session.transaction.begin_block();
-  session.restart_point.forbid_restart();
+  session.restart_point.discard_point();
   return command.kind == PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_START ? "START TRANSACTION"
                                                                            : "BEGIN";
 }
@@ -68,7 +68,8 @@ std::string run_end_command(SessionState& session, bool is_commit, bool is_chain
   if (is_chained) {
     transaction.ensure_active(session.environment.get_evaluation().statement_time);
     transaction.begin_block();
-    session.restart_point.forbid_restart();
+    session.effects = {};
+    session.restart_point.discard_point();
     copy_transaction_modes(session, *settings);
   }
   return commits ? "COMMIT" : "ROLLBACK";
@@ -82,16 +83,15 @@ void commit_transaction(SessionState& session) {
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
       attempt->waive_certification();
     }
-    if (const std::optional<std::string> replay_result =
-            session.transaction.commit_attempt({choose_replay_policy(session), &session.replay_log,
-                                                session.monitor.get_remaining_time()})) {
+    if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
+            {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);
     }
   } catch (...) {
     roll_back_transaction(session);
     throw;
   }
-  session.restart_point.forbid_restart();
+  session.restart_point.discard_point();
   finish_transaction(session, true);
   session.environment.get_schema().finish_commit();
 }
@@ -119,25 +119,21 @@ std::string run_transaction_command(SessionState& session,
       return run_end_command(session, false, command.chain != 0);
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_SAVEPOINT:
       require_block(session, "SAVEPOINT");
-      session.transaction.create_savepoint(command.savepoint_name,
-                                           session.portals.get_created_count());
+      session.savepoints.create_savepoint(command.savepoint_name);
       return "SAVEPOINT";
     case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_RELEASE:
       require_block(session, "RELEASE SAVEPOINT");
       // SET TRANSACTION READ ONLY ends with its savepoint.
-      if (const auto settings = session.transaction.release_savepoint(command.savepoint_name);
+      if (const auto settings = session.savepoints.release_savepoint(command.savepoint_name);
           settings->is_read_only != session.environment.get_settings().is_read_only) {
         copy_transaction_modes(session, *settings);
       }
       return "RELEASE";
-    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO: {
+    case PG_QUERY__TRANSACTION_STMT_KIND__TRANS_STMT_ROLLBACK_TO:
       require_block(session, "ROLLBACK TO SAVEPOINT");
-      const std::uint64_t portal_count =
-          session.transaction.roll_back_to_savepoint(command.savepoint_name);
-      session.portals.close_portals_if(
-          [portal_count](const Portal& portal) { return portal.creation_index >= portal_count; });
+      session.savepoints.roll_back_to(command.savepoint_name);
+      session.transaction.begin_block();
       return "ROLLBACK";
-    }
     default:
       throw_unsupported("two-phase commit");
   }

@@ -252,10 +252,9 @@ Value set_value(const FunctionCall& call) {
   }
   require_local_execution(context);
   const SequenceOptions& options = *sequence.sequence;
-  if (call.context.begin_irreversible_effect) {
-    call.context.begin_irreversible_effect();
+  if (call.context.record_effect) {
+    call.context.record_effect(Effect::sequence_assignment);
   }
-  context.transaction->get_locks().forbid_restart();
   SequenceReset reset;
   const SequenceNumber entry =
       commit_separately(session.get_service().get_transaction_manager(), sequence, context,
@@ -327,13 +326,13 @@ void isolate_sequence_counter(Relation& sequence, const SequenceOptions& old_opt
 }
 
 void register_sequence_functions(FunctionRegistry& registry) {
-  constexpr FunctionOptions options{.volatility = Volatility::volatile_call};
+  FunctionOptions options = volatile_options;
   registry.add_function("nextval", {types::regclass}, types::int8, get_next_value, options);
   registry.add_function("currval", {types::regclass}, types::int8, get_current_value, options);
   registry.add_function("lastval", {}, types::int8, get_last_value, options);
+  options.optional_parameter_count = 1;
   registry.add_function("setval", {types::regclass, types::int8, types::boolean}, types::int8,
-                        set_value,
-                        {.volatility = Volatility::volatile_call, .optional_parameter_count = 1});
+                        set_value, options);
 }
 
 bool SequenceAllocator::Block::matches_definition(const SequenceOptions& options) const {

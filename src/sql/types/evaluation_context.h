@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/effect_set.h"
 #include "common/time.h"
 #include "sql/types/session_variables.h"
 #include "sql/types/sql_error.h"
@@ -75,9 +76,9 @@ class EvaluationContext {
   VolatileCallHandler* volatile_call_handler = nullptr;
   // Optional. Long-running functions call it periodically; it may suspend the fiber or throw.
   std::function<void()> check_interrupts;
-  // Optional. Called before an effect that no rollback undoes. It throws unless the transaction's
-  // reads are current, and keeps the transaction from running again afterwards.
-  std::function<void()> begin_irreversible_effect;
+  // Optional. A function calls it before an effect that no rollback undoes. For
+  // Effect::sequence_assignment, it throws unless the transaction's reads are current.
+  std::function<void(Effect)> record_effect;
   // Optional, and needs check_interrupts. Throws 53200 unless that many more bytes may be
   // allocated.
   std::function<void(std::size_t)> check_memory;

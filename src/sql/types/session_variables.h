@@ -36,7 +36,7 @@ struct SequenceValues {
 
 // All session state, apart from the settings, that a function may change and that a rollback keeps.
 // A transaction that runs again starts from a copy. A function that has any other lasting effect
-// calls EvaluationContext::begin_irreversible_effect.
+// calls EvaluationContext::record_effect.
 struct SessionVariables {
   // State of random(); 0 until it is first used or setseed() is called.
   std::array<std::uint64_t, 2> random_state{};

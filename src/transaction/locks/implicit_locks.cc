@@ -68,43 +68,63 @@ void ImplicitLocks::begin_attempt(AttemptKind kind) {
   history_ = std::move(session->history_);
   if (history_->is_large || history_->abort_count >= min_covering_abort_count) {
     transaction_.services.conflict_histories.remove_history(*history_);
-    lock_history(AdvancePoint::between_commands);
+    if (lock_history()) {
+      transaction_.refresh_snapshot();
+    }
   }
 }
 
-void ImplicitLocks::observe_cursor(KeyRange range) {
-  if (const ConflictHistory* history = is_watching_reads_ ? find_history() : nullptr;
-      history != nullptr && overlaps_range(*history, range)) {
-    adopt_matching_history(range);
+void ImplicitLocks::observe_cursor(KeyRange table) {
+  if (cursor_table_key_.empty()) {
+    cursor_table_key_ = table.begin;
+  }
+  if (!is_watching_reads_) {
+    return;
+  }
+  if (const ConflictHistory* own = find_history();
+      own != nullptr && (own->cursor_table_key == table.begin || overlaps_range(*own, table))) {
+    adopt_own_history();
+  } else if (std::optional<ConflictHistory> shared =
+                 transaction_.services.conflict_histories.take_cursor_history(table.begin)) {
+    adopt_history(std::make_unique<ConflictHistory>(*std::move(shared)));
   }
 }
 
 void ImplicitLocks::adopt_matching_history(KeyRange range) {
-  SharedConflictHistories& shared_histories = transaction_.services.conflict_histories;
-  std::unique_ptr<ConflictHistory>& own_history = requester_.get_session().history_;
-  if (own_history && overlaps_range(*own_history, range)) {
-    history_ = std::move(own_history);
-    shared_histories.remove_history(*history_);
-  } else if (std::optional<ConflictHistory> shared = shared_histories.take_history(range)) {
-    history_ = std::make_unique<ConflictHistory>(*std::move(shared));
-  } else {
-    return;
-  }
-  is_watching_reads_ = false;
-  // Behind a queue, an attempt without a lock cannot win.
-  const KeyInterval& last = history_->intervals.back();
-  if (history_->is_large || history_->abort_count >= min_locking_abort_count ||
-      transaction_.services.lock_client.is_blocked({last.begin, last.end}, LockMode::exclusive,
-                                                   requester_.get_owner())) {
-    lock_history(AdvancePoint::within_command);
+  if (const ConflictHistory* own = find_history(); own != nullptr && overlaps_range(*own, range)) {
+    adopt_own_history();
+  } else if (std::optional<ConflictHistory> shared =
+                 transaction_.services.conflict_histories.take_history(range)) {
+    adopt_history(std::make_unique<ConflictHistory>(*std::move(shared)));
   }
 }
 
-void ImplicitLocks::lock_history(AdvancePoint point) {
+void ImplicitLocks::adopt_own_history() {
+  std::unique_ptr<ConflictHistory>& history = requester_.get_session().history_;
+  transaction_.services.conflict_histories.remove_history(*history);
+  adopt_history(std::move(history));
+}
+
+void ImplicitLocks::adopt_history(std::unique_ptr<ConflictHistory> history) {
+  history_ = std::move(history);
+  is_watching_reads_ = false;
+  // Behind a queue, an attempt without a lock cannot win.
+  const KeyInterval& last = history_->intervals.back();
+  const bool needs_lock = history_->is_large || history_->abort_count >= min_locking_abort_count ||
+                          transaction_.services.lock_client.is_blocked(
+                              {last.begin, last.end}, LockMode::exclusive, requester_.get_owner());
+  if (needs_lock && lock_history()) {
+    // The lock follows the snapshot, so the attempt cannot win without a later one.
+    transaction_.request_retry(RetryReason::implicit_lock);
+    history_->cursor_table_key = cursor_table_key_;
+  }
+}
+
+bool ImplicitLocks::lock_history() {
   const Duration max_lifetime =
       kind_ == AttemptKind::server_rerun ? max_rerun_lifetime : max_client_lifetime;
   if (history_->attempt_duration > max_lifetime) {
-    return;
+    return false;
   }
   const Duration lifetime = std::min(get_lifetime(history_->attempt_duration), max_lifetime);
   // A session that keeps losing on single rows must get its turn among their explicit holders too.
@@ -117,22 +137,9 @@ void ImplicitLocks::lock_history(AdvancePoint point) {
                    std::min(lifetime * (1 << doubling_count), max_lifetime));
   } catch (const NotPrimaryError&) {
     // It may be a stale read. A write is refused later.
-    return;
+    return false;
   }
-  try {
-    // A retry on another connection locks after its snapshot, and cannot win without the advance.
-    // This attempt may be another client's, so cursors move only if they have cost a retry its
-    // turn. An attempt that began before the abort is not its retry.
-    const bool preserves_cursors = history_->abort_count < min_covering_abort_count ||
-                                   !history_->has_preserved_cursor ||
-                                   start_time_ < history_->abort_time;
-    if (!transaction_.try_advance_snapshot(point, preserves_cursors)) {
-      history_->has_preserved_cursor |= transaction_.has_open_cursor();
-    }
-  } catch (const ConflictError&) {
-    // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
-    retry_lock_.reset();
-  }
+  return true;
 }
 
 void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,

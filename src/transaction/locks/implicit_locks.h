@@ -27,21 +27,17 @@ class ImplicitLocks {
   ImplicitLocks(const ImplicitLocks&) = delete;
   ImplicitLocks& operator=(const ImplicitLocks&) = delete;
 
-  // Before the first read. May wait, and advance the snapshot.
+  // Before the first read. May wait, and refresh the snapshot.
   void begin_attempt(AttemptKind kind);
-  void begin_statement() { has_unrecorded_rows_ = false; }
   // Call before each read. A client's retry is recognized by its reading what the last attempt lost
-  // on, and may then wait and advance its snapshot. An empty `range.end` selects one key.
+  // on, and may then wait and throw RetryRequest. An empty `range.end` selects one key.
   void observe_read(KeyRange range, ReadIntent intent) {
-    if (intent == ReadIntent::uncertified) {
-      has_unrecorded_rows_ = has_unrecorded_rows_ || is_row_key(range.begin);
-    } else if (is_watching_reads_ && !has_unrecorded_rows_) {
+    if (is_watching_reads_ && intent != ReadIntent::uncertified) {
       adopt_matching_history(range);
     }
   }
-  // Call before a cursor over `range` starts. Its session's retry must lock now, because the
-  // snapshot may not advance by the time of its first read.
-  void observe_cursor(KeyRange range);
+  // The same, before a cursor over `table` pins the snapshot.
+  void observe_cursor(KeyRange table);
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
   void wait_for_writers_turn(std::string_view key, bool is_staged);
   // The commit waits for FOR UPDATE on these rows.
@@ -55,6 +51,8 @@ class ImplicitLocks {
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
   void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
                       Duration blocker_timeout);
+
+  void release_retry_lock() { retry_lock_.reset(); }
 
   // Tells the next attempt what to lock.
   void record_conflict(const ConflictError& conflict);
@@ -85,7 +83,10 @@ class ImplicitLocks {
   // earlier ones, which may be on rows that it does not write.
   void reserve_write_cover();
   void adopt_matching_history(KeyRange range);
-  void lock_history(AdvancePoint point);
+  void adopt_own_history();
+  void adopt_history(std::unique_ptr<ConflictHistory> history);
+  // Returns false if it has not asked for a lock.
+  bool lock_history();
   [[nodiscard]] KeyInterval find_read_interval(std::string_view key) const;
   [[nodiscard]] Duration get_attempt_duration() const;
   [[nodiscard]] Duration get_turn_lifetime() const;
@@ -94,8 +95,8 @@ class ImplicitLocks {
   LockRequester& requester_;
   AttemptKind kind_ = AttemptKind::first;
   bool is_watching_reads_ = false;
-  // The statement holds rows that an advance of the snapshot could not validate.
-  bool has_unrecorded_rows_ = false;
+  // The first key of the table of the first cursor.
+  std::string cursor_table_key_;
   bool was_blocked_ = false;
   MonotonicTime start_time_;
   std::unique_ptr<ConflictHistory> history_;

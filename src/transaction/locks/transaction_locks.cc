@@ -3,15 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
-
 namespace quorate {
 namespace {
-
-// The statement then gets ConflictError.
-constexpr int max_restart_count = 64;
-// Of the advances without a wait beside an open cursor, each of which compares its passed rows.
-constexpr std::uint64_t max_cursor_advance_count = 64;
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -43,8 +36,8 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
                                                            bool expects_changes) {
   // A worker whose row has gone must not hold up the workers behind it while it waits for the next
   // row. With several requests, the later ones are probably still to be used.
-  if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= statement_position_) {
-    release_unused_locks();
+  if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= retry_position_) {
+    erase_unused_locks();
   }
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
@@ -54,13 +47,13 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
   if (state != LockState::granted) {
     return nullptr;
   }
-  transaction_.certifies_queries = true;
-  if (handle->get_ticket().has_waited) {
-    pending_advance_ = PendingAdvance::unconditional;
-  } else if (expects_changes) {
-    pending_advance_ = std::max(pending_advance_, PendingAdvance::required);
+  transaction_.record_effect(Effect::lock_grant);
+  transaction_.lacks_grants = true;
+  PendingRefresh& pending_refresh = transaction_.pending_refresh;
+  if (handle->get_ticket().has_waited || expects_changes) {
+    pending_refresh = PendingRefresh::required;
   } else if (transaction_.isolation_level != IsolationLevel::serializable) {
-    pending_advance_ = std::max(pending_advance_, PendingAdvance::optional);
+    pending_refresh = std::max(pending_refresh, PendingRefresh::optional);
   }
   return handle;
 }
@@ -105,16 +98,29 @@ bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
+  retry_position_.reset();
   for (auto lock = locks_.upper_bound(position); lock != locks_.end(); lock = erase_lock(lock)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
 }
 
+void TransactionLocks::mark_unused_after(std::uint64_t position) {
+  retry_position_ = position;
+  for (auto lock = locks_.upper_bound(position); lock != locks_.end(); ++lock) {
+    lock->second.is_used = false;
+  }
+}
+
 void TransactionLocks::release_unused_locks() {
-  if (restart_count_ == 0) {
+  erase_unused_locks();
+  retry_position_.reset();
+}
+
+void TransactionLocks::erase_unused_locks() {
+  if (!retry_position_) {
     return;
   }
-  for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end();) {
+  for (auto lock = locks_.upper_bound(*retry_position_); lock != locks_.end();) {
     lock = lock->second.is_used ? std::next(lock) : erase_lock(lock);
   }
 }
@@ -134,7 +140,7 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
 
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
                                  LockWaitPolicy policy) {
-  transaction_.trace.retain_command();
+  transaction_.record_effect(Effect::row_lock);
   const auto are_rows_unchanged = [&] {
     return std::ranges::none_of(
         keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
@@ -146,12 +152,11 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
   HeldLock lock{.mode = mode};
   std::ranges::copy_if(keys, std::back_inserter(lock.keys),
                        [&](const std::string& key) { return !use_held_lock(key, mode); });
-  transaction_.certifies_queries |= !lock.keys.empty();
   if (lock.keys.empty()) {
     return true;
   }
   const bool expects_changes =
-      policy == LockWaitPolicy::no_wait || restart_count_ > 0 ||
+      policy == LockWaitPolicy::no_wait || retry_position_ ||
       std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
   LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
   if (locks_by_key_.size() >= max_locked_row_count) {
@@ -171,7 +176,7 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                                                           std::size_t group_size,
                                                           std::size_t max_group_count,
                                                           LockMode mode) {
-  transaction_.trace.retain_command();
+  transaction_.record_effect(Effect::row_lock);
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
   if (locks_by_key_.size() > max_locked_row_count) {
@@ -219,9 +224,9 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
   }
   table_ranges_[handle->get_number()] = {std::string(range.begin), std::string(range.end)};
   add_lock({std::move(handle), mode});
-  advance_past_grants(AdvancePoint::within_command);
-  // If the catalog has prevented the advance, the range may no longer be the table's.
-  if (pending_advance_ != PendingAdvance::none) {
+  transaction_.refresh_after_grants();
+  // Without the refresh, the range may no longer be the table's.
+  if (transaction_.pending_refresh != PendingRefresh::none) {
     transaction_.validate_catalog_reads();
   }
 }
@@ -245,98 +250,8 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   }
   if (scope == AdvisoryScope::session) {
     ++session_locks[{key, mode}].acquisition_count;
-    // Another run of the statement would count again.
-    forbid_restart();
   }
   return true;
-}
-
-void TransactionLocks::advance_past_grants(AdvancePoint point) {
-  const bool is_beside_cursor =
-      pending_advance_ != PendingAdvance::unconditional && transaction_.has_open_cursor();
-  if (is_beside_cursor && ++cursor_advance_count_ > max_cursor_advance_count) {
-    transaction_.requires_certification |= point == AdvancePoint::between_commands;
-    return;
-  }
-  const bool is_required = pending_advance_ >= PendingAdvance::required && !is_beside_cursor;
-  try {
-    if (transaction_.try_advance_snapshot(point, /*preserves_cursors=*/is_beside_cursor)) {
-      transaction_.certifies_queries = false;
-      pending_advance_ = PendingAdvance::none;
-    } else if (is_beside_cursor && point == AdvancePoint::between_commands) {
-      transaction_.requires_certification = true;
-      pending_advance_ = PendingAdvance::optional;
-    }
-  } catch (const ConflictError& conflict) {
-    pending_advance_ = PendingAdvance::none;
-    transaction_.requires_certification |= is_beside_cursor;
-    if (is_required) {
-      ++transaction_.services.counters.conflict_count;
-      implicit_locks_.record_conflict(conflict);
-      throw;
-    }
-  }
-}
-
-void TransactionLocks::forbid_restart() {
-  restart_count_ = max_restart_count;
-}
-
-void TransactionLocks::restart_statement() {
-  for (auto lock = locks_.upper_bound(statement_position_); lock != locks_.end(); ++lock) {
-    lock->second.is_used = false;
-  }
-  transaction_.writes.roll_back_to(transaction_.restart_position);
-  transaction_.reads.remove_statement_reads();
-  transaction_.query_reads.remove_statement_reads();
-  pending_advance_ = PendingAdvance::unconditional;
-  advance_past_grants(AdvancePoint::between_commands);
-  if (++restart_count_ > max_restart_count) {
-    throw ConflictError({}, {}, transaction_.snapshot->get_sequence_number());
-  }
-}
-
-bool TransactionLocks::try_refresh_snapshot() {
-  const ConflictHistory* history = implicit_locks_.find_history();
-  if (history == nullptr || !history->has_read_conflict || transaction_.has_open_cursor() ||
-      transaction_.isolation_level == IsolationLevel::serializable) {
-    return false;
-  }
-  std::ignore = transaction_.wait_for_barrier();
-  try {
-    return transaction_.try_advance_snapshot(AdvancePoint::within_command);
-  } catch (const ConflictError&) {
-    return false;
-  }
-}
-
-bool TransactionLocks::advance_to_first_query(bool is_linearizable) {
-  if (is_linearizable) {
-    std::ignore = transaction_.wait_for_barrier();
-  }
-  try {
-    std::ignore = transaction_.try_advance_snapshot(AdvancePoint::between_commands);
-  } catch (const ConflictError&) {
-    if (locks_.empty()) {
-      return false;
-    }
-    // The commit would fail on the same change.
-    throw;
-  }
-  return true;
-}
-
-void TransactionLocks::read_before_grants(bool is_read_only, absl::FunctionRef<void()> read_rows) {
-  const absl::Cleanup restore = [this, level = transaction_.isolation_level,
-                                 previous = std::exchange(transaction_.certifies_queries, false)] {
-    transaction_.isolation_level = level;
-    transaction_.certifies_queries |= previous;
-  };
-  // One snapshot is serializable without writes. commit() certifies these reads if a write follows.
-  if (is_read_only) {
-    transaction_.isolation_level = IsolationLevel::snapshot;
-  }
-  read_rows();
 }
 
 void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {

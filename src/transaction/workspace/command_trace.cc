@@ -19,19 +19,23 @@ bool is_row_key(std::string_view key) {
 
 CommandId CommandTrace::begin_command() {
   commands_.emplace_back();
-  is_command_retained_ = false;
   return current_command_ = get_last_command();
 }
 
 void CommandTrace::end_command(bool is_replayable) {
-  commands_.back().is_replayable = is_replayable && !is_command_retained_;
+  commands_.back().is_replayable = is_replayable;
   current_command_ = no_command;
 }
 
-void CommandTrace::roll_back_to(WritePosition savepoint) {
-  for (std::size_t index = savepoint.command_count; index < commands_.size(); ++index) {
+void CommandTrace::roll_back_to(TracePosition position) {
+  for (std::size_t index = position.command_count; index < commands_.size(); ++index) {
     commands_[index].is_replayable = false;
   }
+}
+
+void CommandTrace::discard_after(TracePosition position) {
+  commands_.resize(position.command_count);
+  accesses_.resize(position.offset);
 }
 
 void CommandTrace::append_access(AccessKind kind, const CertifiedRead& keys) {

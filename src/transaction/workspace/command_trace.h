@@ -35,10 +35,13 @@ class CommandTrace {
   // Accesses outside these calls belong to no_command, which is never replayed.
   CommandId begin_command();
   void end_command(bool is_replayable);
-  // The current command, if any, cannot be replayed.
-  void retain_command() { is_command_retained_ = true; }
-  // The commands after `savepoint` can no longer be replayed.
-  void roll_back_to(WritePosition savepoint);
+  [[nodiscard]] TracePosition get_position() const {
+    return {get_last_command(), static_cast<std::uint32_t>(accesses_.size())};
+  }
+  // The commands after `position` can no longer be replayed.
+  void roll_back_to(TracePosition position);
+  // Forgets those commands and their accesses.
+  void discard_after(TracePosition position);
   void record_access(AccessKind kind, const CertifiedRead& keys) {
     if (is_enabled_) {
       append_access(kind, keys);
@@ -67,7 +70,6 @@ class CommandTrace {
   [[nodiscard]] CommandList select_groups(AccessPredicate predicate, bool requires_replay) const;
 
   bool is_enabled_ = false;
-  bool is_command_retained_ = false;
   CommandId current_command_ = no_command;
   // Command n has index n - 1.
   absl::InlinedVector<Command, 4> commands_;

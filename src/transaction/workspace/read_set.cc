@@ -1,6 +1,9 @@
 #include "transaction/workspace/read_set.h"
 
+#include <utility>
 #include <vector>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "storage/key_hash.h"
 #include "transaction/limits.h"
@@ -47,6 +50,12 @@ std::uint32_t& ReadSet::locate_recent_read(std::string_view key) {
   return recent_read_offsets_[KeyHash(key).get_index(recent_read_count)];
 }
 
+void ReadSet::invalidate_offsets() {
+  ++generation_;
+  last_read_offset_ = std::string::npos;
+  recent_read_offsets_.clear();
+}
+
 void ReadSet::add(const CertifiedRead& read) {
   if (read.kind == ReadKind::range && read.key >= read.range_end) {
     return;
@@ -79,14 +88,16 @@ void ReadSet::add(const CertifiedRead& read) {
   last_read_offset_ = reads_.size();
   append_read(reads_, shorten_bounds(read));
   if (reads_.size() > max_read_set_size) {
-    last_read_offset_ = statement_offset_ = std::string::npos;
-    recent_read_offsets_.clear();
+    invalidate_offsets();
     reads_ = compact_reads(
         reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
   }
 }
 
 void ReadSet::add_all(const ReadSet& other) {
+  const absl::Cleanup restore_trace = [this, trace = std::exchange(trace_, nullptr)] {
+    trace_ = trace;
+  };
   other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
   add_expiry(other.get_earliest_expiry());
 }
@@ -134,15 +145,11 @@ void ReadSet::drop_last_read(std::string_view key) {
       locate_recent_read(key) = 0;
     }
     reads_.resize(std::exchange(last_read_offset_, std::string::npos));
-    if (statement_offset_ != std::string::npos) {
-      statement_offset_ = std::min(statement_offset_, reads_.size());
-    }
   }
 }
 
 void ReadSet::remove_key(std::string_view key) {
-  last_read_offset_ = statement_offset_ = std::string::npos;
-  recent_read_offsets_.clear();
+  invalidate_offsets();
   const std::string reads = std::exchange(reads_, {});
   for (Decoder decoder{std::string_view(reads)}; !decoder.is_at_end();) {
     if (const CertifiedRead read = decode_read(decoder);
@@ -154,23 +161,23 @@ void ReadSet::remove_key(std::string_view key) {
 
 void ReadSet::clear() {
   reads_.clear();
-  last_read_offset_ = statement_offset_ = std::string::npos;
-  recent_read_offsets_.clear();
+  invalidate_offsets();
   earliest_expiry_ = write_expiry_ = no_expiry;
   has_undone_write_ = false;
 }
 
-void ReadSet::remove_statement_reads() {
-  if (statement_offset_ == std::string::npos) {
+void ReadSet::discard_after(ReadSetPosition position) {
+  if (position.generation != generation_) {
     return;
   }
-  const std::string removed = reads_.substr(statement_offset_);
-  reads_.resize(statement_offset_);
+  const std::string removed = reads_.substr(position.offset);
+  reads_.resize(position.offset);
   last_read_offset_ = std::string::npos;
   recent_read_offsets_.clear();
   for (Decoder decoder{std::string_view(removed)}; !decoder.is_at_end();) {
-    // The readers of the catalog and of sequences remember what they have read.
-    if (const CertifiedRead read = decode_read(decoder); !is_row_key(read.key)) {
+    // A session remembers what it has read of a sequence, and does not read it again.
+    if (const CertifiedRead read = decode_read(decoder);
+        !is_row_key(read.key) && !read.key.starts_with(catalog_key_prefix)) {
       add(read);
     }
   }

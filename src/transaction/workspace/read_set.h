@@ -24,6 +24,7 @@ class ReadSet {
       : writes_(writes), trace_(trace), access_kind_(access_kind) {}
 
   void add(const CertifiedRead& read);
+  // The trace has seen these reads already.
   void add_all(const ReadSet& other);
   // Call when `key` has been written, which covers its reads. Cheap, and keeps
   // the checks of a bulk insert from filling the set.
@@ -31,9 +32,13 @@ class ReadSet {
   // Has no effect on a read that has been merged into a range.
   void remove_key(std::string_view key);
   void clear();
-  void begin_statement() { statement_offset_ = reads_.size(); }
-  // Forgets the rows read since begin_statement(), unless reads have been merged or removed since.
-  void remove_statement_reads();
+  [[nodiscard]] ReadSetPosition mark_position() {
+    last_read_offset_ = std::string::npos;
+    return {generation_, static_cast<std::uint32_t>(reads_.size())};
+  }
+  // Forgets the rows and schema objects that were first read after `position`, unless reads have
+  // been merged or removed since.
+  void discard_after(ReadSetPosition position);
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   // As add_expiry(), for the deadline of a row in the write buffer.
   void add_write_expiry(WallTime expiry) { write_expiry_ = std::min(write_expiry_, expiry); }
@@ -76,6 +81,7 @@ class ReadSet {
     return read.kind != ReadKind::range && writes_.contains_key(read.key);
   }
 
+  void invalidate_offsets();
   [[nodiscard]] WallTime compute_write_expiry() const;
   // The entry of recent_read_offsets_ for `key`.
   [[nodiscard]] std::uint32_t& locate_recent_read(std::string_view key);
@@ -84,8 +90,8 @@ class ReadSet {
   CommandTrace* trace_;
   CommandTrace::AccessKind access_kind_;
   std::string reads_;
-  // The offset in reads_ of the statement's first read, or npos if it is not known.
-  std::size_t statement_offset_ = 0;
+  // Changes whenever a read moves within reads_.
+  std::uint32_t generation_ = 0;
   // The offset of the last read in reads_, or npos if it is not known.
   std::size_t last_read_offset_ = std::string::npos;
   // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.

@@ -37,6 +37,7 @@ class WriteBuffer {
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
 
+  [[nodiscard]] const BufferedWrite* get_last_write() const { return last_write_; }
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
   // Both include a key whose writes were all rolled back.

@@ -38,6 +38,5 @@ def test_read_only_block_commits_after_several_fetches(start_cluster, name, leve
     assert set(run_attempts(start_cluster, modes, QUERIES[name])) == {SUCCESS}
 
 
-@pytest.mark.known_bug("a later lock makes the look-ups of a cursor certified")
 def test_block_without_writes_commits_after_several_fetches(start_cluster):
     assert SUCCESS in run_attempts(start_cluster, "READ WRITE", QUERIES["index"])

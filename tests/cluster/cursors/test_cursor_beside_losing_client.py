@@ -29,13 +29,8 @@ def test_cursor_ignores_other_clients_conflicts(start_cluster, level, loss_count
     assert (total, done_count) == (0, 0)
 
 
-LOSER_WITH_CURSOR = pytest.mark.known_bug(
-    "a block cannot be told from the retry of a similar one", strict=False
-)
-
-
 @pytest.mark.parametrize("fetched_count", [0, 1])
-@pytest.mark.parametrize("has_loser_cursor", [False, pytest.param(True, marks=LOSER_WITH_CURSOR)])
+@pytest.mark.parametrize("has_loser_cursor", [False, True])
 def test_later_block_is_not_taken_for_retry(start_cluster, has_loser_cursor, fetched_count):
     cluster = start_cluster(node_count=1)
     writer = cluster.execute_setup(

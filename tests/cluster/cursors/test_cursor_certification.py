@@ -33,7 +33,7 @@ def test_serializable_block_has_no_write_skew(start_cluster, restart_count):
             future.result()
 
     client = cluster.execute_setup("BEGIN; DECLARE c CURSOR FOR TABLE shifts")
-    # A lock wait advances the snapshot beside the cursor.
+    # After a lock wait, the snapshot is refreshed as soon as the cursor ends.
     observer.execute("SELECT pg_advisory_lock(1)")
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(client.execute, "SELECT pg_advisory_xact_lock(1)")

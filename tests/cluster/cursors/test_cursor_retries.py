@@ -52,15 +52,15 @@ def test_retry_locks_rows_that_cursor_reads_after_a_lock(start_cluster, uses_one
     first_connection = cluster.execute_setup(
         "CREATE TABLE depots (id int PRIMARY KEY, total int)",
         "INSERT INTO depots SELECT generate_series(1, 1000), 0",
-        "CREATE TABLE reports (id int PRIMARY KEY, total int); INSERT INTO reports VALUES (1, 0)",
+        "CREATE TABLE reports (id int PRIMARY KEY, total int)",
+        "INSERT INTO reports VALUES (1, 0), (2, 0)",
     )
     other = cluster.open_connection()
 
     def try_block():
         connection = first_connection if uses_one_connection else cluster.open_connection()
         connection.execute("BEGIN; DECLARE c CURSOR FOR TABLE depots")
-        # The lock then advances the snapshot.
-        other.execute("UPDATE reports SET total = total + 1")
+        other.execute("UPDATE reports SET total = total + 1 WHERE id = 2")
         for statement in [
             "SELECT FROM reports WHERE id = 1 FOR UPDATE",
             "FETCH ALL c",

@@ -60,7 +60,6 @@ def test_read_under_lock_beside_unstarted_cursor_is_certified(start_cluster, lev
     assert fetch_value(other, "SELECT count(*) FROM bookings") == 1
 
 
-@pytest.mark.known_bug("a query that is between two scans does not count as an open cursor")
 def test_free_lock_keeps_rows_of_cursor_between_scans(start_cluster):
     cluster = start_cluster(node_count=1)
     reader = cluster.execute_setup(

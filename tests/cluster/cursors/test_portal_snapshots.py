@@ -1,6 +1,7 @@
 """A lock that needs no wait does not change the rows of a portal or a cursor."""
 
 import asyncio
+import contextlib
 
 import asyncpg
 import pytest
@@ -10,18 +11,16 @@ SETUP = (
     "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)"
 )
 LOCK_ROW = "SELECT FROM depots WHERE id = {} FOR UPDATE"
-BOUND_PORTAL = pytest.mark.known_bug("a portal that is only bound follows the snapshot")
-CHANGED_ROW = pytest.mark.known_bug("the lock of a changed row advances the snapshot of a cursor")
 
 
 @pytest.mark.parametrize(
     ("first_statement", "fetched_count", "statement"),
     [
-        pytest.param("SELECT 1", 0, "SELECT pg_advisory_xact_lock(1)", marks=BOUND_PORTAL),
-        pytest.param("LOCK depots IN ROW SHARE MODE", 0, "SHOW timezone", marks=BOUND_PORTAL),
-        pytest.param("SET CONSTRAINTS ALL DEFERRED", 0, "SHOW timezone", marks=BOUND_PORTAL),
-        pytest.param("SELECT 1", 0, LOCK_ROW.format(1), marks=CHANGED_ROW),
-        pytest.param("SELECT 1", 1, LOCK_ROW.format(1), marks=CHANGED_ROW),
+        ("SELECT 1", 0, "SELECT pg_advisory_xact_lock(1)"),
+        ("LOCK depots IN ROW SHARE MODE", 0, "SHOW timezone"),
+        ("SET CONSTRAINTS ALL DEFERRED", 0, "SHOW timezone"),
+        ("SELECT 1", 0, LOCK_ROW.format(1)),
+        ("SELECT 1", 1, LOCK_ROW.format(1)),
         ("SELECT 1", 0, LOCK_ROW.format(2)),
         ("SELECT 1", 0, "SELECT 1"),
     ],
@@ -45,7 +44,11 @@ def test_asyncpg_cursor_keeps_rows(start_cluster, level, first_statement, fetche
         cursor = await reader.cursor("TABLE jobs")
         rows = [await cursor.fetchrow() for _ in range(fetched_count)]
         writer.execute("INSERT INTO jobs VALUES (3); UPDATE depots SET total = 1 WHERE id = 1")
-        await reader.execute(statement)
+        # As in PostgreSQL, these levels cannot lock a changed row beside a cursor.
+        expected_error = pytest.raises(asyncpg.SerializationError)
+        with expected_error if statement == LOCK_ROW.format(1) else contextlib.nullcontext():
+            async with reader.transaction(isolation=level):
+                await reader.execute(statement)
         rows += await cursor.fetch(10)
         await reader.close()
         return [row["id"] for row in rows]

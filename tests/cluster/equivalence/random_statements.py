@@ -4,6 +4,7 @@ Statements of one topic depend on the same few objects, so that two of them usua
 Sequence values may have gaps, so results show only their millions, which restarts determine.
 """
 
+import os
 import random
 import re
 
@@ -240,6 +241,12 @@ CATALOG_QUERY = f"""
         has_table_privilege('app', 'public.copies', 'INSERT'),
         has_table_privilege('app', 'public.current', 'INSERT'),
         has_schema_privilege('app', 'first', 'USAGE') FROM pg_roles WHERE rolname = 'app'"""
+
+
+def list_seeds(part_index, seed_count):
+    seed_count *= int(os.environ.get("QUORATE_EQUIVALENCE_SCALE", "1"))
+    first_seed = int(os.environ.get("QUORATE_EQUIVALENCE_SEED", "0")) + part_index * seed_count
+    return range(first_seed, first_seed + seed_count)
 
 
 class StatementGenerator:

@@ -50,6 +50,8 @@ class Session:
         self._handle = self._connection.pgconn
         self._statement_names = {}
         self.abort_count = 0
+        self.notices = notices = []
+        self._connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
 
     def __enter__(self):
         return self
@@ -70,7 +72,11 @@ class Session:
                 self._handle.consume_input()
             if (result := self._handle.get_result()) is None:
                 return self._results
-            self._results.append(convert_result(result))
+            if result.status == pq.ExecStatus.COPY_OUT:
+                lines = iter(lambda: bytes(self._handle.get_copy_data(0)[1]), b"")
+                self._results.append(Result("COPY", tuple(lines)))
+            else:
+                self._results.append(convert_result(result))
 
     def run_query(self, sql):
         self.send_query(sql)

@@ -4,7 +4,6 @@ QUORATE_EQUIVALENCE_SEED is the first seed, and QUORATE_EQUIVALENCE_SCALE multip
 """
 
 import collections
-import os
 
 import pytest
 from commit_order import WORKLOAD_NAMES, compare_commit_order
@@ -15,16 +14,10 @@ from comparisons import (
     generate_parameter_step,
     generate_rerun_step,
 )
-from random_statements import TOPICS
+from random_statements import TOPICS, list_seeds
 from recorded_session import Database
 
 PART_COUNT = 3
-
-
-def list_seeds(part_index, seed_count):
-    seed_count *= int(os.environ.get("QUORATE_EQUIVALENCE_SCALE", "1"))
-    first_seed = int(os.environ.get("QUORATE_EQUIVALENCE_SEED", "0")) + part_index * seed_count
-    return range(first_seed, first_seed + seed_count)
 
 
 def count_outcomes(comparisons):

@@ -106,7 +106,7 @@ TEST_F(CursorTest, LimitOfALockingSubqueryBoundsItsUpdate) {
   }
 }
 
-TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
+TEST_F(CursorTest, CursorsKeepTheirRowsAfterALockWait) {
   other.run_query("INSERT INTO jobs VALUES (4, 0), (5, 0)");
   client.run_query(
       "BEGIN; DECLARE up CURSOR FOR SELECT * FROM jobs ORDER BY id; FETCH up;"
@@ -114,16 +114,16 @@ TEST_F(CursorTest, SnapshotAdvancesAfterALockBesideAnOpenCursor) {
       "DECLARE unstarted CURSOR FOR TABLE notes; INSERT INTO jobs VALUES (3, 0)");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 2; INSERT INTO notes VALUES (9)");
   wait_for_advisory_lock();
-  EXPECT_EQ(client.run_query("TABLE notes; FETCH ALL up; FETCH ALL down; FETCH unstarted; COMMIT"),
-            "T D(9) C(SELECT 1) T D(2,7) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,7) D(1,0) "
-            "C(FETCH 3) T D(9) C(FETCH 1) C(COMMIT) Z(I)");
+  EXPECT_EQ(client.run_query("FETCH ALL up; FETCH ALL down; FETCH unstarted; COMMIT"),
+            "T D(2,0) D(4,0) D(5,0) C(FETCH 3) T D(4,0) D(2,0) D(1,0) C(FETCH 3) "
+            "T C(FETCH 0) E(40001) Z(I)");
 }
 
-TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheAdvance) {
+TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheRefresh) {
   client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
   wait_for_advisory_lock();
-  EXPECT_EQ(client.run_query("TABLE notes"), "E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("CLOSE c; TABLE notes"), "C(CLOSE CURSOR) E(40001) Z(E)");
 }
 
 TEST_F(CursorTest, FreeLockDoesNotValidateTheFetchedRows) {
@@ -156,19 +156,20 @@ TEST_F(CursorTest, LockingSubqueryReturnsTheRowsThatItsOutputHasChanged) {
             "C(DELETE 600) Z(I)");
 }
 
-TEST_F(CursorTest, BoundQueryFollowsAReplacedSnapshot) {
+TEST_F(CursorTest, BoundQueryKeepsItsSnapshotBeforeTheFirstQuery) {
   client.run_query("BEGIN");
   client.exchange(make_parse("", "SELECT id FROM jobs") +
                   make_message('B', std::string("p\0\0", 3) + encode_integer(0, 6)) + sync_message);
-  other.run_query("CREATE TABLE added (); TRUNCATE jobs; INSERT INTO jobs VALUES (9)");
-  EXPECT_EQ(client.run_query("LOCK added; FETCH ALL p"), "C(LOCK TABLE) T D(9) C(FETCH 1) Z(T)");
+  other.run_query("DELETE FROM jobs; INSERT INTO jobs VALUES (9)");
+  EXPECT_EQ(client.run_query("LOCK notes; FETCH ALL p"),
+            "C(LOCK TABLE) T D(1) D(2) C(FETCH 2) Z(T)");
 }
 
-TEST_F(CursorTest, ReadUnderAFreeLockSeesThePreviousHolderBesideACursor) {
+TEST_F(CursorTest, StaleReadUnderALockBesideACursorFailsTheCommit) {
   client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
   other.run_query("SELECT pg_advisory_xact_lock(1); INSERT INTO notes VALUES (9)");
   client.run_query("SELECT pg_try_advisory_xact_lock(1)");
-  EXPECT_EQ(client.run_query("TABLE notes"), "T D(9) C(SELECT 1) Z(T)");
+  EXPECT_EQ(client.run_query("TABLE notes; COMMIT"), "T C(SELECT 0) E(40001) Z(I)");
 }
 
 TEST_F(CursorTest, FreeLockDoesNotChangeTheRemainingRows) {
@@ -194,6 +195,42 @@ TEST_F(CursorTest, SnapshotAdvancesAfterTheCursorIsClosed) {
   other.run_query("INSERT INTO jobs VALUES (3, 0); INSERT INTO notes VALUES (9)");
   client.run_query("SELECT pg_advisory_xact_lock(1); FETCH c; CLOSE c");
   EXPECT_EQ(client.run_query("TABLE notes; COMMIT"), "T D(9) C(SELECT 1) C(COMMIT) Z(I)");
+}
+
+TEST_F(CursorTest, SchemaChangeOfATableInUseIsRefused) {
+  other.run_query("CREATE INDEX by_state ON jobs (state); CREATE VIEW all_jobs AS TABLE jobs");
+  for (const std::string change :
+       {"TRUNCATE jobs", "TRUNCATE notes", "DROP TABLE notes", "DROP SCHEMA public CASCADE",
+        "ALTER TABLE jobs ADD n int", "CREATE INDEX ON jobs (state)", "DROP INDEX by_state"}) {
+    client.run_query("BEGIN; DECLARE c CURSOR FOR SELECT FROM all_jobs, notes; SAVEPOINT s");
+    EXPECT_THAT(client.run_query(change), testing::EndsWith("E(55006) Z(E)")) << change;
+    EXPECT_THAT(client.run_query("ROLLBACK TO s; DROP VIEW all_jobs; CLOSE c;" + change),
+                testing::EndsWith("Z(T)"))
+        << change;
+    client.run_query("ROLLBACK");
+  }
+}
+
+TEST_F(CursorTest, CursorListsTheSchemaOfItsDeclaration) {
+  client.run_query("BEGIN; DECLARE c CURSOR FOR SELECT FROM pg_class WHERE relname = 'added'");
+  EXPECT_EQ(client.run_query("CREATE TABLE added (); FETCH c"),
+            "C(CREATE TABLE) T C(FETCH 0) Z(T)");
+}
+
+TEST_F(CursorTest, EmptySkippingSearchBesideACursorIsValidated) {
+  const std::string search = "SELECT FROM notes FOR UPDATE SKIP LOCKED";
+  client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE jobs");
+  EXPECT_EQ(client.run_query(search), "T C(SELECT 0) Z(T)");
+  other.run_query("INSERT INTO notes VALUES (9)");
+  EXPECT_EQ(client.run_query(search), "T E(40001) Z(E)");
+}
+
+TEST_F(CursorTest, SavepointRecoversFromTheLockOfAChangedRow) {
+  client.run_query("BEGIN; DECLARE c CURSOR FOR TABLE notes; SAVEPOINT s");
+  other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
+  EXPECT_EQ(client.run_query("SELECT FROM jobs WHERE id = 1 FOR UPDATE"), "T E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; DELETE FROM jobs WHERE id = 2; COMMIT"),
+            "C(ROLLBACK) C(DELETE 1) C(COMMIT) Z(I)");
 }
 
 }  // namespace

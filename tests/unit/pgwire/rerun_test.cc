@@ -257,11 +257,19 @@ TEST_F(RerunTest, StaleViolationIsNotReported) {
   EXPECT_EQ(read_counter(), "T D(2) C(SELECT 1) Z(I)");
 }
 
-TEST_F(RerunTest, StaleViolationInABlockIsAConflictThatSavepointsCannotUndo) {
+TEST_F(RerunTest, StaleViolationInABlockIsAConflictThatASavepointUndoes) {
   client.run_query("BEGIN; SELECT 1 FROM events; SAVEPOINT s");
   commit_winner("DELETE FROM counters WHERE id = 2");
   EXPECT_EQ(client.run_query("INSERT INTO counters VALUES (2, 5)"), "E(40001) Z(E)");
-  EXPECT_EQ(client.run_query("ROLLBACK TO s; COMMIT"), "C(ROLLBACK) E(40001) Z(I)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; COMMIT"), "C(ROLLBACK) C(COMMIT) Z(I)");
+}
+
+TEST_F(RerunTest, SavepointDoesNotUndoAStaleReadThatTheClientReceived) {
+  client.run_query("BEGIN; SAVEPOINT s; SELECT * FROM counters WHERE id = 2");
+  commit_winner("DELETE FROM counters WHERE id = 2");
+  EXPECT_EQ(client.run_query("INSERT INTO counters VALUES (2, 5)"), "E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; INSERT INTO counters VALUES (3, 5); COMMIT"),
+            "C(ROLLBACK) C(INSERT 0 1) E(40001) Z(I)");
 }
 
 TEST_F(RerunTest, FlushedResultsAreNeverReplaced) {

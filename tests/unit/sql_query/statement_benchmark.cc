@@ -8,6 +8,7 @@
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "test_database.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 namespace {
@@ -81,6 +82,7 @@ void measure_execution(benchmark::State& state, const char* text) {
   const auto plan = create_plan(*parse_statements(text)[0].node, environment.context);
   for (std::int64_t iteration = 0; state.KeepRunning(); ++iteration) {
     environment.transaction.emplace(environment.database.get_transaction_manager().begin());
+    const QueryFrame frame(*environment.transaction);
     Execution execution(plan, std::array{Value::from_integer(iteration % parcel_count)},
                         environment.context);
     while (execution.next()) {

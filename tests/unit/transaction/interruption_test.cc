@@ -87,7 +87,8 @@ TEST_P(InterruptionTest, WaitThatCannotCommitIsCanceled) {
   run_test_body([&] {
     EXPECT_THROW(std::ignore = manager.begin({.is_linearizable = true, .client = &client}),
                  CanceledError);
-    EXPECT_THROW(manager.begin({.client = &client}).confirm_reads(), CanceledError);
+    EXPECT_THROW(manager.begin({.client = &client}).validate_reads(ReadScope::certified),
+                 CanceledError);
     Transaction staged = manager.begin({.client = &client});
     staged.put("a", std::string(max_direct_mutations_size, 'v'));
     EXPECT_THROW(staged.commit(), CanceledError);

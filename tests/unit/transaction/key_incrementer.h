@@ -4,13 +4,13 @@
 #include <vector>
 
 #include "common/codec.h"
-#include "transaction/transaction.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate {
 
 inline int increment_counter(Transaction& transaction, std::string_view key) {
   std::string value = "0";
-  transaction.begin_statement();
+  const QueryFrame frame(transaction);
   const int count = transaction.get(key, value) ? std::stoi(value) + 1 : 1;
   transaction.put(key, std::to_string(count));
   return count;

@@ -298,7 +298,7 @@ TEST(StagedCommitTest, SpilledValuesHugeRowsRemovalsAndDiscardsAreCommitted) {
   for (const auto& [key, value] : expected) {
     transaction.put(key, value);
   }
-  const WritePosition savepoint = transaction.create_savepoint();
+  const Savepoint savepoint = transaction.create_savepoint();
   transaction.put("row0", "undone");
   transaction.put("undone", "");
   transaction.roll_back_to(savepoint);

@@ -10,6 +10,7 @@
 #include "runtime/worker_thread.h"
 #include "support/local_database.h"
 #include "transaction/limits.h"
+#include "transaction/statement_frame.h"
 
 namespace quorate {
 namespace {
@@ -31,8 +32,8 @@ class CertificationTest : public testing::TestWithParam<bool> {
  protected:
   Transaction begin(IsolationLevel level = IsolationLevel::serializable) {
     Transaction transaction = manager.begin({.isolation_level = level});
+    const QueryFrame frame(transaction);
     transaction.require_certification();
-    transaction.begin_command();
     return transaction;
   }
   void commit_put(std::string_view key, WallTime expiry = no_expiry) {
@@ -182,9 +183,9 @@ TEST_P(CertificationTest, ConfirmReadsDetectsAStaleRow) {
   commit_put("a");
   Transaction transaction = begin();
   EXPECT_TRUE(transaction.contains("a"));
-  EXPECT_NO_THROW(transaction.confirm_reads());
+  EXPECT_NO_THROW(transaction.validate_reads(ReadScope::certified));
   commit_remove("a");
-  EXPECT_THROW(transaction.confirm_reads(), ConflictError);
+  EXPECT_THROW(transaction.validate_reads(ReadScope::certified), ConflictError);
 }
 
 TEST(TransactionTest, ReadsMatchAModelOfStatementsAndSavepoints) {
@@ -195,7 +196,8 @@ TEST(TransactionTest, ReadsMatchAModelOfStatementsAndSavepoints) {
   for (int transaction_index = 0; transaction_index < 200; ++transaction_index) {
     Transaction transaction = database.get_transaction_manager().begin();
     Rows at_statement_start = latest;
-    std::vector<std::pair<WritePosition, Rows>> savepoints;
+    std::vector<std::pair<Savepoint, Rows>> savepoints;
+    std::optional<QueryFrame> frame;
     for (int step = 0; step < 100; ++step) {
       const std::string key = std::to_string(random() % 30);
       if (const auto choice = random() % 10; choice < 4) {
@@ -211,7 +213,7 @@ TEST(TransactionTest, ReadsMatchAModelOfStatementsAndSavepoints) {
           transaction.roll_back_to(savepoints.back().first);
           latest = savepoints.back().second;
         }
-        transaction.begin_statement();
+        frame.emplace(transaction);
         at_statement_start = latest;
       }
       const bool sees_latest = random() % 2 == 0;
@@ -238,7 +240,7 @@ TEST(TransactionTest, CursorIgnoresLaterWritesAndMayOutliveItsTransaction) {
   Transaction transaction = database.get_transaction_manager().begin();
   transaction.put("b1", "old");
   transaction.put("b3", "old");
-  transaction.begin_statement();
+  const QueryFrame frame(transaction);
   Cursor cursor = transaction.scan_prefix("b");
   unfinished_cursor = transaction.scan_prefix("b");
   ASSERT_TRUE(unfinished_cursor->next());
@@ -257,7 +259,7 @@ TEST(TransactionTest, ScanOverManyRemovalsCompletesInAFiber) {
     transaction.remove(fmt::format("a{}", index));
   }
   transaction.put("b", "1");
-  transaction.begin_statement();
+  const QueryFrame frame(transaction);
   WorkerThread thread("test");
   OneShotEvent completion;
   spawn_fiber(thread, [&] {

@@ -1,0 +1,267 @@
+#include "sql/session/frame_runner.h"
+
+#include <exception>
+#include <optional>
+#include <tuple>
+
+#include <absl/cleanup/cleanup.h>
+
+#include "sql/session/error_mapping.h"
+
+namespace quorate::sql {
+namespace {
+
+// Whether a newer catalog could make the statement succeed.
+bool is_schema_error(const SqlError& error) {
+  return (get_error_class(error) == "42" && error.sqlstate != SqlState::syntax_error) ||
+         error.sqlstate == SqlState::invalid_schema_name ||
+         error.sqlstate == SqlState::dependent_objects_still_exist || error.routine == "enum_in";
+}
+
+// A node that cannot take a linearizable snapshot still reports `schema_error` to a read.
+void take_current_snapshot(bool is_for_write, const std::exception_ptr& schema_error,
+                           absl::FunctionRef<void(SnapshotRequest)> take_snapshot) {
+  try {
+    take_snapshot({.is_for_write = is_for_write, .is_linearizable = true});
+  } catch (const TransactionError&) {
+    if (is_for_write) {
+      throw;
+    }
+    std::rethrow_exception(schema_error);
+  }
+}
+
+// Construct it after SessionTransaction::open_attempt().
+class FrameRunner final : public RetryController {
+ public:
+  // `portal` may be null.
+  FrameRunner(SessionState& session, bool is_for_write, Portal* portal)
+      : session_(session),
+        transaction_(session.transaction),
+        portal_(portal),
+        is_for_write_(is_for_write),
+        is_portal_resumed_(portal != nullptr && portal->position > 0),
+        has_earlier_view_(portal != nullptr && portal->view),
+        was_snapshot_used_(transaction_.has_used_snapshot),
+        may_catalog_lag_(!transaction_.has_run_query && !transaction_.is_snapshot_linearizable()),
+        output_position_(session.channel.get_output_position()),
+        subtransaction_(session),
+        variables_(session.environment.get_evaluation().variables) {}
+
+  void run_action(absl::FunctionRef<void()> action) {
+    while (const std::optional<RetryReason> reason = try_action(action)) {
+      discard_run();
+      prepare_retry(*reason);
+    }
+    if (retry_count_ > 0) {
+      get_attempt().get_locks().release_unused_locks();
+    }
+  }
+
+  [[nodiscard]] RetryState get_retry_state(RetryReason reason) const override {
+    RetryState state = session_.get_retry_state();
+    state.statement_retry_count = retry_count_;
+    state.is_statement_output_buffered = is_output_buffered(output_position_);
+    // A view that gives only an error may be replaced unnoticed.
+    if (is_portal_resumed_ || (reason != RetryReason::schema_error && is_view_observable())) {
+      state.statement_effects = {Effect::portal_resumption};
+    }
+    return state;
+  }
+
+ private:
+  [[nodiscard]] Transaction& get_attempt() const { return *transaction_.find_attempt(); }
+  [[nodiscard]] bool is_output_buffered(std::uint64_t position) const {
+    return position >= session_.channel.get_flushed_position();
+  }
+  [[nodiscard]] bool follows_other_statement() const {
+    return has_earlier_view_ && session_.statement_count > portal_->view_statement_count + 1;
+  }
+  // Whether the client could tell the portal's view from a new one.
+  [[nodiscard]] bool is_view_observable() const {
+    return has_earlier_view_ && (portal_->is_cursor || follows_other_statement() ||
+                                 !is_output_buffered(portal_->view_output_position));
+  }
+
+  // Returns the reason for a retry, or nullopt after success.
+  std::optional<RetryReason> try_action(absl::FunctionRef<void()> action) {
+    try {
+      run_frame(action);
+      return std::nullopt;
+    } catch (const RetryRequest& request) {
+      if (request.recovery != Recovery::retry_statement) {
+        throw;
+      }
+      return request.reason;
+    } catch (const ConflictError&) {
+      // After ROLLBACK TO, the stale reads of this statement would otherwise fail the commit.
+      RetryState state = get_retry_state(RetryReason::conflict);
+      state.statement_effects |= effects_;
+      if (session_.savepoints.find_innermost() != nullptr && can_discard_statement(state)) {
+        discard_run();
+      }
+      throw;
+    }
+  }
+
+  void run_frame(absl::FunctionRef<void()> action) {
+    const StatementFrame frame(get_attempt(), open_view(), this);
+    const absl::Cleanup record_effects = [&] {
+      effects_ = frame.get_effects();
+      session_.effects |= effects_;
+    };
+    if (follows_other_statement()) {
+      get_attempt().record_effect(Effect::outdated_view);
+    }
+    try {
+      action();
+    } catch (const SqlError& error) {
+      handle_error(error);
+      throw;
+    }
+    force_recovery();
+  }
+
+  const ReadView* open_view() {
+    if (portal_ == nullptr || portal_->statement->kind == StatementKind::utility) {
+      return nullptr;
+    }
+    if (!portal_->view) {
+      Transaction& attempt = get_attempt();
+      portal_->view.emplace(attempt, portal_->write_position.value_or(attempt.get_write_position()),
+                            portal_->is_named);
+      portal_->view_output_position = output_position_;
+      portal_->view_statement_count = session_.statement_count;
+    }
+    return &*portal_->view;
+  }
+
+  void handle_error(const SqlError& error) {
+    if (may_catalog_lag_ && is_schema_error(error)) {
+      schema_error_ = std::current_exception();
+      get_attempt().request_retry(RetryReason::schema_error);
+    }
+    if (portal_ != nullptr && may_depend_on_snapshot(error)) {
+      force_recovery();
+      transaction_.confirm_error(error);
+    }
+  }
+
+  void force_recovery() {
+    const ForcedRetry forced = session_.environment.get_settings().forced_retry;
+    if (forced == ForcedRetry::statement && retry_count_ == 0) [[unlikely]] {
+      get_attempt().request_retry(RetryReason::forced_statement_retry);
+    } else if (forced == ForcedRetry::validation) [[unlikely]] {
+      get_attempt().validate_reads(ReadScope::all);
+    }
+  }
+
+  void discard_run() {
+    if (portal_ != nullptr) {
+      portal_->rewind();
+      has_earlier_view_ = false;
+    }
+    subtransaction_.discard_work(session_);
+    session_.environment.get_evaluation().variables = variables_;
+    session_.channel.retract_output(output_position_);
+  }
+
+  void prepare_retry(RetryReason reason) {
+    ++retry_count_;
+    StatementEnvironment& environment = session_.environment;
+    environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
+    if (reason == RetryReason::schema_error) {
+      replace_first_snapshot();
+      return;
+    }
+    StatementContext& context = environment.get_context();
+    context.is_snapshot_current |= get_attempt().refresh_for_retry(reason);
+    context.certifies_skipping_search |=
+        reason == RetryReason::uncertified_search && !context.is_snapshot_current;
+    environment.attach_transaction(get_attempt());
+  }
+
+  void replace_first_snapshot() {
+    may_catalog_lag_ = false;
+    get_attempt().get_locks().release_unused_locks();
+    transaction_.has_used_snapshot = was_snapshot_used_;
+    transaction_.has_run_query = false;
+    take_current_snapshot(is_for_write_, schema_error_,
+                          [this](SnapshotRequest request) { transaction_.open_attempt(request); });
+    // The attempt may be another one.
+    subtransaction_ = Subtransaction(session_);
+  }
+
+  SessionState& session_;
+  SessionTransaction& transaction_;
+  Portal* portal_;
+  bool is_for_write_;
+  bool is_portal_resumed_;
+  // An earlier message has created the portal's view.
+  bool has_earlier_view_;
+  bool was_snapshot_used_;
+  bool may_catalog_lag_;
+  int retry_count_ = 0;
+  // Of the last run.
+  EffectSet effects_;
+  std::uint64_t output_position_;
+  Subtransaction subtransaction_;
+  SessionVariables variables_;
+  std::exception_ptr schema_error_;
+};
+
+}  // namespace
+
+void run_with_catalog(SessionState& session, SnapshotRequest request,
+                      absl::FunctionRef<void()> action) {
+  StatementEnvironment& environment = session.environment;
+  if (session.transaction.find_query_attempt() != nullptr) {
+    session.transaction.attach_attempt(request);
+    action();
+    return;
+  }
+  Transaction snapshot = session.transaction.take_snapshot(request);
+  const absl::Cleanup detach = [&session] {
+    session.environment.get_context().transaction = session.transaction.find_attempt();
+  };
+  try {
+    environment.attach_transaction(snapshot);
+    action();
+  } catch (const SqlError& error) {
+    if (request.is_linearizable || !may_depend_on_snapshot(error)) {
+      throw;
+    }
+    take_current_snapshot(
+        request.is_for_write, std::current_exception(),
+        [&](SnapshotRequest current) { snapshot = session.transaction.take_snapshot(current); });
+    environment.attach_transaction(snapshot);
+    action();
+  }
+}
+
+void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
+  session.transaction.open_attempt({.is_for_write = is_for_write});
+  FrameRunner(session, is_for_write, nullptr).run_action(action);
+}
+
+void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
+  const CompiledStatement& statement = *portal.statement;
+  const bool is_for_write = statement.is_writing && portal.position == 0;
+  portal.has_failed = true;
+  session.transaction.open_attempt(
+      {.is_for_write = is_for_write,
+       .has_view = portal.view && portal.view->is_valid(),
+       .searches_rows = is_for_write && statement.kind == StatementKind::query &&
+                        statement.plan->command != CommandKind::insert});
+  // A transaction can replace its attempt until its first query runs.
+  if (portal.view && !portal.view->is_valid()) [[unlikely]] {
+    portal.rewind();
+  }
+  FrameRunner(session, is_for_write, &portal).run_action(action);
+  portal.has_failed = false;
+  if (!portal.execution || !portal.streams_table_rows()) {
+    portal.view.reset();
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,69 @@
+#include "sql/session/subtransaction.h"
+
+#include "sql/session/session_state.h"
+
+namespace quorate::sql {
+
+Subtransaction::Subtransaction(SessionState& session)
+    : settings_(session.transaction.get_settings().create_checkpoint()),
+      constraint_timing_(session.environment.get_schema().constraint_timing),
+      portal_count_(session.portals.get_created_count()) {
+  if (Transaction* attempt = session.transaction.find_attempt()) {
+    savepoint_ = attempt->create_savepoint();
+  }
+}
+
+void Subtransaction::roll_back(SessionState& session) const {
+  restore_state(session, &Transaction::roll_back_to);
+}
+
+void Subtransaction::discard_work(SessionState& session) const {
+  restore_state(session, &Transaction::discard_statement);
+  session.replay_log.discard_entries_after(savepoint_.trace.command_count);
+}
+
+void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes) const {
+  session.portals.close_portals_if(
+      [this](const Portal& portal) { return portal.creation_index >= portal_count_; });
+  session.transaction.get_settings().restore_checkpoint(settings_);
+  SchemaSession& schema = session.environment.get_schema();
+  schema.constraint_timing = constraint_timing_;
+  if (Transaction* attempt = session.transaction.find_attempt()) {
+    (attempt->*undo_writes)(savepoint_);
+    session.environment.attach_transaction(*attempt);
+    schema.finish_rollback_to(savepoint_.writes);
+  }
+}
+
+void SavepointStack::create_savepoint(std::string_view name) {
+  if (savepoints_.size() >= max_savepoint_count) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "a transaction cannot have more than {} savepoints", max_savepoint_count);
+  }
+  savepoints_.push_back({std::string(name), Subtransaction(session_)});
+}
+
+auto SavepointStack::resolve_savepoint(std::string_view name)
+    -> std::vector<NamedSavepoint>::iterator {
+  for (auto position = savepoints_.end(); position != savepoints_.begin();) {
+    if ((--position)->name == name) {
+      return position;
+    }
+  }
+  throw_sql_error(SqlState::invalid_savepoint_specification, "savepoint \"{}\" does not exist",
+                  name);
+}
+
+std::shared_ptr<const Settings> SavepointStack::release_savepoint(std::string_view name) {
+  const auto savepoint = resolve_savepoint(name);
+  std::shared_ptr<const Settings> settings = savepoint->subtransaction.get_settings().current;
+  savepoints_.erase(savepoint, savepoints_.end());
+  return settings;
+}
+
+void SavepointStack::roll_back_to(std::string_view name) {
+  savepoints_.erase(resolve_savepoint(name) + 1, savepoints_.end());
+  savepoints_.back().subtransaction.roll_back(session_);
+}
+
+}  // namespace quorate::sql

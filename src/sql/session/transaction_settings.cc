@@ -1,0 +1,34 @@
+#include "sql/session/transaction_settings.h"
+
+#include <utility>
+
+#include "sql/session/settings_memory.h"
+
+namespace quorate::sql {
+
+void TransactionSettings::change_settings(bool is_local,
+                                          absl::FunctionRef<void(Settings&)> change) {
+  const auto copy_and_change = [this, change](const Settings& settings) {
+    auto copy = std::make_shared<Settings>(settings);
+    change(*copy);
+    return charge_settings(environment_.get_engine().memory, std::move(copy));
+  };
+  if (!initial_settings_) {
+    initial_settings_ = post_commit_settings_ = environment_.share_settings();
+  }
+  std::shared_ptr<const Settings> settings = copy_and_change(environment_.get_settings());
+  if (!is_local) {
+    post_commit_settings_ = post_commit_settings_ == environment_.share_settings()
+                                ? settings
+                                : copy_and_change(*post_commit_settings_);
+  }
+  environment_.use_settings(std::move(settings));
+}
+
+void TransactionSettings::restore_checkpoint(const Checkpoint& checkpoint) {
+  environment_.use_settings(checkpoint.current);
+  initial_settings_ = checkpoint.initial;
+  post_commit_settings_ = checkpoint.post_commit;
+}
+
+}  // namespace quorate::sql

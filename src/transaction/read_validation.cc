@@ -1,0 +1,83 @@
+// How a running transaction learns that its reads are not stale.
+
+#include <string>
+
+#include "transaction/commit/revalidator.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+namespace {
+
+// Each compares all the reads of the transaction.
+constexpr std::uint32_t max_full_validation_count = 64;
+
+void append_recorded_reads(std::string& encoded, const ReadSet& reads) {
+  reads.visit_recorded_reads([&encoded](const CertifiedRead& read) { append_read(encoded, read); });
+}
+
+void validate_certified_reads(const Transaction::State& state, Revalidator& revalidator) {
+  if (state.confirmation_scope == ConfirmationScope::last_command && state.trace.is_enabled()) {
+    std::ignore = revalidator.validate_reads(state.encode_last_command_dependencies());
+  } else {
+    revalidator.advance_snapshot();
+  }
+}
+
+void validate_scope(Transaction::State& state, ReadScope scope) {
+  Revalidator revalidator(state, state.services.storage, *state.services.channel, state.client);
+  if (scope == ReadScope::statement && (!state.statement_reads || state.has_statement_read_writes ||
+                                        !state.get_statement_effects().contains(Effect::write))) {
+    ++state.full_validation_count;
+    scope = ReadScope::certified;
+  }
+  std::string reads;
+  switch (scope) {
+    case ReadScope::certified:
+      validate_certified_reads(state, revalidator);
+      return;
+    case ReadScope::all:
+      revalidator.advance_snapshot();
+      append_recorded_reads(reads, state.query_reads);
+      break;
+    case ReadScope::statement:
+      append_recorded_reads(reads, state.statement_reads->reads);
+      [[fallthrough]];
+    case ReadScope::catalog:
+      state.reads.append_untraced_reads(reads);
+  }
+  std::ignore = revalidator.validate_reads(reads);
+}
+
+}  // namespace
+
+void Transaction::State::begin_statement_reads() {
+  has_statement_queried = false;
+  if (full_validation_count >= max_full_validation_count) [[unlikely]] {
+    if (!statement_reads) {
+      statement_reads = std::make_unique<DetachedReadSet>();
+      reads.set_copy(statement_reads->reads);
+    }
+    statement_reads->reads.clear();
+    has_statement_read_writes = false;
+  }
+}
+
+void Transaction::validate_reads(ReadScope scope) {
+  State& state = *state_;
+  // A replay's outcome is certified and ordered even when it is an error.
+  if (state.is_replay) {
+    return;
+  }
+  const SequenceNumber barrier_sequence_number = state.wait_for_barrier();
+  state.record_cursor_ranges();
+  ++state.services.counters.revalidation_count;
+  try {
+    validate_scope(state, scope);
+  } catch (ConflictError& conflict) {
+    conflict.barrier_sequence_number = barrier_sequence_number;
+    state.locks.get_implicit_locks().record_conflict(conflict);
+    throw;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,116 @@
+// How a transaction moves to a later snapshot between its queries.
+
+#include <algorithm>
+#include <utility>
+
+#include "transaction/commit/snapshot_comparison.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+
+bool Transaction::State::is_snapshot_pinned() const {
+  return !views.empty() || std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
+    return !cursor->has_view && (!cursor->is_started || cursor->current_row != nullptr);
+  });
+}
+
+void Transaction::State::compare_with_snapshot(const Snapshot& later) {
+  record_cursor_ranges();
+  ReadSet all_reads(writes);
+  all_reads.add_all(reads);
+  all_reads.add_all(query_reads);
+  if (later.get_timestamp() >= all_reads.get_earliest_expiry()) {
+    throw ConflictError({}, {}, snapshot->get_sequence_number());
+  }
+  SnapshotComparison(*this, later).validate_transaction(all_reads, writes);
+}
+
+void Transaction::State::record_conflict(const ConflictError& conflict) {
+  ++services.counters.conflict_count;
+  locks.get_implicit_locks().record_conflict(conflict);
+}
+
+bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest) {
+  if (is_snapshot_pinned()) {
+    return false;
+  }
+  compare_with_snapshot(*latest);
+  ++services.counters.refresh_count;
+  empty_ranges.clear();
+  snapshot = std::move(latest);
+  lacks_grants = false;
+  pending_refresh = PendingRefresh::none;
+  return true;
+}
+
+void Transaction::State::refresh_after_grants() {
+  std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
+  // A utility statement keeps using the catalog with which it started.
+  if (is_in_statement() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
+    return;
+  }
+  try {
+    // Otherwise the commit finds out whether the reads under the locks were stale.
+    requires_certification |= !move_to_snapshot(std::move(latest));
+  } catch (const ConflictError& conflict) {
+    requires_certification = true;
+    if (std::exchange(pending_refresh, PendingRefresh::none) == PendingRefresh::required) {
+      record_conflict(conflict);
+      throw;
+    }
+  }
+}
+
+bool Transaction::refresh_snapshot() {
+  return state_->refresh_snapshot();
+}
+
+void Transaction::refresh_after_grants(bool is_for_write) {
+  // Each refresh compares all reads. A write's reads are certified with or without it.
+  constexpr std::size_t max_eager_request_count = 64;
+  State& state = *state_;
+  if (state.pending_refresh == PendingRefresh::none || state.is_in_statement()) [[likely]] {
+    return;
+  }
+  if (state.pending_refresh == PendingRefresh::required || !is_for_write ||
+      state.locks.get_request_count() <= max_eager_request_count) {
+    state.refresh_after_grants();
+  }
+}
+
+bool Transaction::refresh_after_lost_search() {
+  State& state = *state_;
+  const ConflictHistory* history = state.locks.get_implicit_locks().find_history();
+  if (history == nullptr || !history->has_read_conflict || state.is_snapshot_pinned()) {
+    return false;
+  }
+  wait_for_barrier();
+  try {
+    return state.refresh_snapshot();
+  } catch (const ConflictError&) {
+    return false;
+  }
+}
+
+bool Transaction::refresh_for_retry(RetryReason reason) {
+  State& state = *state_;
+  const bool is_optional =
+      reason == RetryReason::implicit_lock || reason == RetryReason::forced_statement_retry;
+  // A grant is a barrier too.
+  if (!is_optional && reason != RetryReason::changed_rows) {
+    wait_for_barrier();
+  }
+  try {
+    return state.refresh_snapshot() && !is_optional;
+  } catch (const ConflictError& conflict) {
+    if (!is_optional) {
+      state.record_conflict(conflict);
+      throw;
+    }
+    // It may only read, and then must not abort. Otherwise it will lose, with the lock or without.
+    state.locks.get_implicit_locks().release_retry_lock();
+    return false;
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,130 @@
+#include "transaction/statement_frame.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/assert.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+
+ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool is_for_cursor)
+    : transaction_(transaction.state_.get()),
+      write_position_(write_position),
+      is_for_cursor_(is_for_cursor),
+      lacks_grants_(transaction_->lacks_grants) {
+  transaction_->views.push_back(this);
+}
+
+ReadView::~ReadView() {
+  if (transaction_ != nullptr) {
+    auto& views = transaction_->views;
+    *std::find(views.rbegin(), views.rend(), this) = views.back();
+    views.pop_back();
+  }
+}
+
+StatementFrame::StatementFrame(Transaction& transaction, const ReadView* view,
+                               const RetryController* controller)
+    : transaction_(transaction.state_.get()),
+      parent_(transaction_->frame),
+      view_(view),
+      controller_(controller),
+      write_position_(transaction_->writes.get_position()) {
+  QUORATE_ASSERT(view == nullptr || view->transaction_ == transaction_,
+                 "the frame's view belongs to another transaction");
+  if (transaction_->is_in_statement()) {
+    QUORATE_ASSERT(controller == nullptr, "a nested frame has a RetryController");
+    outermost_ = parent_->outermost_;
+  } else {
+    transaction_->begin_statement_reads();
+  }
+  transaction_->frame = this;
+  if (view != nullptr && view->write_position_.write_count != write_position_.write_count) {
+    write_position_ = view->write_position_;
+    transaction_->record_effect(Effect::outdated_view);
+  }
+}
+
+StatementFrame::~StatementFrame() {
+  QUORATE_ASSERT(transaction_ == nullptr || transaction_->frame == this,
+                 "a frame ends before its nested frame");
+  if (transaction_ != nullptr) {
+    transaction_->frame = parent_;
+  }
+}
+
+void Transaction::State::record_effect(Effect effect) {
+  for (StatementFrame* affected = frame; affected != frame->outermost_->parent_;
+       affected = affected->parent_) {
+    affected->effects_ |= {effect};
+  }
+}
+
+void Transaction::State::detach_views() {
+  for (ReadView* view : views) {
+    view->transaction_ = nullptr;
+  }
+}
+
+bool Transaction::State::is_view_in_frame(const ReadView& view) const {
+  for (const StatementFrame* active = frame; active != nullptr; active = active->parent_) {
+    if (active->view_ == &view) {
+      return true;
+    }
+  }
+  return false;
+}
+
+RetryState Transaction::State::get_retry_state(RetryReason reason) const {
+  const StatementFrame& outermost = *frame->outermost_;
+  if (outermost.controller_ == nullptr) {
+    return {};
+  }
+  RetryState state = outermost.controller_->get_retry_state(reason);
+  state.statement_effects |= outermost.effects_;
+  state.can_refresh_snapshot =
+      std::ranges::all_of(views, [this](const ReadView* view) { return is_view_in_frame(*view); });
+  return state;
+}
+
+Recovery Transaction::State::request_retry(RetryReason reason) {
+  const Recovery recovery = choose_recovery(reason, get_retry_state(reason));
+  if (recovery == Recovery::retry_statement || recovery == Recovery::retry_transaction) {
+    throw RetryRequest(reason, recovery);
+  }
+  return recovery;
+}
+
+void Transaction::record_effect(Effect effect) {
+  state_->record_effect(effect);
+}
+
+EffectSet Transaction::get_statement_effects() const {
+  return state_->get_statement_effects();
+}
+
+bool Transaction::is_in_query() const {
+  return state_->get_view() != nullptr;
+}
+
+void Transaction::request_retry(RetryReason reason) {
+  if (state_->request_retry(reason) == Recovery::validate_reads) {
+    validate_reads(ReadScope::all);
+  }
+}
+
+void Transaction::require_retry(RetryReason reason) {
+  State& state = *state_;
+  state.request_retry(reason);
+  try {
+    // Finds the key, which the client's retry can then lock.
+    state.compare_with_snapshot(*state.get_latest_snapshot());
+  } catch (const ConflictError& conflict) {
+    state.record_conflict(conflict);
+    throw;
+  }
+  throw ConflictError({}, {}, get_snapshot_sequence_number());
+}
+
+}  // namespace quorate

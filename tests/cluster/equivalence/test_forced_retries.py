@@ -1,0 +1,136 @@
+"""No kind of retry changes a session's rows, notices or effects.
+
+A session with quorate.force_retry runs the same random requests as an ordinary one in another
+cluster. A feature joins by adding its statements to FEATURES, and a query that shows its effects
+to EFFECT_QUERY or CATALOG_QUERY.
+"""
+
+import pytest
+from random_statements import (
+    CERTIFIED_TOPICS,
+    READS,
+    SESSION_QUERY,
+    SESSION_SETUP,
+    SESSION_STATEMENTS,
+    TOPICS,
+    StatementGenerator,
+    list_seeds,
+)
+from recorded_session import Database, Session, describe_difference
+
+# By value of quorate.force_retry: the metric that shows that it took effect.
+METRIC_NAMES = {
+    "validation": "quorate_revalidations_total",
+    "refresh": "quorate_snapshot_refreshes_total",
+    "statement": "quorate_statement_retries_total",
+    "transaction": "quorate_transaction_retries_total",
+    "replay": "quorate_replays_total",
+}
+FEATURES = {
+    **TOPICS,
+    **CERTIFIED_TOPICS,
+    "session": SESSION_STATEMENTS,
+    "advisory_locks": [
+        "SELECT pg_<|try_>advisory_<|xact_>lock<|_shared>(KEY)",
+        "SELECT pg_advisory_unlock<|_shared>(KEY)",
+        "SELECT pg_advisory_lock(id) FROM items WHERE id = KEY FOR UPDATE",
+        "UPDATE counter SET amount = amount + pg_advisory_unlock(KEY)::int RETURNING amount",
+    ],
+    "volatile_functions": [
+        "SELECT setseed(0.KEY)",
+        "INSERT INTO copies VALUES (TAG, random() * 1000) RETURNING amount",
+        "SELECT random() FROM items",
+        "SELECT setval('numbers', last_value + KEY) FROM numbers",
+    ],
+    "cursors": [
+        "DECLARE cKEY <|SCROLL> CURSOR <|WITH HOLD> FOR SELECT id, amount FROM items ORDER BY id",
+        "DECLARE cKEY CURSOR FOR SELECT id, amount FROM items ORDER BY id FOR UPDATE",
+        "DECLARE cKEY CURSOR FOR SELECT random() UNION ALL SELECT amount FROM copies",
+        *["<FETCH|FETCH|MOVE> <1|2|ALL> cKEY"] * 2,
+        "CLOSE <cKEY|ALL>",
+        "<UPDATE items SET amount = TAG|TRUNCATE copies|INSERT INTO copies VALUES (TAG, 1)>",
+    ],
+    "deferred_checks": [
+        "ALTER TABLE copies ADD FOREIGN KEY (amount) REFERENCES items INITIALLY DEFERRED",
+        "SET CONSTRAINTS ALL <DEFERRED|IMMEDIATE>",
+        "INSERT INTO <copies VALUES (TAG, KEY)|items (id) VALUES (KEY)>",
+        "DELETE FROM <items WHERE id|copies WHERE amount> = KEY",
+    ],
+    "nested_queries": [
+        "COPY <items|(UPDATE counter SET amount = amount + 1 RETURNING amount)> TO STDOUT",
+        "CREATE TABLE first.extraTAG AS WITH d AS (DELETE FROM copies RETURNING id) TABLE d",
+        "EXPLAIN (ANALYZE, COSTS off, TIMING off, SUMMARY off) INSERT INTO copies VALUES (TAG, 1)",
+    ],
+}
+EFFECT_QUERY = f"""{SESSION_QUERY}; SELECT random(); SELECT name FROM pg_cursors;
+    SELECT objid, mode FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'"""
+LEVELS = ["serializable", "repeatable read", "read committed"]
+TRANSACTION_COUNT = 12
+
+
+def generate_requests(generator, templates):
+    """Returns the requests of one transaction."""
+    random = generator.random
+    statements = [
+        generator.generate_statement(READS if random.random() < 0.2 else templates)
+        for _ in range(random.randint(1, 4))
+    ]
+    form = random.choice(["implicit", "block", "savepoints"])
+    if form == "implicit":
+        return ["; ".join(statements)]
+    if form == "savepoints":
+        requests = ["BEGIN; SAVEPOINT s"]
+        for statement in statements:
+            # The rollback undoes only a failed statement, unless the savepoint is left out.
+            requests += [statement, *["SAVEPOINT s"] * (random.random() < 0.8), "ROLLBACK TO s"]
+        return [*requests, "COMMIT"]
+    return ["BEGIN", *statements, "COMMIT"]
+
+
+def compare_sessions(subject, reference, mode, feature, seed):
+    generator = StatementGenerator(f"{feature} {seed}")
+    settings = {
+        "default_transaction_isolation": LEVELS[seed % len(LEVELS)],
+        "quorate.replay_transactions": "on" if mode == "replay" else "off",
+    }
+    subject.reset_schema()
+    reference.reset_schema()
+    history = [f"-- {feature=}, {seed=}, {settings}"]
+    with (
+        Session(subject.node, **settings, **{"quorate.force_retry": mode}) as forced,
+        Session(reference.node, **settings) as ordinary,
+    ):
+
+        def compare_request(sql, protocol="query"):
+            history.append(f"{sql}; -- {protocol}")
+            actual, expected = (
+                getattr(each, f"run_{protocol}")(sql) for each in (forced, ordinary)
+            )
+            assert actual == expected, "\n".join([*history, describe_difference(actual, expected)])
+            assert forced.notices == ordinary.notices, "\n".join(history)
+
+        compare_request(f"{SESSION_SETUP}; SELECT setseed(0)")
+        for _ in range(TRANSACTION_COUNT):
+            protocol = generator.random.choice(["query", "pipeline", "prepared", "cached"])
+            for request in generate_requests(generator, FEATURES[feature]):
+                compare_request(request, "query" if "COPY" in request else protocol)
+            compare_request(EFFECT_QUERY)
+        compare_request("SELECT pg_advisory_unlock_all()")
+    actual, expected = subject.read_state(), reference.read_state()
+    assert actual == expected, "\n".join([*history, describe_difference(actual, expected)])
+
+
+@pytest.mark.parametrize("mode", METRIC_NAMES)
+def test_forced_retries_change_nothing(create_cluster, mode):
+    subject, reference = (
+        Database(create_cluster(node_count=1).initialize_cluster().nodes[0]) for _ in range(2)
+    )
+    for feature in FEATURES:
+        for seed in list_seeds(list(METRIC_NAMES).index(mode), len(LEVELS)):
+            compare_sessions(subject, reference, mode, feature, seed)
+
+    forced_count, ordinary_count = (
+        database.node.get_metrics()[METRIC_NAMES[mode]] for database in (subject, reference)
+    )
+    print(f"{forced_count=}, {ordinary_count=}")
+    assert forced_count > ordinary_count + len(FEATURES)
