@@ -15,11 +15,10 @@ std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acqui
     const std::scoped_lock lock(mutex_);
     requests_[ticket->number] = {acquisition, ticket, std::move(callback)};
     // The applier waits for mutex_, and the sequencer may refuse a request that adds many slots.
-    constexpr std::size_t max_copied_slot_count = 16'384;
-    constexpr std::size_t max_segment_count = 256;
+    constexpr std::size_t max_added_slot_count = 16'384;
     if (acquisition.policy == LockWaitPolicy::wait &&
-        !table_copy_.exceeds_segment_count(acquisition.request, max_segment_count) &&
-        table_copy_.count_copied_slots(acquisition.request) <= max_copied_slot_count) {
+        table_copy_.count_added_slots(acquisition.request, max_added_slot_count) <
+            max_added_slot_count) {
       table_copy_.insert_lock(acquisition.request, back_rank);
     }
   }
@@ -176,6 +175,19 @@ void LockClient::abandon_waiting_requests() {
 bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {
   const std::scoped_lock lock(mutex_);
   return table_copy_.is_blocked(range, mode, owner, back_rank);
+}
+
+bool LockClient::is_being_removed(std::string_view key, LockId owner) const {
+  const std::scoped_lock lock(mutex_);
+  const auto is_selected = [owner](const LockRequest& holder) {
+    return holder.kind == LockKind::modification && holder.get_owner() != owner;
+  };
+  return table_copy_.find_held_key({key, {}}, LockMode::row_share, is_selected).has_value();
+}
+
+std::size_t LockClient::get_table_size() const {
+  const std::scoped_lock lock(mutex_);
+  return table_copy_.get_encoded_size();
 }
 
 std::set<LockId> LockClient::list_lasting_blockers(std::uint64_t number) const {

@@ -13,7 +13,7 @@ constexpr char extended_claim_tag = 'M';
 constexpr std::uint8_t stored_lock_format_version = 1;
 
 void validate_request(const LockRequest& request) {
-  if (request.kind > LockKind::probe || request.mode > LockMode::access_exclusive) {
+  if (request.kind > LockKind::reference || request.mode > LockMode::access_exclusive) {
     throw DecodeError(fmt::format("lock request has kind={} and mode={}",
                                   static_cast<int>(request.kind), static_cast<int>(request.mode)));
   }
@@ -23,6 +23,13 @@ void validate_request(const LockRequest& request) {
   const auto is_empty = [](const KeyInterval& interval) { return interval.begin >= interval.end; };
   if (request.intervals.empty() || std::ranges::any_of(request.intervals, is_empty)) {
     throw DecodeError("lock request has no interval, or an empty one");
+  }
+  if (const std::vector<LockMode>& modes = request.interval_modes;
+      !modes.empty() &&
+      (modes.size() != request.intervals.size() || std::ranges::max(modes) != request.mode)) {
+    throw DecodeError(fmt::format("lock request has {} modes up to {} for {} intervals in mode={}",
+                                  modes.size(), static_cast<int>(std::ranges::max(modes)),
+                                  request.intervals.size(), static_cast<int>(request.mode)));
   }
 }
 
@@ -52,6 +59,10 @@ LockCommand decode_lock_command(std::string_view payload) {
   auto command = decode<LockCommand>(payload.substr(lock_command_prefix.size()));
   if (const auto* acquisition = std::get_if<LockAcquisition>(&command)) {
     validate_request(acquisition->request);
+    if (acquisition->policy == LockWaitPolicy::skip_locked &&
+        !acquisition->request.interval_modes.empty()) {
+      throw DecodeError("lock request with policy=skip_locked has interval_modes");
+    }
     if (acquisition->group_size == 0 ||
         acquisition->request.intervals.size() % acquisition->group_size != 0) {
       throw DecodeError(fmt::format("lock request has group_size={} and {} intervals",

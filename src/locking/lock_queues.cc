@@ -7,43 +7,103 @@ namespace {
 
 std::size_t get_max_encoded_size(const LockRequest& request) {
   constexpr std::size_t max_scalar_size = 96;
-  constexpr std::size_t max_lengths_size = 4;
+  constexpr std::size_t max_lengths_and_mode_size = 5;
   std::size_t size = max_scalar_size + request.node_name.size();
   for (const KeyInterval& interval : request.intervals) {
-    size += max_lengths_size + interval.begin.size() + interval.end.size();
+    size += max_lengths_and_mode_size + interval.begin.size() + interval.end.size();
   }
   return size;
 }
 
-bool is_conflicting(const LockRequest& earlier, LockMode mode, LockId owner) {
-  return earlier.kind != LockKind::probe && do_modes_conflict(earlier.mode, mode) &&
-         earlier.get_owner() != owner;
+bool can_block(const LockRequest& earlier, LockId owner) {
+  return earlier.kind != LockKind::probe && earlier.get_owner() != owner;
 }
 
-void visit_segments(auto& segments, const LockRequest& request, const auto& visit) {
-  for (const KeyInterval& interval : request.intervals) {
-    for (auto segment = segments.find(interval.begin); segment->first != interval.end; ++segment) {
-      visit(segment->second);
+KeyRange make_range(const KeyInterval& interval) {
+  return {interval.begin, interval.is_single_key() ? std::string_view() : interval.end};
+}
+
+// Precondition: `key` is not less than range.begin.
+bool is_before_end(std::string_view key, KeyRange range) {
+  return range.end.empty() ? key == range.begin : key < range.end;
+}
+
+auto find_segments(auto& segments, KeyRange range) {
+  const auto next = segments.upper_bound(range.begin);
+  return std::pair(next == segments.begin() ? next : std::prev(next),
+                   range.end <= range.begin ? next : segments.lower_bound(range.end));
+}
+
+}  // namespace
+
+std::size_t LockQueues::Queues::insert_slot(const Slot& slot, const QueuedLock& lock) {
+  if (slot.rank != granted_rank) {
+    waiting_slots.emplace(slot, &lock);
+  }
+  return slots_by_mode[static_cast<std::size_t>(slot.mode)].emplace(slot, &lock).second ? 1 : 0;
+}
+
+std::size_t LockQueues::Queues::erase_slot(const Slot& slot) {
+  waiting_slots.erase(slot);
+  return slots_by_mode[static_cast<std::size_t>(slot.mode)].erase(slot);
+}
+
+std::size_t LockQueues::Queues::count_slots() const {
+  std::size_t slot_count = 0;
+  for (const SlotMap& slots : slots_by_mode) {
+    slot_count += slots.size();
+  }
+  return slot_count;
+}
+
+std::optional<std::string_view> LockQueues::Queues::find_conflict(
+    KeyRange range, LockMode mode, LockRank rank, RequestPredicate is_selected) const {
+  for (std::size_t mode_index = 0; mode_index < lock_mode_count; ++mode_index) {
+    const SlotMap& slots = slots_by_mode[mode_index];
+    if (slots.empty() || !do_modes_conflict(static_cast<LockMode>(mode_index), mode)) {
+      continue;
     }
-  }
-}
-
-// The first key of `range` in a segment for which `is_selected` holds.
-std::optional<std::string_view> find_segment_key(const auto& segments, KeyRange range,
-                                                 const auto& is_selected) {
-  auto segment = segments.upper_bound(range.begin);
-  if (segment != segments.begin() && is_selected(std::prev(segment)->second)) {
-    return range.begin;
-  }
-  for (; segment != segments.end() && segment->first < range.end; ++segment) {
-    if (is_selected(segment->second)) {
-      return segment->first;
+    for (auto entry = slots.lower_bound({range.begin});
+         entry != slots.end() && is_before_end(entry->first.key, range);) {
+      if (entry->first.rank >= rank) {
+        entry = slots.lower_bound({entry->first.key, back_rank});
+      } else if (is_selected(entry->second->request)) {
+        return entry->first.key;
+      } else {
+        ++entry;
+      }
     }
   }
   return std::nullopt;
 }
 
-}  // namespace
+void LockQueues::Queues::visit_waiters(KeyRange range, LockMode mode, const QueuedLock& lock,
+                                       bool includes_indirect,
+                                       absl::FunctionRef<void(const QueuedLock&)> visit) const {
+  // Every later request for its key waits for this one, if `lock` can block it at all.
+  auto exclusive_waiter = waiting_slots.end();
+  for (auto next = waiting_slots.lower_bound({range.begin, lock.rank + 1});
+       next != waiting_slots.end() && is_before_end(next->first.key, range);) {
+    const auto entry = next++;
+    const auto& [slot, waiter] = *entry;
+    const LockId owner = waiter->request.get_owner();
+    if (slot.rank <= lock.rank || !do_modes_conflict(mode, slot.mode) ||
+        !can_block(lock.request, owner)) {
+      continue;
+    }
+    visit(*waiter);
+    if (includes_indirect || slot.rank == front_rank ||
+        slot.mode < std::max(mode, LockMode::exclusive)) {
+      continue;
+    }
+    // A request does not wait for its own owner, so it takes two owners to block all.
+    if (exclusive_waiter != waiting_slots.end() && exclusive_waiter->first.key == slot.key &&
+        exclusive_waiter->second->request.get_owner() != owner) {
+      next = waiting_slots.lower_bound({slot.key, back_rank});
+    }
+    exclusive_waiter = entry;
+  }
+}
 
 const QueuedLock& LockQueues::insert_lock(LockRequest request, LockRank rank) {
   QueuedLock& lock = locks_[request.id];
@@ -51,8 +111,10 @@ const QueuedLock& LockQueues::insert_lock(LockRequest request, LockRank rank) {
   lock = {std::move(request), std::min(rank, last_arrival_index_), last_arrival_index_};
   encoded_size_ += get_max_encoded_size(lock.request);
   for (const KeyInterval& interval : lock.request.intervals) {
-    add_bound(interval.begin);
-    add_bound(interval.end);
+    if (!interval.is_single_key()) {
+      add_bound(interval.begin);
+      add_bound(interval.end);
+    }
   }
   link_lock(lock);
   return lock;
@@ -61,8 +123,10 @@ const QueuedLock& LockQueues::insert_lock(LockRequest request, LockRank rank) {
 void LockQueues::erase_lock(const QueuedLock& lock) {
   unlink_lock(lock);
   for (const KeyInterval& interval : lock.request.intervals) {
-    remove_bound(interval.begin);
-    remove_bound(interval.end);
+    if (!interval.is_single_key()) {
+      remove_bound(interval.begin);
+      remove_bound(interval.end);
+    }
   }
   encoded_size_ -= get_max_encoded_size(lock.request);
   locks_.erase(locks_.find(lock.request.id));
@@ -77,68 +141,69 @@ void LockQueues::set_rank(const QueuedLock& lock, LockRank rank) {
 void LockQueues::add_bound(const std::string& key) {
   const auto [segment, is_new] = segments_.try_emplace(key);
   if (is_new && segment != segments_.begin()) {
-    const Segment& divided = std::prev(segment)->second;
-    segment->second = {divided.queue, divided.holder_counts};
-    slot_count_ += divided.queue.size();
+    segment->second.queue = std::prev(segment)->second.queue;
+    slot_count_ += segment->second.queue.count_slots();
   }
   ++segment->second.bound_count;
 }
 
-std::size_t LockQueues::count_copied_slots(const LockRequest& request) const {
+std::size_t LockQueues::count_added_slots(const LockRequest& request, std::size_t max_count) const {
   std::size_t slot_count = 0;
   for (const KeyInterval& interval : request.intervals) {
+    if (interval.is_single_key()) {
+      continue;
+    }
+    // A new bound copies the queue of the segment that it divides.
     for (const std::string* key : {&interval.begin, &interval.end}) {
       const auto next = segments_.upper_bound(*key);
       if (next != segments_.begin() && std::prev(next)->first != *key) {
-        slot_count += std::prev(next)->second.queue.size();
+        slot_count += std::prev(next)->second.queue.count_slots();
       }
+    }
+    for (auto [segment, end] = find_segments(segments_, make_range(interval));
+         segment != end && slot_count < max_count; ++segment) {
+      ++slot_count;
     }
   }
   return slot_count;
 }
 
-bool LockQueues::exceeds_segment_count(const LockRequest& request, std::size_t max_count) const {
-  std::size_t segment_count = 0;
-  for (const KeyInterval& interval : request.intervals) {
-    for (auto segment = segments_.upper_bound(interval.begin);
-         segment != segments_.end() && segment->first < interval.end; ++segment) {
-      if (++segment_count > max_count) {
-        return true;
-      }
-    }
-  }
-  return false;
-}
-
 // Without a bound, a segment's queue equals its predecessor's.
 void LockQueues::remove_bound(const std::string& key) {
   if (const auto segment = segments_.find(key); --segment->second.bound_count == 0) {
-    slot_count_ -= segment->second.queue.size();
+    slot_count_ -= segment->second.queue.count_slots();
     segments_.erase(segment);
   }
 }
 
-void LockQueues::link_lock(const QueuedLock& lock) {
-  const QueuePosition position(lock.rank, lock.arrival_index);
-  locks_by_owner_[{lock.request.get_owner(), position}] = &lock;
-  visit_segments(segments_, lock.request, [&](Segment& segment) {
-    if (segment.queue.emplace(position, &lock).second) {
-      ++slot_count_;
-      segment.holder_counts[static_cast<std::size_t>(lock.request.mode)] +=
-          lock.is_granted() ? 1 : 0;
+void LockQueues::visit_slots(const QueuedLock& lock,
+                             absl::FunctionRef<void(Queues&, const Slot&)> visit) {
+  for (std::size_t index = 0; index < lock.request.intervals.size(); ++index) {
+    const KeyRange range = make_range(lock.request.intervals[index]);
+    const LockMode mode = lock.request.get_mode(index);
+    if (range.end.empty()) {
+      visit(key_queues_, {range.begin, lock.rank, lock.arrival_index, mode});
+      continue;
     }
+    for (auto [segment, end] = find_segments(segments_, range); segment != end; ++segment) {
+      visit(segment->second.queue, {{}, lock.rank, lock.arrival_index, mode});
+    }
+  }
+}
+
+void LockQueues::link_lock(const QueuedLock& lock) {
+  locks_by_owner_[{lock.request.get_owner(), {lock.rank, lock.arrival_index}}] = &lock;
+  visit_slots(lock, [&](Queues& queues, const Slot& slot) {
+    const std::size_t inserted_count = queues.insert_slot(slot, lock);
+    slot_count_ += &queues == &key_queues_ ? 0 : inserted_count;
   });
 }
 
 void LockQueues::unlink_lock(const QueuedLock& lock) {
-  const QueuePosition position(lock.rank, lock.arrival_index);
-  locks_by_owner_.erase({lock.request.get_owner(), position});
-  visit_segments(segments_, lock.request, [&](Segment& segment) {
-    if (segment.queue.erase(position) != 0) {
-      --slot_count_;
-      segment.holder_counts[static_cast<std::size_t>(lock.request.mode)] -=
-          lock.is_granted() ? 1 : 0;
-    }
+  locks_by_owner_.erase({lock.request.get_owner(), {lock.rank, lock.arrival_index}});
+  visit_slots(lock, [&](Queues& queues, const Slot& slot) {
+    const std::size_t erased_count = queues.erase_slot(slot);
+    slot_count_ -= &queues == &key_queues_ ? 0 : erased_count;
   });
 }
 
@@ -161,68 +226,56 @@ bool LockQueues::is_waiting(LockId owner) const {
   return entry != locks_by_owner_.end() && entry->first.first == owner;
 }
 
-bool LockQueues::is_held_by(std::string_view key, LockId owner) const {
-  const auto next = segments_.upper_bound(key);
-  if (next == segments_.begin()) {
-    return false;
-  }
-  for (const auto& [position, lock] : std::prev(next)->second.queue) {
-    if (!lock->is_granted() || lock->request.get_owner() == owner) {
-      return lock->is_granted();
+std::optional<std::string_view> LockQueues::find_conflict(KeyRange range, LockMode mode,
+                                                          LockRank rank,
+                                                          RequestPredicate is_selected) const {
+  for (auto [segment, end] = find_segments(segments_, range); segment != end; ++segment) {
+    if (segment->second.queue.find_conflict({{}, {}}, mode, rank, is_selected)) {
+      return std::max<std::string_view>(range.begin, segment->first);
     }
   }
-  return false;
+  return key_queues_.find_conflict(range, mode, rank, is_selected);
 }
 
-bool LockQueues::Segment::is_blocked(LockMode mode, LockId owner, LockRank rank) const {
-  // Thousands of compatible holders are passed in one step.
-  LockRank first_rank = front_rank;
-  for (std::size_t index = 0; index < lock_mode_count; ++index) {
-    if (holder_counts[index] > 0 && do_modes_conflict(static_cast<LockMode>(index), mode)) {
-      first_rank = granted_rank;
-    }
-  }
-  for (auto entry = queue.lower_bound({first_rank, 0});
-       entry != queue.end() && entry->first.first < rank; ++entry) {
-    if (is_conflicting(entry->second->request, mode, owner)) {
+bool LockQueues::is_held_by(std::string_view key, LockId owner) const {
+  const auto is_own = [owner](const LockRequest& holder) { return holder.get_owner() == owner; };
+  // This mode conflicts with all.
+  return find_held_key({key, {}}, LockMode::access_exclusive, is_own).has_value();
+}
+
+bool LockQueues::is_blocked(KeyRange range, LockMode mode, LockId owner, LockRank rank) const {
+  const auto is_selected = [owner](const LockRequest& other) { return can_block(other, owner); };
+  return find_conflict(range, mode, rank, is_selected).has_value();
+}
+
+bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
+  for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+    if (is_blocked(make_range(request.intervals[index]), request.get_mode(index),
+                   request.get_owner(), rank)) {
       return true;
     }
   }
   return false;
 }
 
-std::optional<std::string_view> LockQueues::find_blocked_key(KeyRange range, LockMode mode,
-                                                             LockId owner, LockRank rank) const {
-  return find_segment_key(segments_, range, [&](const Segment& segment) {
-    return segment.is_blocked(mode, owner, rank);
-  });
-}
-
-bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
-  return std::ranges::any_of(request.intervals, [&](const KeyInterval& interval) {
-    return is_blocked({interval.begin, interval.end}, request.mode, request.get_owner(), rank);
-  });
-}
-
-std::optional<std::string_view> LockQueues::find_held_key(
-    KeyRange range, absl::FunctionRef<bool(const LockRequest&)> is_selected) const {
-  return find_segment_key(segments_, range, [is_selected](const Segment& segment) {
-    return std::any_of(
-        segment.queue.begin(), segment.queue.lower_bound({front_rank, 0}),
-        [is_selected](const auto& entry) { return is_selected(entry.second->request); });
-  });
-}
-
 void LockQueues::visit_first_blockers(const QueuedLock& lock,
                                       absl::FunctionRef<void(const LockRequest&)> visit) const {
-  visit_segments(segments_, lock.request, [&](const Segment& segment) {
-    for (auto entry = segment.queue.begin(); entry->first.first < lock.rank; ++entry) {
-      if (is_conflicting(entry->second->request, lock.request.mode, lock.request.get_owner())) {
-        visit(entry->second->request);
-        return;
+  const LockRequest& request = lock.request;
+  const auto try_visit = [&](const LockRequest& other) {
+    const bool is_blocker = can_block(other, request.get_owner());
+    if (is_blocker) {
+      visit(other);
+    }
+    return is_blocker;
+  };
+  for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+    for (const LockRank rank : {std::min(front_rank, lock.rank), lock.rank}) {
+      if (find_conflict(make_range(request.intervals[index]), request.get_mode(index), rank,
+                        try_visit)) {
+        break;
       }
     }
-  });
+  }
 }
 
 std::size_t LockQueues::get_encoded_size_of(LockId owner) const {
@@ -235,31 +288,19 @@ std::size_t LockQueues::get_encoded_size_of(LockId owner) const {
 
 void LockQueues::visit_waiters(const QueuedLock& lock, bool includes_indirect,
                                absl::FunctionRef<void(const QueuedLock&)> visit) const {
-  if (lock.request.kind == LockKind::probe) {
-    return;
-  }
-  visit_segments(segments_, lock.request, [&](const Segment& segment) {
-    // Every later request waits for this one, if `lock` can block it at all.
-    const LockRequest* exclusive_waiter = nullptr;
-    for (auto entry = segment.queue.lower_bound({lock.rank + 1, 0}); entry != segment.queue.end();
-         ++entry) {
-      const QueuedLock& waiter = *entry->second;
-      const LockRequest& request = waiter.request;
-      if (!is_conflicting(lock.request, request.mode, request.get_owner())) {
-        continue;
+  // Consecutive keys usually lie in one segment.
+  std::pair<const Segment*, LockMode> previous;
+  for (std::size_t index = 0; index < lock.request.intervals.size(); ++index) {
+    const KeyRange range = make_range(lock.request.intervals[index]);
+    const LockMode mode = lock.request.get_mode(index);
+    key_queues_.visit_waiters(range, mode, lock, includes_indirect, visit);
+    for (auto [segment, end] = find_segments(segments_, range); segment != end; ++segment) {
+      if (const std::pair current(&segment->second, mode);
+          std::exchange(previous, current) != current) {
+        segment->second.queue.visit_waiters({{}, {}}, mode, lock, includes_indirect, visit);
       }
-      visit(waiter);
-      if (includes_indirect || waiter.rank == front_rank ||
-          request.mode < std::max(lock.request.mode, LockMode::exclusive)) {
-        continue;
-      }
-      // A request does not wait for its own owner, so it takes two owners to block all.
-      if (exclusive_waiter != nullptr && exclusive_waiter->get_owner() != request.get_owner()) {
-        break;
-      }
-      exclusive_waiter = &request;
     }
-  });
+  }
 }
 
 }  // namespace quorate

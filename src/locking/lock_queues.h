@@ -1,10 +1,12 @@
 #pragma once
 
 #include <array>
+#include <compare>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -34,8 +36,9 @@ struct QueuedLock {
   [[nodiscard]] bool is_granted() const { return rank == granted_rank; }
 };
 
-// Lock requests, indexed by key and by owner. The bounds of all intervals divide the key space into
-// segments, each with one queue, so keys and ranges are one case. Decides nothing. Not thread-safe.
+// Lock requests, indexed by key and by owner. Each single key has a queue. The bounds of the ranges
+// divide the key space into segments, which have queues of their own, so a range costs nothing per
+// locked key within it. Decides nothing. Not thread-safe.
 class LockQueues {
  public:
   // Precondition: request.id is new. The result is valid until erase_lock().
@@ -49,18 +52,17 @@ class LockQueues {
   [[nodiscard]] bool is_waiting(LockId owner) const;
   [[nodiscard]] bool is_held_by(std::string_view key, LockId owner) const;
 
-  // The first key for which a request with these properties would wait. An empty `range.end`
+  // Whether a request with these properties would wait. Here and below, an empty `range.end`
   // selects one key.
-  [[nodiscard]] std::optional<std::string_view> find_blocked_key(KeyRange range, LockMode mode,
-                                                                 LockId owner, LockRank rank) const;
-  [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner, LockRank rank) const {
-    return find_blocked_key(range, mode, owner, rank).has_value();
-  }
+  [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner, LockRank rank) const;
   [[nodiscard]] bool is_blocked(const LockRequest& request, LockRank rank) const;
-  // The first key in `range` that has a granted request for which `is_selected` holds.
-  [[nodiscard]] std::optional<std::string_view> find_held_key(
-      KeyRange range, absl::FunctionRef<bool(const LockRequest&)> is_selected) const;
-  // Visits, for each queue in which `lock` waits, the first request that it waits for.
+  using RequestPredicate = absl::FunctionRef<bool(const LockRequest&)>;
+  // A key in `range` that a selected request holds in a mode which conflicts with `mode`.
+  [[nodiscard]] std::optional<std::string_view> find_held_key(KeyRange range, LockMode mode,
+                                                              RequestPredicate is_selected) const {
+    return find_conflict(range, mode, front_rank, is_selected);
+  }
+  // Visits, for each interval for which `lock` waits, a holder or else a waiter that it waits for.
   void visit_first_blockers(const QueuedLock& lock,
                             absl::FunctionRef<void(const LockRequest&)> visit) const;
   // Visits requests that wait for `lock`, some repeatedly. Unless `includes_indirect`, omits those
@@ -71,28 +73,56 @@ class LockQueues {
   // An upper bound on the encoded size of the requests.
   [[nodiscard]] std::size_t get_encoded_size() const { return encoded_size_; }
   [[nodiscard]] std::size_t get_encoded_size_of(LockId owner) const;
-  // The sum of the queues' lengths.
+  // The sum of the lengths of the segments' queues.
   [[nodiscard]] std::size_t get_slot_count() const { return slot_count_; }
-  // An upper bound on the slots that insert_lock() copies, to divide the segments that contain
-  // the bounds of `request`.
-  [[nodiscard]] std::size_t count_copied_slots(const LockRequest& request) const;
-  // Whether over `max_count` segments begin inside the intervals of `request`. insert_lock() adds
-  // a slot to each.
-  [[nodiscard]] bool exceeds_segment_count(const LockRequest& request, std::size_t max_count) const;
+  // Estimates the slots that insert_lock() would add. Stops counting at `max_count`.
+  [[nodiscard]] std::size_t count_added_slots(const LockRequest& request,
+                                              std::size_t max_count) const;
 
  private:
   using QueuePosition = std::pair<LockRank, std::uint64_t>;
+  // One interval of a request in one queue.
+  struct Slot {
+    // Refers to the request. Empty in a segment.
+    std::string_view key;
+    LockRank rank = granted_rank;
+    std::uint64_t arrival_index = 0;
+    LockMode mode{};
+
+    friend auto operator<=>(const Slot&, const Slot&) = default;
+  };
+  using SlotMap = absl::btree_map<Slot, const QueuedLock*>;
+  // By mode, so that a search passes any number of compatible requests in one step.
+  using SlotsByMode = std::array<SlotMap, lock_mode_count>;
+  struct Queues {
+    SlotsByMode slots_by_mode;
+    SlotMap waiting_slots;
+
+    // Both return the number of slots changed.
+    std::size_t insert_slot(const Slot& slot, const QueuedLock& lock);
+    std::size_t erase_slot(const Slot& slot);
+    [[nodiscard]] std::size_t count_slots() const;
+    [[nodiscard]] std::optional<std::string_view> find_conflict(KeyRange range, LockMode mode,
+                                                                LockRank rank,
+                                                                RequestPredicate is_selected) const;
+    void visit_waiters(KeyRange range, LockMode mode, const QueuedLock& lock,
+                       bool includes_indirect,
+                       absl::FunctionRef<void(const QueuedLock&)> visit) const;
+  };
   // Extends to the next one.
   struct Segment {
-    absl::btree_map<QueuePosition, const QueuedLock*> queue;
-    std::array<std::uint32_t, lock_mode_count> holder_counts{};
-    // The intervals that begin or end here.
+    Queues queue;
+    // The ranges that begin or end here.
     std::uint32_t bound_count = 0;
-
-    [[nodiscard]] bool is_blocked(LockMode mode, LockId owner, LockRank rank) const;
   };
   using SegmentMap = std::map<std::string, Segment, std::less<>>;
 
+  // A key in `range` for which a selected request below `rank` has a mode that conflicts with
+  // `mode`.
+  [[nodiscard]] std::optional<std::string_view> find_conflict(KeyRange range, LockMode mode,
+                                                              LockRank rank,
+                                                              RequestPredicate is_selected) const;
+  void visit_slots(const QueuedLock& lock, absl::FunctionRef<void(Queues&, const Slot&)> visit);
   void add_bound(const std::string& key);
   void remove_bound(const std::string& key);
   void link_lock(const QueuedLock& lock);
@@ -100,6 +130,7 @@ class LockQueues {
 
   std::map<LockId, QueuedLock> locks_;
   absl::btree_map<std::pair<LockId, QueuePosition>, const QueuedLock*> locks_by_owner_;
+  Queues key_queues_;
   SegmentMap segments_;
   std::uint64_t last_arrival_index_ = front_rank;
   std::size_t encoded_size_ = 0;

@@ -8,6 +8,7 @@
 
 #include "certification/key_interval_set.h"
 #include "common/identifiers.h"
+#include "common/tagged_fields.h"
 #include "common/time.h"
 #include "locking/lock_mode.h"
 
@@ -24,6 +25,13 @@ enum class LockKind : std::uint8_t {
   write,
   // Ends with the first holder that it waits for. It is never held, and delays nobody.
   probe,
+  // The remaining kinds exist from cluster version 4.
+
+  // What a statement of a READ COMMITTED block has written and referenced. Otherwise as
+  // `statement`.
+  modification,
+  // The parents that a holder of explicit locks references. Gives way in a deadlock.
+  reference,
 };
 
 // Names a request, or an owner: the session whose requests do not conflict with each other.
@@ -50,15 +58,29 @@ struct LockRequest {
   // The sequencer assigns both.
   BootId boot;
   std::string node_name;
+  // For LockKind::modification: one for each interval, of which `mode` is the strongest. If it is
+  // empty, every interval has `mode`.
+  std::vector<LockMode> interval_modes;
 
+  [[nodiscard]] LockMode get_mode(std::size_t interval_index) const {
+    return interval_modes.empty() ? mode : interval_modes[interval_index];
+  }
   [[nodiscard]] LockId get_owner() const { return {id.client, owner_number}; }
-  [[nodiscard]] bool is_explicit() const { return kind <= LockKind::advisory; }
-  // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
-  [[nodiscard]] bool blocks_references() const {
-    return is_explicit() && do_modes_conflict(mode, LockMode::row_share);
+  [[nodiscard]] bool is_explicit() const {
+    return kind <= LockKind::advisory || kind == LockKind::modification;
+  }
+  [[nodiscard]] bool has_lifetime() const {
+    return kind == LockKind::retry || kind == LockKind::write;
+  }
+  // Whether it ends, in that state, so that a deadlock fails no statement.
+  [[nodiscard]] bool is_preemptible(bool is_granted) const {
+    return is_granted ? !is_explicit() : kind == LockKind::retry || kind == LockKind::reference;
   }
   void serialize(auto& archive) {
     archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);
+    if (kind > LockKind::probe) {
+      serialize_tagged_fields(archive, tag_field<20>(interval_modes));
+    }
   }
 };
 

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Many waiting ranges that overlap many keys fill the queues sooner than the table.
+// Many ranges that overlap each other fill the queues sooner than the table.
 constexpr std::size_t max_slot_count = 1'000'000;
 constexpr Duration membership_check_interval = 100ms;
 // A node that a false suspicion has removed is back within this time.
@@ -27,15 +27,14 @@ constexpr std::size_t reserved_size_per_owner = std::size_t{16} << 10U;
 
 bool has_room_for(const LockQueues& queues, const LockRequest& request) {
   const std::size_t size = queues.get_encoded_size();
-  const std::size_t slot_count = queues.get_slot_count() + queues.count_copied_slots(request);
-  if (size < max_lock_table_size && slot_count < max_slot_count) {
-    return true;
+  const bool has_ranges = !std::ranges::all_of(request.intervals, &KeyInterval::is_single_key);
+  if (has_ranges && queues.get_slot_count() + queues.count_added_slots(request, max_slot_count) >=
+                        max_slot_count) {
+    return false;
   }
-  // A range takes a slot between any two locked keys.
-  return size < max_lock_table_size * 3 / 2 && slot_count < max_slot_count * 3 / 2 &&
-         (slot_count < max_slot_count ||
-          std::ranges::all_of(request.intervals, &KeyInterval::is_single_key)) &&
-         queues.get_encoded_size_of(request.get_owner()) < reserved_size_per_owner;
+  return size < max_lock_table_size ||
+         (size < max_lock_table_size * 3 / 2 &&
+          queues.get_encoded_size_of(request.get_owner()) < reserved_size_per_owner);
 }
 
 }  // namespace
@@ -192,22 +191,24 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
   }
   // Any key of a staged commit may be a removal, but only an origin that sends its keys can tell.
   const std::optional<StagedKeys>& staged = claim.staged_keys;
+  const LockMode staged_mode = staged ? LockMode::removal : LockMode::row_exclusive;
   const auto may_block_staged_write = [&](const LockRequest& holder) {
     return holder.get_owner() != claim.owner &&
-           do_modes_conflict(holder.mode, staged ? LockMode::removal : LockMode::row_exclusive) &&
            !(staged && std::ranges::binary_search(staged->compatible_ids, holder.id));
   };
   for (const KeyInterval& span :
        (staged && !staged->cover.is_empty() ? staged->cover : spans).get_intervals()) {
-    if (const auto key = queues.find_held_key({span.begin, span.end}, may_block_staged_write)) {
+    if (const auto key =
+            queues.find_held_key({span.begin, span.end}, staged_mode, may_block_staged_write)) {
       return {VerdictKind::locked, std::string(*key)};
     }
   }
+  // A foreign key's reference acts as FOR KEY SHARE, but does not wait for a retry of an update.
   const auto blocks_reference = [&claim](const LockRequest& holder) {
-    return holder.get_owner() != claim.owner && holder.blocks_references();
+    return holder.get_owner() != claim.owner && holder.is_explicit();
   };
   for (const std::string& key : claim.referenced_rows) {
-    if (queues.find_held_key({key, {}}, blocks_reference)) {
+    if (queues.find_held_key({key, {}}, LockMode::row_share, blocks_reference)) {
       return {VerdictKind::locked, key};
     }
   }
@@ -215,7 +216,7 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
   for (decode_read_set_header(reads); !reads.is_at_end();) {
     if (const CertifiedRead read = decode_read(reads);
         read.kind == ReadKind::existence &&
-        queues.find_held_key({read.key, {}}, blocks_reference)) {
+        queues.find_held_key({read.key, {}}, LockMode::row_share, blocks_reference)) {
       return {VerdictKind::locked, std::string(read.key)};
     }
   }
@@ -241,7 +242,7 @@ LockEffects LockService::take_effects() {
   LockReport report{std::exchange(is_listing_due_, false), table_.take_events()};
   for (const LockEvent& event : report.events) {
     const QueuedLock* lock = queues.find_lock(event.id);
-    if (event.state == LockState::granted && lock != nullptr && !lock->request.is_explicit()) {
+    if (event.state == LockState::granted && lock != nullptr && lock->request.has_lifetime()) {
       deadlines_.emplace(current_time_ + lock->request.lifetime, event.id);
     }
   }

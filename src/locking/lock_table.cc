@@ -111,9 +111,7 @@ void LockTable::break_cycle(const std::vector<WaitEdge>& cycle) {
   const QueuedLock* latest_implicit = nullptr;
   for (const auto& [waiter, blocker] : cycle) {
     for (const QueuedLock* lock : {waiter, blocker}) {
-      const bool gives_way =
-          lock->is_granted() ? !lock->request.is_explicit() : lock->request.kind == LockKind::retry;
-      if (gives_way &&
+      if (lock->request.is_preemptible(lock->is_granted()) &&
           (latest_implicit == nullptr || lock->arrival_index > latest_implicit->arrival_index)) {
         latest_implicit = lock;
       }

@@ -15,9 +15,11 @@ struct KeyAccess {
 std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
                                                  const WriteBuffer& writes,
                                                  const ReferencedRows* references) {
-  for (const KeyInterval& interval : request.intervals) {
-    if (references != nullptr && request.blocks_references() &&
-        references->may_intersect(interval)) {
+  for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+    const KeyInterval& interval = request.intervals[index];
+    const LockMode mode = request.get_mode(index);
+    if (references != nullptr && request.is_explicit() &&
+        do_modes_conflict(mode, LockMode::row_share) && references->may_intersect(interval)) {
       return KeyAccess{interval.begin, LockMode::row_share};
     }
     const auto rows =
@@ -25,7 +27,7 @@ std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
     while (const StoredRow* row = rows ? rows->read_next() : nullptr) {
       const MutationKind kind =
           row->version.is_present() ? MutationKind::put : MutationKind::remove;
-      if (do_modes_conflict(request.mode, get_write_lock_mode(kind))) {
+      if (do_modes_conflict(mode, get_write_lock_mode(kind))) {
         return KeyAccess{std::string(row->key), get_write_lock_mode(kind)};
       }
     }

@@ -127,17 +127,57 @@ TEST_F(LockServiceTest, EarlierLagDoesNotCountAgainstANewLock) {
   EXPECT_EQ(row->state, LockState::granted);
 }
 
-TEST_F(LockServiceTest, RangeOverManyLockedKeysEntersTheCopyOnlyOnceItIsQueued) {
-  LockAcquisition rows;
-  for (int index = 1000; index < 2000; ++index) {
+TEST_F(LockServiceTest, RangeOverManyRangesEntersTheCopyOnlyOnceItIsQueued) {
+  LockAcquisition ranges;
+  for (int index = 10'000; index < 20'000; ++index) {
     const std::string key = std::to_string(index);
-    rows.request.intervals.push_back(KeyInterval::from_keys(key, key));
+    ranges.request.intervals.push_back({key, key + 'z'});
   }
-  acquire_keys(east, "", std::move(rows));
+  acquire_keys(east, "", std::move(ranges));
   const Ticket range = west.acquire_lock({{.intervals = {{"1", "2"}}}}, [](LockState) {});
   EXPECT_EQ(west.list_locks().size(), 1U);
   order_commands();
   EXPECT_EQ(west.list_locks().size(), 2U);
+}
+
+TEST_F(LockServiceTest, TableLocksWaitBesideManyLockedRows) {
+  std::vector<Ticket> holders;
+  for (int first_key = 100'000; first_key < 300'000; first_key += 1000) {
+    LockAcquisition rows{{.owner_number = holders.size() / 16}};
+    for (int key = first_key; key < first_key + 1000; ++key) {
+      rows.request.intervals.push_back(KeyInterval::from_read({.key = std::to_string(key)}));
+    }
+    holders.push_back(acquire_keys(east, "", std::move(rows)));
+  }
+  std::vector<Ticket> waiters;
+  for (std::uint64_t owner = 0; owner < 100; ++owner) {
+    waiters.push_back(acquire_keys(
+        west, "", {{.owner_number = owner, .mode = LockMode::share, .intervals = {{"1", "3"}}}}));
+    ASSERT_EQ(waiters.back()->state, LockState::waiting);
+  }
+  for (const Ticket& holder : holders) {
+    ASSERT_EQ(waiters.front()->state, LockState::waiting);
+    east.release_lock(holder->number);
+    order_commands();
+  }
+  EXPECT_EQ(waiters.back()->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, EachKeyOfARequestHasItsOwnMode) {
+  using enum LockMode;
+  LockAcquisition statement{
+      {.kind = LockKind::modification, .interval_modes = {row_share, share_row_exclusive}}};
+  EXPECT_THROW(acquire_keys(east, "xy", statement), DecodeError);
+  commands.clear();
+  statement.request.interval_modes.push_back(exclusive);
+  acquire_keys(east, "abc", statement);
+  EXPECT_EQ(check_write({MutationKind::put, "a"}), VerdictKind::commit);
+  EXPECT_EQ(check_write({MutationKind::remove, "a"}), VerdictKind::locked);
+  EXPECT_EQ(check_write({MutationKind::put, "b"}), VerdictKind::locked);
+  EXPECT_FALSE(west.is_being_removed("b", {}));
+  EXPECT_TRUE(west.is_being_removed("c", {}));
+  EXPECT_EQ(acquire_keys(west, "ab", {{.mode = row_share}})->state, LockState::granted);
+  EXPECT_EQ(acquire_keys(west, "c", {{.mode = row_share}})->state, LockState::waiting);
 }
 
 TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {

@@ -98,8 +98,16 @@ TEST(LockModeTest, ConflictsAreSymmetric) {
 // The invariants by brute force, without the table's segments and shortcuts.
 
 bool do_requests_conflict(const LockRequest& left, const LockRequest& right) {
-  return left.get_owner() != right.get_owner() && do_modes_conflict(left.mode, right.mode) &&
-         KeyIntervalSet(left.intervals).intersects(KeyIntervalSet(right.intervals));
+  for (std::size_t left_index = 0; left_index < left.intervals.size(); ++left_index) {
+    for (std::size_t right_index = 0; right_index < right.intervals.size(); ++right_index) {
+      if (do_modes_conflict(left.get_mode(left_index), right.get_mode(right_index)) &&
+          left.intervals[left_index].begin < right.intervals[right_index].end &&
+          right.intervals[right_index].begin < left.intervals[left_index].end) {
+        return left.get_owner() != right.get_owner();
+      }
+    }
+  }
+  return false;
 }
 
 constexpr std::uint64_t owner_count = 6;
@@ -143,7 +151,8 @@ bool has_true_deadlock(const std::map<LockId, QueuedLock>& locks) {
   WaitGraph graph{};
   for (const auto& [id, waiter] : locks) {
     for (const auto& [holder_id, holder] : locks) {
-      if (!waiter.is_granted() && waiter.request.kind != LockKind::retry && holder.is_granted() &&
+      if (!waiter.is_granted() && waiter.request.kind != LockKind::retry &&
+          waiter.request.kind != LockKind::reference && holder.is_granted() &&
           holder.request.is_explicit() && do_requests_conflict(waiter.request, holder.request)) {
         graph.at(waiter.request.owner_number) |= 1U << holder.request.owner_number;
       }
@@ -152,16 +161,24 @@ bool has_true_deadlock(const std::map<LockId, QueuedLock>& locks) {
   return has_cycle(graph);
 }
 
+LockMode draw_mode(std::mt19937_64& random) {
+  return random() % 2 == 0 ? exclusive : static_cast<LockMode>(random() % lock_mode_count);
+}
+
 LockRequest draw_request(std::mt19937_64& random, std::uint64_t number) {
   LockRequest request{
       {1, number},
       random() % owner_count,
-      random() % 2 == 0 ? LockKind::statement : static_cast<LockKind>(random() % 5),
-      random() % 2 == 0 ? exclusive : static_cast<LockMode>(random() % lock_mode_count)};
+      random() % 2 == 0 ? LockKind::modification : static_cast<LockKind>(random() % 7),
+      draw_mode(random)};
   for (std::uint64_t count = 1 + random() % 2; count > 0; --count) {
     const auto first = static_cast<char>('a' + random() % 8);
     const auto last = static_cast<char>(random() % 4 == 0 ? first + random() % 4 : first);
     request.intervals.push_back({{first}, {last, '\0'}});
+    if (request.kind == LockKind::modification) {
+      request.interval_modes.push_back(draw_mode(random));
+      request.mode = std::ranges::max(request.interval_modes);
+    }
   }
   return request;
 }
