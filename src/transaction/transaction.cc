@@ -81,10 +81,10 @@ void charge_writes(Transaction::State& state) {
   state.has_uncharged_writes = true;
   // commit() holds an encoded copy too.
   WriteBuffer& writes = state.writes;
-  state.write_memory.grow_to(
-      writes.get_memory_size() + std::min(writes.get_encoded_size(), staging_threshold) +
-          state.locks.get_implicit_locks().get_referenced_rows().get_memory_size(),
-      state.client);
+  state.write_memory.grow_to(writes.get_memory_size() +
+                                 std::min(writes.get_encoded_size(), staging_threshold) +
+                                 state.locks.get_memory_size(),
+                             state.client);
   const WriteMemoryPool& pool = state.services.write_memory;
   const std::size_t max_tree_size = std::min(pool.capacity / 4, max_spilling_tree_size);
   if (state.write_memory.is_exempt() && !pool.spill_directory.empty() &&

@@ -29,6 +29,9 @@ void ReferencedRows::add_row(std::string_view key, std::size_t prefix_size, bool
   }
   if (key_hashes_.size() <= max_hash_count && key_hashes_.insert(KeyHash(key).get_bits()).second) {
     encoded_size_ += max_tag_and_length_size + key.size();
+    if (!is_large()) {
+      Encoder{new_keys_}(key);
+    }
   }
   if (!is_certified && !is_large()) {
     uncertified_keys_.emplace(key);
@@ -43,6 +46,17 @@ void ReferencedRows::add_index_entry(std::string_view key) {
 
 bool ReferencedRows::is_large() const {
   return encoded_size_ > max_listed_size;
+}
+
+std::vector<KeyInterval> ReferencedRows::take_new_keys() {
+  std::vector<KeyInterval> keys;
+  for (Decoder decoder{std::string_view(new_keys_)}; !decoder.is_at_end();) {
+    std::string_view key;
+    decoder(key);
+    keys.push_back(KeyInterval::from_read({.key = key}));
+  }
+  new_keys_.clear();
+  return keys;
 }
 
 std::vector<KeyInterval> ReferencedRows::list_spans() const {

@@ -28,6 +28,8 @@ class ReferencedRows {
   [[nodiscard]] const std::set<std::string>& get_uncertified_keys() const {
     return uncertified_keys_;
   }
+  // The rows added since the last call. Incomplete once is_large() is true.
+  [[nodiscard]] std::vector<KeyInterval> take_new_keys();
   // Per table, from the first referenced key to the last.
   [[nodiscard]] std::vector<KeyInterval> list_spans() const;
   // Never false for an interval with a referenced key. A range, and any key once there are over
@@ -48,6 +50,8 @@ class ReferencedRows {
   // Incomplete once is_large() is true.
   absl::flat_hash_set<std::uint64_t> index_entry_hashes_;
   std::set<std::string> uncertified_keys_;
+  // Encoded.
+  std::string new_keys_;
   // Of the distinct keys of rows and index entries, as reads.
   std::size_t encoded_size_ = 0;
 };

@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "transaction/snapshot_reads.h"
+
 namespace quorate {
 namespace {
+
+// Later references wait for locks only at the commit.
+constexpr std::size_t max_reference_lock_count = 1024;
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -19,34 +24,113 @@ std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
 
 bool TransactionLocks::has_explicit_locks() const {
   const SessionLocks* session = requester_.find_session();
-  return !locks_.empty() || (session != nullptr && session->has_advisory_locks());
+  return get_request_count() > 0 || (session != nullptr && session->has_advisory_locks());
 }
 
 void TransactionLocks::throw_if_lock_lost() {
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
-    for (const auto& [number, lock] : locks_) {
-      throw_if_lock_failed(lock.handle->get_ticket().state);
+    if (!reacquire_lost_locks()) {
+      for (const auto& [position, lock] : held_locks_.get_locks()) {
+        throw_if_lock_failed(lock.handle->get_ticket().state);
+      }
     }
     checked_loss_count_ = loss_count;
   }
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acquisition,
-                                                           bool expects_changes) {
-  // A worker whose row has gone must not hold up the workers behind it while it waits for the next
-  // row. With several requests, the later ones are probably still to be used.
-  if (locks_.size() < 2 || std::next(locks_.rbegin())->first <= retry_position_) {
-    erase_unused_locks();
+bool TransactionLocks::reacquire_lost_locks() {
+  std::vector<HeldLock*> lost_locks;
+  for (auto& [position, lock] : held_locks_.get_locks()) {
+    if (!lock.handle->is_granted()) {
+      if (lock.request.kind != LockKind::modification && !lock.granted_versions) {
+        return false;
+      }
+      lost_locks.push_back(&lock);
+    }
   }
+  if (lost_locks.empty()) {
+    return false;
+  }
+  std::vector<std::unique_ptr<LockHandle>> handles;
+  handles.reserve(lost_locks.size());
+  for (const HeldLock* lock : lost_locks) {
+    handles.push_back(requester_.submit_request({lock->request}));
+  }
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    const HeldLock& lock = *lost_locks[index];
+    // A deadlock, too, means that another transaction has taken one of the rows.
+    if (requester_.wait_for_decision(*handles[index]) != LockState::granted ||
+        (lock.granted_versions && read_latest_versions(lock.request) != lock.granted_versions)) {
+      throw_if_lock_failed(LockState::lost);
+    }
+  }
+  const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
+  grant_sequence_number_ = latest->get_sequence_number();
+  if (write_dependencies_) {
+    write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
+  }
+  // Last, so that an interrupted validation leaves the locks lost.
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    lost_locks[index]->handle = std::move(handles[index]);
+  }
+  return true;
+}
+
+KeyVersions TransactionLocks::read_latest_versions(const LockRequest& request) const {
+  const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
+  KeyVersions versions;
+  for (const KeyInterval& interval : request.intervals) {
+    versions.add_version(read_row(*latest, interval.begin, nullptr));
+  }
+  // This mode permits updates.
+  if (request.mode == LockMode::row_share) {
+    versions.latest_commit = {};
+  }
+  return versions;
+}
+
+void TransactionLocks::add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request) {
+  HeldLock lock{std::move(handle), std::move(request)};
+  if (transaction_.isolation_level == IsolationLevel::read_committed &&
+      lock.request.intervals.front().is_single_key()) {
+    lock.granted_versions = read_latest_versions(lock.request);
+  }
+  held_locks_.add_lock(std::move(lock));
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acquisition) {
   std::unique_ptr<LockHandle> handle = requester_.submit_request(std::move(acquisition));
   const LockState state = requester_.wait_for_decision(*handle);
   throw_if_lock_failed(state);
+  return state == LockState::granted ? std::move(handle) : nullptr;
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition& acquisition,
+                                                           bool expects_changes) {
+  // A worker whose row has gone must not hold up the workers behind it while it waits for the next
+  // row. With several requests, the later ones are probably still to be used.
+  if (const HeldLocks::LockMap& locks = held_locks_.get_locks();
+      locks.size() < 2 || std::next(locks.rbegin())->first <= retry_position_) {
+    erase_unused_locks();
+  }
+  submit_reference_lock();
+  std::unique_ptr<LockHandle> handle = request_lock(acquisition);
+  // PostgreSQL would have waited for the parents first, whose holder may ask for this lock next.
+  if (acquisition.policy == LockWaitPolicy::wait && !reference_locks_.empty() &&
+      reference_locks_.back()->get_ticket().has_waited && !reference_locks_.back()->is_granted()) {
+    handle.reset();
+    if (requester_.wait_for_decision(*reference_locks_.back()) != LockState::granted) {
+      reference_locks_.pop_back();
+    }
+    handle = request_lock(acquisition);
+  }
   // The statement's earlier locks may have ended during the wait.
   throw_if_lock_lost();
-  if (state != LockState::granted) {
+  if (!handle) {
     return nullptr;
   }
+  grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
   transaction_.record_effect(Effect::lock_grant);
   transaction_.lacks_grants = true;
   PendingRefresh& pending_refresh = transaction_.pending_refresh;
@@ -58,57 +142,88 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition acqui
   return handle;
 }
 
-void TransactionLocks::add_lock(HeldLock lock) {
-  const std::uint64_t number = lock.handle->get_number();
-  HeldLock& added = locks_[number] = std::move(lock);
-  for (const std::string& key : added.keys) {
-    locks_by_key_.try_emplace({added.mode, key}, &added);
+WriteDependencies& TransactionLocks::get_write_dependencies() {
+  if (!write_dependencies_) {
+    write_dependencies_ = std::make_unique<WriteDependencies>(transaction_, held_locks_);
+  }
+  return *write_dependencies_;
+}
+
+void TransactionLocks::record_conflicting_key(std::string_view key) {
+  if (WriteDependencies* dependencies = find_write_dependencies()) {
+    dependencies->add_conflicting_key(key, requester_.get_owner());
   }
 }
 
-auto TransactionLocks::erase_lock(std::map<std::uint64_t, HeldLock>::iterator lock)
-    -> std::map<std::uint64_t, HeldLock>::iterator {
-  for (const std::string& key : lock->second.keys) {
-    const auto entry = locks_by_key_.find({lock->second.mode, key});
-    if (entry != locks_by_key_.end() && entry->second == &lock->second) {
-      locks_by_key_.erase(entry);
-    }
+WriteLockResult TransactionLocks::lock_statement_writes() {
+  WriteDependencies& dependencies = get_write_dependencies();
+  const std::optional<std::string> awaited_key = dependencies.take_awaited_key();
+  LockAcquisition acquisition;
+  WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
+  if (awaited_key) {
+    std::ignore = request_lock({{.kind = LockKind::probe,
+                                 .mode = LockMode::row_share,
+                                 .intervals = make_intervals({&*awaited_key, 1})}});
+    return WriteLockResult::changed;
   }
-  table_ranges_.erase(lock->first);
-  return locks_.erase(lock);
+  const bool needs_request = !acquisition.request.intervals.empty();
+  if (needs_request) {
+    std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
+    held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+  }
+  if (statement.snapshot_sequence_number < grant_sequence_number_ &&
+      dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot())) {
+    return WriteLockResult::changed;
+  }
+  dependencies.add_statement(std::move(statement));
+  return needs_request ? WriteLockResult::granted : WriteLockResult::already_held;
 }
 
-bool TransactionLocks::is_covered_by_table_lock(std::string_view key, LockMode mode) const {
-  return std::ranges::any_of(table_ranges_, [&](const auto& entry) {
-    const auto& [number, range] = entry;
-    return KeyRange{range.begin, range.end}.contains(key) &&
-           locks_.at(number).mode >= std::max(mode, LockMode::exclusive);
-  });
+void TransactionLocks::prepare_view_change() {
+  if (!write_dependencies_ && transaction_.writes.is_empty()) {
+    return;
+  }
+  LockRequest unused_request;
+  WriteDependencies::Statement statement = get_write_dependencies().take_statement(unused_request);
+  if (statement.last_write != nullptr) {
+    statement.has_unlocked_keys = true;
+    write_dependencies_->add_statement(std::move(statement));
+  }
 }
 
-bool TransactionLocks::use_held_lock(std::string_view key, LockMode mode) {
-  const auto next = locks_by_key_.upper_bound({mode, key});
-  if (next == locks_by_key_.begin()) {
-    return false;
+void TransactionLocks::validate_unlocked_writes() const {
+  if (write_dependencies_) {
+    write_dependencies_->validate_statements(*transaction_.snapshot, /*includes_locked=*/false);
   }
-  const auto& [start, lock] = *std::prev(next);
-  const bool is_held = start.first == mode && (start.second == key || key <= lock->last_key);
-  lock->is_used |= is_held;
-  return is_held;
+}
+
+void TransactionLocks::lock_referenced_rows() {
+  if (has_explicit_locks()) {
+    submit_reference_lock();
+  }
+}
+
+void TransactionLocks::submit_reference_lock() {
+  std::vector<KeyInterval> keys = implicit_locks_.get_referenced_rows().take_new_keys();
+  if (!keys.empty() && reference_locks_.size() < max_reference_lock_count &&
+      transaction_.services.channel->get_cluster_version() >= ClusterVersion::v4) {
+    reference_locks_.push_back(requester_.submit_request({{.kind = LockKind::reference,
+                                                           .mode = LockMode::row_share,
+                                                           .intervals = std::move(keys)}}));
+  }
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
   retry_position_.reset();
-  for (auto lock = locks_.upper_bound(position); lock != locks_.end(); lock = erase_lock(lock)) {
+  if (get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
+    held_locks_.erase_locks_after(position, /*keeps_used_locks=*/false);
   }
 }
 
 void TransactionLocks::mark_unused_after(std::uint64_t position) {
   retry_position_ = position;
-  for (auto lock = locks_.upper_bound(position); lock != locks_.end(); ++lock) {
-    lock->second.is_used = false;
-  }
+  held_locks_.mark_unused_after(position);
 }
 
 void TransactionLocks::release_unused_locks() {
@@ -117,16 +232,13 @@ void TransactionLocks::release_unused_locks() {
 }
 
 void TransactionLocks::erase_unused_locks() {
-  if (!retry_position_) {
-    return;
-  }
-  for (auto lock = locks_.upper_bound(*retry_position_); lock != locks_.end();) {
-    lock = lock->second.is_used ? std::next(lock) : erase_lock(lock);
+  if (retry_position_) {
+    held_locks_.erase_locks_after(*retry_position_, /*keeps_used_locks=*/true);
   }
 }
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
-  return !locks_by_key_.contains({mode, key}) && !implicit_locks_.holds_key(key) &&
+  return !held_locks_.holds_key(key, mode) && !implicit_locks_.holds_key(key) &&
          transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
 }
 
@@ -145,30 +257,30 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     return std::ranges::none_of(
         keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
   };
-  // Every request that waits for the table would be queued again for each row.
-  if (!keys.empty() && is_covered_by_table_lock(keys.front(), mode)) {
-    return are_rows_unchanged();
+  LockAcquisition acquisition{{.mode = mode}, policy};
+  std::vector<KeyInterval>& intervals = acquisition.request.intervals;
+  for (const std::string& key : keys) {
+    if (!held_locks_.use_lock(key, mode)) {
+      intervals.push_back(KeyInterval::from_read({.key = key}));
+    }
   }
-  HeldLock lock{.mode = mode};
-  std::ranges::copy_if(keys, std::back_inserter(lock.keys),
-                       [&](const std::string& key) { return !use_held_lock(key, mode); });
-  if (lock.keys.empty()) {
-    return true;
+  if (intervals.empty()) {
+    return transaction_.snapshot->get_sequence_number() >= grant_sequence_number_ ||
+           are_rows_unchanged();
   }
-  const bool expects_changes =
-      policy == LockWaitPolicy::no_wait || retry_position_ ||
-      std::ranges::any_of(lock.keys, [&](const auto& key) { return is_contended(key, mode); });
-  LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(lock.keys)}, policy};
-  if (locks_by_key_.size() >= max_locked_row_count) {
-    lock.last_key = std::ranges::max(lock.keys);
-    lock.keys = {std::ranges::min(lock.keys)};
-    acquisition.request.intervals = {KeyInterval::from_keys(lock.keys.front(), lock.last_key)};
+  const bool expects_changes = policy == LockWaitPolicy::no_wait || retry_position_ ||
+                               std::ranges::any_of(intervals, [&](const auto& key) {
+                                 return is_contended(key.begin, mode);
+                               });
+  if (held_locks_.get_interval_count() >= max_locked_row_count) {
+    const auto [first, last] = std::ranges::minmax(intervals, {}, &KeyInterval::begin);
+    intervals = {{first.begin, last.end}};
   }
-  lock.handle = acquire_lock(std::move(acquisition), expects_changes);
-  if (!lock.handle) {
+  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition, expects_changes);
+  if (!handle) {
     throw LockError("55P03", "could not obtain lock on row");
   }
-  add_lock(std::move(lock));
+  add_row_lock(std::move(handle), std::move(acquisition.request));
   return are_rows_unchanged();
 }
 
@@ -179,21 +291,22 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
   transaction_.record_effect(Effect::row_lock);
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
-  if (locks_by_key_.size() > max_locked_row_count) {
+  if (held_locks_.get_interval_count() > max_locked_row_count) {
     throw LockError("54000",
                     fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
                                 max_locked_row_count));
   }
-  HeldLock lock{acquire_lock({{.mode = mode, .intervals = make_intervals(keys)},
-                              LockWaitPolicy::skip_locked,
-                              static_cast<std::uint32_t>(group_size),
-                              static_cast<std::uint32_t>(max_group_count),
-                              transaction_.snapshot->get_sequence_number()}),
-                mode};
-  if (!lock.handle) {
+  std::unique_ptr<LockHandle> handle =
+      acquire_lock({{.mode = mode, .intervals = make_intervals(keys)},
+                    LockWaitPolicy::skip_locked,
+                    static_cast<std::uint32_t>(group_size),
+                    static_cast<std::uint32_t>(max_group_count),
+                    transaction_.snapshot->get_sequence_number()});
+  if (!handle) {
     return indexes;
   }
-  std::span selected(lock.handle->get_ticket().selected_intervals);
+  std::vector<std::string> locked_keys;
+  std::span selected(handle->get_ticket().selected_intervals);
   for (std::size_t index = 0; index < group_count && !selected.empty(); ++index) {
     const auto group = keys.subspan(index * group_size, group_size);
     if (!std::ranges::equal(group, selected.first(group_size), {}, {}, &KeyInterval::begin)) {
@@ -203,27 +316,25 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
     if (std::ranges::none_of(group,
                              [&](const auto& key) { return transaction_.has_row_changed(key); })) {
       indexes.push_back(index);
-      lock.keys.insert(lock.keys.end(), group.begin(), group.end());
+      locked_keys.insert(locked_keys.end(), group.begin(), group.end());
     }
   }
   if (!indexes.empty()) {
-    add_lock(std::move(lock));
+    add_row_lock(std::move(handle), {.mode = mode, .intervals = make_intervals(locked_keys)});
   }
   return indexes;
 }
 
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
-  std::unique_ptr<LockHandle> handle =
-      acquire_lock({{.mode = mode,
-                     .intervals = {{std::string(range.begin), std::string(range.end)},
-                                   KeyInterval::from_read({.key = identity_key})}},
-                    policy});
+  LockRequest request{.mode = mode,
+                      .intervals = {{std::string(range.begin), std::string(range.end)},
+                                    KeyInterval::from_read({.key = identity_key})}};
+  std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
   if (!handle) {
     throw LockError("55P03", "could not obtain lock on relation");
   }
-  table_ranges_[handle->get_number()] = {std::string(range.begin), std::string(range.end)};
-  add_lock({std::move(handle), mode});
+  held_locks_.add_lock({std::move(handle), std::move(request)});
   transaction_.refresh_after_grants();
   // Without the refresh, the range may no longer be the table's.
   if (transaction_.pending_refresh != PendingRefresh::none) {
@@ -234,16 +345,16 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                                          LockWaitPolicy policy) {
   auto& session_locks = requester_.get_session().advisory_locks_;
-  if (scope == AdvisoryScope::transaction ? !use_held_lock(key, mode)
+  if (scope == AdvisoryScope::transaction ? !held_locks_.use_lock(key, mode)
                                           : !session_locks.contains({key, mode})) {
-    std::unique_ptr<LockHandle> handle = acquire_lock(
-        {{.kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})},
-         policy});
+    LockRequest request{
+        .kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})};
+    std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
     if (!handle) {
       return false;
     }
     if (scope == AdvisoryScope::transaction) {
-      add_lock({std::move(handle), mode, {key}});
+      held_locks_.add_lock({std::move(handle), std::move(request)});
     } else {
       session_locks[{key, mode}].handle = std::move(handle);
     }
@@ -258,14 +369,14 @@ void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys(is_staged);
   std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
-      referenced_rows.empty()) {
+      referenced_rows.empty() && reference_locks_.empty()) {
     return;
   }
   LockClaim claim{.owner = requester_.get_owner(),
                   .staged_keys = std::move(staged_keys),
                   .referenced_rows = std::move(referenced_rows)};
-  for (const auto& [number, lock] : locks_) {
-    claim.required_numbers.push_back(number);
+  for (const auto& [position, lock] : held_locks_.get_locks()) {
+    claim.required_numbers.push_back(lock.handle->get_number());
     lock.handle->stop_reporting_loss();
   }
   claim.released_numbers = claim.required_numbers;
@@ -275,13 +386,16 @@ void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   for (const auto& handle : implicit_locks_.get_handles()) {
     claim.released_numbers.push_back(handle->get_number());
   }
+  for (const auto& handle : reference_locks_) {
+    claim.released_numbers.push_back(handle->get_number());
+  }
   attach_lock_claim(read_set, claim);
 }
 
 void TransactionLocks::wait_for_grants() {
   // A request that has failed makes every wait pointless.
   for (const bool may_wait : {false, true}) {
-    for (const auto& [number, lock] : locks_) {
+    for (const auto& [position, lock] : held_locks_.get_locks()) {
       if (may_wait || lock.handle->get_ticket().state > LockState::granted) {
         throw_if_lock_failed(requester_.wait_for_decision(*lock.handle));
       }
@@ -290,8 +404,12 @@ void TransactionLocks::wait_for_grants() {
 }
 
 void TransactionLocks::finish_commit() {
-  for (auto lock = locks_.begin(); lock != locks_.end(); lock = erase_lock(lock)) {
-    lock->second.handle->mark_released();
+  for (const auto& [position, lock] : held_locks_.get_locks()) {
+    lock.handle->mark_released();
+  }
+  held_locks_.erase_locks_after(0, /*keeps_used_locks=*/false);
+  for (const auto& handle : reference_locks_) {
+    handle->mark_released();
   }
   implicit_locks_.finish_commit();
 }

@@ -2,25 +2,29 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
-#include <absl/container/btree_map.h>
-
+#include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
+#include "transaction/locks/write_dependencies.h"
 
 namespace quorate {
 
-// The sequencer releases a transaction's locks in one step, which delays every commit.
-inline constexpr std::size_t max_locked_row_count = 16'384;
-
 enum class AdvisoryScope : std::uint8_t { transaction, session };
+
+enum class WriteLockResult : std::uint8_t {
+  // No request was needed.
+  already_held,
+  // The grant was a barrier.
+  granted,
+  // A written key, a parent or a search for children has changed. The statement must be retried.
+  changed,
+};
 
 // The locks that one transaction's statements ask for. Until the snapshot is known to include the
 // commits of all earlier holders, every read is certified. Methods that lock may wait, and throw
@@ -34,7 +38,8 @@ class TransactionLocks {
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
-  // Throws ConflictError if this node knows that a lock of the transaction has ended.
+  // Throws ConflictError if this node knows that a lock of the transaction has ended. At READ
+  // COMMITTED, it first tries reacquire_lost_locks().
   void throw_if_lock_lost();
 
   // Locks rows of one table that the statement has read. Returns false if one has changed
@@ -57,10 +62,27 @@ class TransactionLocks {
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
 
-  // For savepoints.
-  [[nodiscard]] std::uint64_t get_position() const {
-    return locks_.empty() ? 0 : locks_.rbegin()->first;
+  // Null unless the level is READ COMMITTED.
+  [[nodiscard]] WriteDependencies* find_write_dependencies() {
+    return transaction_.isolation_level == IsolationLevel::read_committed
+               ? &get_write_dependencies()
+               : nullptr;
   }
+  // The statement fails or skips a row because `key` exists. At READ COMMITTED, it awaits a block
+  // that has removed the key.
+  void record_conflicting_key(std::string_view key);
+  // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
+  // its WriteDependencies with one request.
+  [[nodiscard]] WriteLockResult lock_statement_writes();
+  // At READ COMMITTED, call before the snapshot is replaced. The commit then validates the rows
+  // that have been written without lock_statement_writes().
+  void prepare_view_change();
+  // At the other levels: if the transaction holds locks, requests locks on the parents that it has
+  // referenced, without waiting. Otherwise its commit could deadlock with their later holder.
+  void lock_referenced_rows();
+
+  // For savepoints.
+  [[nodiscard]] std::uint64_t get_position() const { return held_locks_.get_position(); }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks end at release_unused_locks(), unless the next run
   // asks for them again.
@@ -71,7 +93,18 @@ class TransactionLocks {
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
 
   // The rest is for this module.
-  [[nodiscard]] std::size_t get_request_count() const { return locks_.size(); }
+  [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
+  [[nodiscard]] std::size_t get_memory_size() {
+    return implicit_locks_.get_referenced_rows().get_memory_size() +
+           (write_dependencies_ ? write_dependencies_->get_memory_size() : 0);
+  }
+  // Requests the lost locks again, and throws ConflictError if anything that they protected has
+  // changed since their original grants. Returns false unless locks were lost and all of them lock
+  // rows at READ COMMITTED.
+  [[nodiscard]] bool reacquire_lost_locks();
+  // Call before the commit. Throws ConflictError if a key that was written without a lock has
+  // changed before the current snapshot.
+  void validate_unlocked_writes() const;
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
   // Names the locks in the read-set of a write-set that may commit the transaction.
@@ -81,25 +114,15 @@ class TransactionLocks {
   void finish_commit();
 
  private:
-  struct HeldLock {
-    std::unique_ptr<LockHandle> handle;
-    LockMode mode = LockMode::exclusive;
-    // Empty for a table. With `last_key`, the first key of a range of rows.
-    std::vector<std::string> keys;
-    std::string last_key;
-    bool is_used = true;
-  };
-
-  // Whether a request of this transaction covers the key. Marks that request as used.
-  [[nodiscard]] bool use_held_lock(std::string_view key, LockMode mode);
-  // Whether a table lock of this transaction excludes all that a row lock on `key` would.
-  [[nodiscard]] bool is_covered_by_table_lock(std::string_view key, LockMode mode) const;
-  void add_lock(HeldLock lock);
-  std::map<std::uint64_t, HeldLock>::iterator erase_lock(
-      std::map<std::uint64_t, HeldLock>::iterator lock);
+  [[nodiscard]] WriteDependencies& get_write_dependencies();
+  [[nodiscard]] KeyVersions read_latest_versions(const LockRequest& request) const;
+  void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
+  void submit_reference_lock();
+  // Returns null if the lock is unavailable.
+  [[nodiscard]] std::unique_ptr<LockHandle> request_lock(LockAcquisition acquisition);
   // Returns null if the lock is unavailable. After a wait, or with `expects_changes`, the
   // transaction continues only if its snapshot can be refreshed.
-  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition acquisition,
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(const LockAcquisition& acquisition,
                                                          bool expects_changes = true);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   void erase_unused_locks();
@@ -107,11 +130,11 @@ class TransactionLocks {
   RunningTransaction& transaction_;
   LockRequester requester_;
   ImplicitLocks implicit_locks_{transaction_, requester_};
-  // By request number.
-  std::map<std::uint64_t, HeldLock> locks_;
-  // The ranges of those that lock a table.
-  std::map<std::uint64_t, KeyInterval> table_ranges_;
-  absl::btree_map<std::pair<LockMode, std::string_view>, HeldLock*> locks_by_key_;
+  HeldLocks held_locks_;
+  std::unique_ptr<WriteDependencies> write_dependencies_;
+  std::vector<std::unique_ptr<LockHandle>> reference_locks_;
+  // What this node had applied after the latest grant.
+  SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.
   std::optional<std::uint64_t> retry_position_;
   // LockClient::get_loss_count() when no lock of the transaction had been lost.

@@ -1,0 +1,278 @@
+#include "transaction/locks/write_dependencies.h"
+
+#include <algorithm>
+
+#include "locking/lock_service.h"
+#include "runtime/fiber.h"
+#include "transaction/interruptible_wait.h"
+#include "transaction/snapshot_reads.h"
+#include "transaction/transaction.h"
+
+namespace quorate {
+namespace {
+
+// Beyond these sizes, neighbouring keys merge into ranges. The first is that of one collector.
+constexpr std::size_t max_exact_size = std::size_t{256} << 10U;
+// A request is one log entry.
+constexpr std::size_t max_request_size = std::size_t{1} << 20U;
+// The size to which the keys of one index and mode are then widened.
+constexpr std::size_t widened_size = 1024;
+// Later requests lock whole indexes, so that the number of a transaction's requests is bounded.
+constexpr std::size_t max_widened_request_count = 8;
+// Takes the place of max_locked_row_count while the cluster's lock table is half full.
+constexpr std::size_t reduced_locked_row_count = 64;
+
+KeyInterval make_interval(std::string_view key) {
+  return KeyInterval::from_keys(key, key);
+}
+
+bool has_ranges(const KeyIntervalSet& keys) {
+  return !std::ranges::all_of(keys.get_intervals(), &KeyInterval::is_single_key);
+}
+
+void check_interrupts(TransactionClient* client) {
+  yield_if_time_slice_expired();
+  throw_if_interrupted(client);
+}
+
+}  // namespace
+
+void WriteDependencies::IntervalCollector::add_interval(KeyInterval interval) {
+  if (!intervals_.empty() && intervals_.back() == interval) {
+    return;
+  }
+  added_size_ += sizeof(KeyInterval) + interval.begin.size() + interval.end.size();
+  intervals_.push_back(std::move(interval));
+  if (added_size_ > 8 * max_exact_size) {
+    intervals_ = take_intervals().get_intervals();
+  }
+}
+
+KeyIntervalSet WriteDependencies::IntervalCollector::take_intervals() {
+  added_size_ = 0;
+  return KeyIntervalSet(std::exchange(intervals_, {}), max_exact_size);
+}
+
+void WriteDependencies::declare_index(std::string_view prefix, IndexLocking locking) {
+  indexes_.try_emplace(std::string(prefix), locking);
+}
+
+auto WriteDependencies::find_index(std::string_view key) const -> const IndexMap::value_type& {
+  const auto& index = *std::prev(indexes_.upper_bound(key));
+  return key.starts_with(index.first) ? index : *indexes_.begin();
+}
+
+void WriteDependencies::add_reference(std::string_view prefix, std::string_view key) {
+  declare_index(prefix, IndexLocking::all_keys);
+  if (transaction_.writes.find(key, transaction_.writes.get_position()) == nullptr) {
+    existing_keys_.add_interval(make_interval(key));
+    require_lock(key, LockMode::row_share);
+  }
+}
+
+void WriteDependencies::add_unchanged_key(std::string_view key) {
+  if (transaction_.writes.find(key, transaction_.writes.get_position()) == nullptr) {
+    existing_keys_.add_interval(make_interval(key));
+    add_search(make_interval(key));
+    require_lock(key, LockMode::share_row_exclusive);
+  }
+}
+
+void WriteDependencies::add_conflicting_key(std::string_view key, LockId owner) {
+  if (!awaited_key_ && transaction_.services.lock_client.is_being_removed(key, owner)) {
+    awaited_key_ = key;
+  }
+}
+
+void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
+  if (!held_locks_.use_lock(key, mode)) {
+    required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
+  }
+}
+
+void WriteDependencies::visit_writes(
+    const Statement& statement,
+    absl::FunctionRef<void(const BufferedWrite&, IndexLocking)> visit) const {
+  for (const BufferedWrite* write = statement.last_write;
+       write != nullptr && write->position >= statement.start.write_count;
+       write = write->previous_write) {
+    check_interrupts(transaction_.client);
+    const Mutation& mutation = write->mutation;
+    if (const IndexLocking locking = find_index(mutation.key).second;
+        locking != IndexLocking::no_keys && mutation.kind != MutationKind::discard_range &&
+        is_row_key(mutation.key)) {
+      visit(*write, locking);
+    }
+  }
+}
+
+void WriteDependencies::require_write_locks(Statement& statement, std::size_t max_key_count) {
+  std::size_t key_count = 0;
+  std::size_t key_size = 0;
+  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking) {
+    ++key_count;
+    key_size += write.mutation.key.size() + sizeof(std::uint32_t);
+  });
+  // Ranges around new keys would block the writers of all rows between them.
+  const bool locks_new_keys = key_count <= max_key_count && key_size <= max_exact_size;
+  const WriteBuffer& writes = transaction_.writes;
+  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking locking) {
+    const std::string_view key = write.mutation.key;
+    const RowVersion version = read_row(*transaction_.snapshot, key, nullptr);
+    if (write.previous_version == nullptr) {
+      statement.written_versions.add_version(version);
+    }
+    if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
+      statement.has_unlocked_keys = true;
+      return;
+    }
+    const bool is_removed =
+        write.mutation.kind == MutationKind::remove &&
+        writes.find(key, writes.get_position())->mutation.kind == MutationKind::remove;
+    require_lock(key, is_removed ? LockMode::exclusive : LockMode::share_row_exclusive);
+  });
+}
+
+void WriteDependencies::add_required_locks(LockRequest& request, std::size_t max_key_count) {
+  std::map<std::pair<std::string_view, LockMode>, KeyIntervalSet> groups;
+  std::size_t key_count = 0;
+  std::size_t request_size = 0;
+  bool is_widened = false;
+  for (auto& [group, collector] : std::exchange(required_locks_, {})) {
+    const KeyIntervalSet& keys = groups[group] = collector.take_intervals();
+    key_count += keys.get_intervals().size();
+    request_size += encode(keys).size();
+    is_widened |= has_ranges(keys);
+  }
+  is_widened |= key_count > max_key_count || request_size > max_request_size;
+  widened_request_count_ += is_widened ? 1 : 0;
+  request = {.kind = LockKind::modification, .mode = LockMode::row_share};
+  for (auto& [group, keys] : groups) {
+    const auto [prefix, mode] = group;
+    if (is_widened) {
+      keys = widened_request_count_ > max_widened_request_count && !prefix.empty()
+                 ? KeyIntervalSet({{std::string(prefix), get_prefix_end(prefix)}})
+                 : KeyIntervalSet(keys.get_intervals(), widened_size);
+    }
+    std::ranges::copy(keys.get_intervals(), std::back_inserter(request.intervals));
+    request.interval_modes.resize(request.intervals.size(), mode);
+    request.mode = std::max(request.mode, mode);
+  }
+}
+
+WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
+  const WriteBuffer& writes = transaction_.writes;
+  Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
+                      .start = std::exchange(start_, writes.get_position()),
+                      .existing_keys = existing_keys_.take_intervals(),
+                      .searches = searches_.take_intervals()};
+  if (const BufferedWrite* write = writes.get_last_write();
+      write != nullptr && write->position >= statement.start.write_count) {
+    statement.last_write = write;
+  }
+  if (has_ranges(statement.existing_keys)) {
+    statement.snapshot = transaction_.snapshot;
+  }
+  awaited_key_.reset();
+  if (statement.last_write == nullptr && required_locks_.empty()) {
+    return statement;
+  }
+  const std::size_t limit =
+      transaction_.services.lock_client.get_table_size() < max_lock_table_size / 2
+          ? max_locked_row_count
+          : reduced_locked_row_count;
+  const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
+  require_write_locks(statement, max_key_count);
+  add_required_locks(request, max_key_count);
+  return statement;
+}
+
+std::optional<std::string> WriteDependencies::find_row(
+    const Snapshot& snapshot, const KeyInterval& range,
+    absl::FunctionRef<bool(const StoredRow&)> is_selected) const {
+  const auto rows = snapshot.scan({range.begin, range.end}, ScanDirection::forward);
+  while (const StoredRow* row = read_next_row(*rows)) {
+    if (is_selected(*row)) {
+      return std::string(row->key);
+    }
+    check_interrupts(transaction_.client);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> WriteDependencies::find_removed_key(const Statement& statement,
+                                                               const Snapshot& later) const {
+  const auto is_removed = [&later](const StoredRow& row) {
+    return !read_row(later, row.key, nullptr).is_present();
+  };
+  for (const KeyInterval& interval : statement.existing_keys.get_intervals()) {
+    check_interrupts(transaction_.client);
+    if (interval.is_single_key()) {
+      if (is_removed({.key = interval.begin})) {
+        return interval.begin;
+      }
+    } else if (auto key = find_row(*statement.snapshot, interval, is_removed)) {
+      return key;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> WriteDependencies::find_changed_key(const Statement& statement,
+                                                               const Snapshot& later) const {
+  const auto is_new = [&statement](const StoredRow& row) {
+    return row.version.sequence_number > statement.snapshot_sequence_number;
+  };
+  KeyVersions versions;
+  std::string changed_key;
+  visit_writes(statement, [&](const BufferedWrite& write, IndexLocking) {
+    if (write.previous_version == nullptr) {
+      const RowVersion version = read_row(later, write.mutation.key, nullptr);
+      versions.add_version(version);
+      if (is_new({.version = version})) {
+        changed_key = write.mutation.key;
+      }
+    }
+  });
+  if (versions != statement.written_versions) {
+    return changed_key;
+  }
+  for (const KeyInterval& range : statement.searches.get_intervals()) {
+    if (auto key = find_row(later, range, is_new)) {
+      return key;
+    }
+  }
+  return find_removed_key(statement, later);
+}
+
+void WriteDependencies::add_statement(Statement statement) {
+  if (statement.last_write == nullptr && statement.existing_keys.is_empty() &&
+      statement.searches.is_empty()) {
+    return;
+  }
+  memory_size_ += sizeof(Statement);
+  for (const KeyIntervalSet* keys : {&statement.existing_keys, &statement.searches}) {
+    for (const KeyInterval& interval : keys->get_intervals()) {
+      memory_size_ += sizeof(KeyInterval) + interval.begin.size() + interval.end.size();
+    }
+  }
+  statements_.push_back(std::move(statement));
+}
+
+void WriteDependencies::validate_statements(const Snapshot& later, bool includes_locked) const {
+  for (const Statement& statement : statements_) {
+    if (!(includes_locked || statement.has_unlocked_keys) ||
+        statement.snapshot_sequence_number == later.get_sequence_number()) {
+      continue;
+    }
+    const BufferedWrite* write = statement.last_write;
+    const bool is_undone =
+        write != nullptr &&
+        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
+    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
+      throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
+    }
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include <absl/functional/function_ref.h>
+
+#include "transaction/locks/held_locks.h"
+#include "transaction/running_transaction.h"
+
+namespace quorate {
+
+// Which written keys of an index need a lock.
+enum class IndexLocking : std::uint8_t {
+  all_keys,
+  // New keys are generated, so no other transaction asks for them.
+  existing_keys,
+  // Each key names its row, whose lock covers it.
+  no_keys,
+};
+
+// What the writes of a READ COMMITTED block depend on: the written keys, the referenced parents and
+// the searches for children. Each statement has read them in a snapshot of its own, from which the
+// commit does not certify them. So they are locked, and validated wherever no lock has covered
+// them. See journal/write-locks.md. Methods may read the storage. Not thread-safe.
+class WriteDependencies {
+ public:
+  WriteDependencies(RunningTransaction& transaction, HeldLocks& held_locks)
+      : transaction_(transaction), held_locks_(held_locks) {}
+
+  // The running statement reports these. Its written keys come from the write buffer.
+
+  // The keys of an index that is not declared are all locked.
+  void declare_index(std::string_view prefix, IndexLocking locking);
+  // The statement relies on the existence of `key`, whose index has `prefix`.
+  void add_reference(std::string_view prefix, std::string_view key);
+  // The statement relies on the version of the existing `key`, without writing it.
+  void add_unchanged_key(std::string_view key);
+  // For a written key that needs a stronger mode than its mutation implies.
+  void require_lock(std::string_view key, LockMode mode);
+  // The statement relies on no key being added to `range` once its locks are granted.
+  void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
+  // The statement fails or skips a row because `key` exists.
+  void add_conflicting_key(std::string_view key, LockId owner);
+
+  // The rest is for TransactionLocks.
+
+  struct Statement {
+    SequenceNumber snapshot_sequence_number;
+    // Its writes, from the last one back to the first at or after `start`.
+    const BufferedWrite* last_write = nullptr;
+    WritePosition start;
+    // Of the keys that it has written first.
+    KeyVersions written_versions;
+    KeyIntervalSet existing_keys;
+    KeyIntervalSet searches;
+    // Set only if existing_keys were merged into ranges.
+    std::shared_ptr<const Snapshot> snapshot;
+    bool has_unlocked_keys = false;
+  };
+  // A conflicting key that another block has removed. The statement must await that block.
+  [[nodiscard]] std::optional<std::string> take_awaited_key() {
+    return std::exchange(awaited_key_, std::nullopt);
+  }
+  // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
+  [[nodiscard]] Statement take_statement(LockRequest& request);
+  // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
+  // not known.
+  [[nodiscard]] std::optional<std::string> find_changed_key(const Statement& statement,
+                                                            const Snapshot& later) const;
+  void add_statement(Statement statement);
+  // Throws ConflictError if a dependency of an added statement has changed in `later`.
+  void validate_statements(const Snapshot& later, bool includes_locked) const;
+  [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
+
+ private:
+  // Collects intervals in any order, in bounded memory.
+  class IntervalCollector {
+   public:
+    void add_interval(KeyInterval interval);
+    [[nodiscard]] KeyIntervalSet take_intervals();
+
+   private:
+    std::vector<KeyInterval> intervals_;
+    // Since the last merge.
+    std::size_t added_size_ = 0;
+  };
+  using IndexMap = std::map<std::string, IndexLocking, std::less<>>;
+
+  [[nodiscard]] const IndexMap::value_type& find_index(std::string_view key) const;
+  // Omits the keys that need no lock.
+  void visit_writes(const Statement& statement,
+                    absl::FunctionRef<void(const BufferedWrite&, IndexLocking)> visit) const;
+  void require_write_locks(Statement& statement, std::size_t max_key_count);
+  void add_required_locks(LockRequest& request, std::size_t max_key_count);
+  [[nodiscard]] std::optional<std::string> find_removed_key(const Statement& statement,
+                                                            const Snapshot& later) const;
+  [[nodiscard]] std::optional<std::string> find_row(
+      const Snapshot& snapshot, const KeyInterval& range,
+      absl::FunctionRef<bool(const StoredRow&)> is_selected) const;
+
+  RunningTransaction& transaction_;
+  HeldLocks& held_locks_;
+  // By prefix. The empty one stands for those that are not declared.
+  IndexMap indexes_{{"", IndexLocking::all_keys}};
+  std::deque<Statement> statements_;
+  std::size_t memory_size_ = 0;
+  std::size_t widened_request_count_ = 0;
+
+  // Of the running statement.
+  WritePosition start_;
+  IntervalCollector existing_keys_;
+  IntervalCollector searches_;
+  // By index prefix and mode.
+  std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;
+  std::optional<std::string> awaited_key_;
+};
+
+}  // namespace quorate
