@@ -1,4 +1,4 @@
-#include "sql/executor/spill_file.h"
+#include "sql/context/spill_file.h"
 
 #include <cerrno>
 #include <cstdlib>

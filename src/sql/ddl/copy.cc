@@ -10,7 +10,7 @@
 #include "sql/planner/definition_text.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/column_defaults.h"
-#include "sql/table/row_writer.h"
+#include "sql/table/write_plan.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 #include "transaction/statement_frame.h"
@@ -77,11 +77,15 @@ class CopyLoader {
 
   std::uint64_t load_rows(const std::optional<StandaloneExpression>& filter) {
     std::vector<ColumnIndex> default_columns = list_all_columns(table_);
-    std::erase_if(default_columns,
-                  [&](ColumnIndex column) { return std::ranges::count(columns_, column) != 0; });
+    std::erase_if(default_columns, [&](ColumnIndex column) {
+      return std::ranges::count(columns_, column) != 0 ||
+             table_.columns[column].generation == ColumnGeneration::stored;
+    });
     const ColumnDefaults defaults(table_, default_columns, context_);
-    const std::shared_ptr<const WritePlan> plan = create_write_plan(table_, context_);
-    RowWriter writer(*plan, context_);
+    const std::shared_ptr<const WritePlan> plan =
+        create_write_plan(table_, ModificationCause::copy, context_);
+    StatementModifications modifications;
+    ModificationPipeline pipeline(*plan, modifications, context_);
     Row row(table_.columns.size());
     std::uint64_t row_count = 0;
     client_.begin_copy_in(table_, columns_, options_.is_binary);
@@ -96,8 +100,11 @@ class CopyLoader {
       while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) {
         context_.check_interrupts();
         defaults.complete_row(row, *context_.evaluation);
+        if (filter && plan->generated_columns) {
+          plan->generated_columns->complete_row(row, *context_.evaluation);
+        }
         if (!filter || filter->evaluate(row, *context_.evaluation).is_true()) {
-          writer.insert_row(row);
+          pipeline.insert_row(row);
           ++row_count;
         }
       }
@@ -105,7 +112,7 @@ class CopyLoader {
       add_input_context(error);
       throw;
     }
-    writer.finish_statement();
+    modifications.finish_statement(context_);
     return row_count;
   }
 

@@ -6,8 +6,8 @@
 #include "sql/ddl/table_elements.h"
 #include "sql/executor/execution.h"
 #include "sql/planner/definition_text.h"
-#include "sql/table/row_writer.h"
 #include "sql/table/sequences.h"
+#include "sql/table/write_plan.h"
 #include "transaction/statement_frame.h"
 
 namespace quorate::sql {
@@ -263,15 +263,18 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
     return std::nullopt;
   }
   const Relation& created = ddl.catalog.get_relation(table->oid);
-  const std::shared_ptr<const WritePlan> write_plan = create_write_plan(created, ddl.context);
-  RowWriter writer(*write_plan, ddl.context);
+  const std::shared_ptr<const WritePlan> write_plan =
+      create_write_plan(created, ModificationCause::table_creation, ddl.context);
+  StatementModifications modifications;
+  ModificationPipeline pipeline(*write_plan, modifications, ddl.context);
   const QueryFrame frame(*ddl.context.transaction);
   Execution execution(plan, options.parameters, ddl.context);
   Row row(created.columns.size());
   while (execution.next()) {
     std::ranges::copy(execution.get_row(), row.begin());
-    writer.insert_row(row);
+    pipeline.insert_row(row);
   }
+  modifications.finish_statement(ddl.context);
   return execution.get_row_count();
 }
 

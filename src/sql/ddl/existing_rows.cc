@@ -7,9 +7,9 @@
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_mirror.h"
-#include "sql/table/row_writer.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/violations.h"
+#include "sql/table/write_plan.h"
 
 namespace quorate::sql {
 namespace {
@@ -221,14 +221,14 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
     context.transaction->defer_expiry();
   }
 
-  new_table.referencing_table_oids.clear();
   std::erase_if(new_table.constraints, [&](const Constraint& constraint) {
-    return constraint.kind == ConstraintKind::foreign_key || !constraint.is_validated ||
-           (constraint.kind == ConstraintKind::check &&
-            !have_common_column(constraint.columns, changed_columns));
+    return constraint.kind == ConstraintKind::check &&
+           !have_common_column(constraint.columns, changed_columns);
   });
-  const std::shared_ptr<const WritePlan> plan = create_write_plan(new_table, context);
-  RowWriter writer(*plan, context);
+  const std::shared_ptr<const WritePlan> plan =
+      create_write_plan(new_table, ModificationCause::rewrite, context);
+  StatementModifications modifications;
+  ModificationPipeline pipeline(*plan, modifications, context);
   Row new_row(new_table.columns.size());
   scan_rows(context, old_table, list_all_columns(old_table), {}, [&](Row& row, const Cursor&) {
     for (std::size_t column = 0; column < new_row.size(); ++column) {
@@ -238,8 +238,9 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
     if (transform) {
       transform(row, new_row);
     }
-    writer.insert_row(new_row);
+    pipeline.insert_row(new_row);
   });
+  modifications.finish_statement(context);
 }
 
 void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,

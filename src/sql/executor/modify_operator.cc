@@ -1,7 +1,6 @@
 #include "sql/executor/plan_instance.h"
 #include "sql/table/foreign_keys.h"
-#include "sql/table/index_cursor.h"
-#include "sql/table/row_writer.h"
+#include "sql/table/modification_pipeline.h"
 
 namespace quorate::sql {
 namespace {
@@ -72,13 +71,11 @@ class ModifyOperator final : public Operator {
   }
 
   void open() override {
-    instance.add_row_writer(writer_.emplace(*modify_.write_plan, instance.get_context()));
-    writer_->share_event_queue(instance.get_first_row_writer());
+    pipeline_.emplace(*modify_.write_plan, instance.modifications, instance.get_context());
     if (std::ranges::count(modify_.table->constraints, ConstraintKind::foreign_key,
                            &Constraint::kind) > 0) {
-      changed_table_oids_ =
+      instance.modifications.changed_parent_oids =
           list_changed_tables(instance.get_body(), *instance.get_context().catalog);
-      writer_->set_changed_tables(changed_table_oids_);
     }
     has_changed_row_ = false;
     input_.open();
@@ -100,7 +97,7 @@ class ModifyOperator final : public Operator {
   }
 
   void reset() override {
-    writer_.reset();
+    pipeline_.reset();
     updated_values_.clear();
   }
 
@@ -116,10 +113,9 @@ class ModifyOperator final : public Operator {
     }
     if (action.command == CommandKind::insert) {
       compute_row(action, new_row_, {});
-      compute_generated_columns();
       return insert_row();
     }
-    if (may_repeat_rows_ && writer_->is_modified_by_statement(old_row_)) {
+    if (may_repeat_rows_ && pipeline_->is_modified_by_statement(old_row_)) {
       if (modify_.command == CommandKind::merge) {
         throw SqlError(SqlState::cardinality_violation,
                        "MERGE command cannot affect row a second time")
@@ -128,7 +124,7 @@ class ModifyOperator final : public Operator {
       return false;
     }
     if (action.command == CommandKind::remove) {
-      writer_->delete_row(old_row_);
+      pipeline_->delete_row(old_row_);
       return true;
     }
     compute_row(action, new_row_, old_row_);
@@ -137,29 +133,28 @@ class ModifyOperator final : public Operator {
 
   bool update_row() {
     // An assignment's subquery may have run a data-modifying WITH query that changed the row.
-    if (has_writing_common_table_ && writer_->is_modified_by_statement(old_row_)) {
+    if (has_writing_common_table_ && pipeline_->is_modified_by_statement(old_row_)) {
       return false;
     }
-    compute_generated_columns();
-    writer_->update_row(old_row_, new_row_);
+    pipeline_->update_row(old_row_, new_row_);
     return true;
   }
 
   bool insert_row() {
     if (!modify_.conflict_action) {
-      writer_->insert_row(new_row_);
+      pipeline_->insert_row(new_row_);
       return true;
     }
     const ModifyAction& action = *modify_.conflict_action;
     const bool updates = action.command == CommandKind::update;
-    if (writer_->try_insert_row(new_row_, modify_.conflict_arbiters,
-                                updates ? old_row_ : std::span<Value>())) {
+    if (pipeline_->try_insert_row(new_row_, modify_.conflict_arbiters,
+                                  updates ? old_row_ : std::span<Value>())) {
       return true;
     }
     if (!updates) {
       return false;
     }
-    if (writer_->is_modified_by_statement(old_row_)) {
+    if (pipeline_->is_modified_by_statement(old_row_)) {
       throw SqlError(SqlState::cardinality_violation,
                      "ON CONFLICT DO UPDATE command cannot affect row a second time")
           .with_hint(
@@ -167,12 +162,12 @@ class ModifyOperator final : public Operator {
               "constrained values.");
     }
     if (!test_conditions(modify_.conflict_view_conditions, frame)) {
-      certify_row(*instance.get_context().transaction, *modify_.table, old_row_);
+      pipeline_->retain_row(old_row_);
       throw SqlError(SqlState::object_not_in_prerequisite_state,
                      "conflicting row is not visible through view");
     }
     if (!is_applicable(action)) {
-      certify_row(*instance.get_context().transaction, *modify_.table, old_row_);
+      pipeline_->retain_row(old_row_);
       return false;
     }
     // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.
@@ -194,12 +189,6 @@ class ModifyOperator final : public Operator {
     }
   }
 
-  void compute_generated_columns() {
-    for (const Assignment& column : modify_.generated_columns) {
-      frame.slots[column.slot] = evaluate_expression(*column.expression, frame);
-    }
-  }
-
   const ModifyNode& modify_;
   Operator& input_;
   std::span<Value> old_row_;
@@ -208,9 +197,8 @@ class ModifyOperator final : public Operator {
   bool has_writing_common_table_;
   // The statement may reach a row that it has already changed.
   bool may_repeat_rows_;
-  std::vector<Oid> changed_table_oids_;
   bool has_changed_row_ = false;
-  std::optional<RowWriter> writer_;
+  std::optional<ModificationPipeline> pipeline_;
   std::vector<Value> updated_values_;
 };
 

@@ -7,7 +7,6 @@
 #include "sql/executor/explain.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/expression/constant_folding.h"
-#include "sql/table/row_writer.h"
 
 namespace quorate::sql {
 namespace {
@@ -193,9 +192,7 @@ void PlanInstance::run_to_completion() {
       get_common_table_store(*table).finish_writes();
     }
   }
-  for (RowWriter* writer : row_writers_) {
-    writer->finish_statement();
-  }
+  modifications.finish_statement(*context_);
   confirm_answer_in_block();
 }
 
@@ -226,7 +223,7 @@ void PlanInstance::reset() {
 }
 
 void PlanInstance::reset_operators() {
-  row_writers_.clear();
+  modifications = {};
   for (const OperatorPtr& plan_operator : operators_) {
     plan_operator->reset();
   }

@@ -14,13 +14,13 @@
 #include "sql/executor/row_store.h"
 #include "sql/expression/execution_state.h"
 #include "sql/planner/plan_body.h"
+#include "sql/table/modification_pipeline.h"
 #include "sql/types/comparison.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
 
 class CommonTableStore;
-class RowWriter;
 class SubqueryRunner;
 
 // For EXPLAIN ANALYZE.
@@ -66,9 +66,6 @@ class PlanInstance final : public ExecutionState {
   [[nodiscard]] CommonTableStore& get_common_table_store(const CommonTable& table) {
     return *common_table_stores_[table.index];
   }
-  // Its foreign keys are checked when all of the statement's writes are done.
-  void add_row_writer(RowWriter& writer) { row_writers_.push_back(&writer); }
-  [[nodiscard]] RowWriter& get_first_row_writer() const { return *row_writers_.front(); }
   // For a search with SKIP LOCKED. Retries the statement unless the snapshot includes every commit
   // from before it, or the search is certified.
   void require_current_snapshot() const;
@@ -76,6 +73,7 @@ class PlanInstance final : public ExecutionState {
   Frame frame;
   MemoryAccount memory;
   PlanAuthorization authorization;
+  StatementModifications modifications;
   // The first slots of the tables whose rows the plan updates, deletes or locks.
   std::vector<Slot> target_slots;
   // Those among them that are read with SKIP LOCKED.
@@ -106,7 +104,6 @@ class PlanInstance final : public ExecutionState {
   std::vector<OperatorPtr> operators_;
   std::vector<std::unique_ptr<SubqueryRunner>> subquery_runners_;
   std::vector<std::unique_ptr<CommonTableStore>> common_table_stores_;
-  std::vector<RowWriter*> row_writers_;
   Operator* root_ = nullptr;
   RowStore buffered_rows_;
   std::vector<Value> output_values_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/context/spill_file.h"
 #include "sql/executor/plan_instance.h"
-#include "sql/executor/spill_file.h"
 #include "sql/executor/spillable_array.h"
 #include "sql/types/storage_encoding.h"
 

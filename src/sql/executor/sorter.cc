@@ -4,8 +4,8 @@
 #include <cstring>
 
 #include "common/codec.h"
+#include "sql/context/spill_file.h"
 #include "sql/executor/plan_instance.h"
-#include "sql/executor/spill_file.h"
 #include "sql/types/storage_encoding.h"
 
 namespace quorate::sql {

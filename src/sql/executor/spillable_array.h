@@ -7,7 +7,7 @@
 #include <type_traits>
 #include <utility>
 
-#include "sql/executor/spill_file.h"
+#include "sql/context/spill_file.h"
 
 namespace quorate::sql {
 

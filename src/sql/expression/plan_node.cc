@@ -28,7 +28,7 @@ class ExpressionWalker {
   void operator()(WindowNode& node) { walk_all(node.partition_keys, node.order_keys, node.calls); }
   void operator()(SetFunctionNode& node) { walk(node.calls); }
   void operator()(ModifyNode& node) {
-    walk_all(node.actions, node.generated_columns, node.conflict_view_conditions);
+    walk_all(node.actions, node.conflict_view_conditions);
     if (node.conflict_action) {
       walk(*node.conflict_action);
     }

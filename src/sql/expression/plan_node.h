@@ -330,7 +330,6 @@ struct ModifyNode {
   Slot old_row_slot = 0;
   Slot new_row_slot = 0;
   std::vector<ModifyAction> actions;
-  std::vector<Assignment> generated_columns;
   // ON CONFLICT. It reads the new row as EXCLUDED.
   std::optional<ModifyAction> conflict_action;
   std::vector<const Index*> conflict_arbiters;

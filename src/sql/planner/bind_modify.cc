@@ -5,7 +5,7 @@
 #include "sql/planner/binder.h"
 #include "sql/planner/predicates.h"
 #include "sql/table/row_codec.h"
-#include "sql/table/row_writer.h"
+#include "sql/table/write_plan.h"
 
 namespace quorate::sql {
 namespace {
@@ -181,11 +181,12 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   if (table.kind != RelationKind::table) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for table {}", table.name);
   }
-  ModifyTarget target{.node = {.command = command,
-                               .table = &table,
-                               .write_plan = create_write_plan(table, context_)},
-                      .old_row = make_table_entry(table, alias),
-                      .new_row = make_table_entry(table, alias)};
+  ModifyTarget target{
+      .node = {.command = command,
+               .table = &table,
+               .write_plan = create_write_plan(table, ModificationCause::statement, context_)},
+      .old_row = make_table_entry(table, alias),
+      .new_row = make_table_entry(table, alias)};
   target.old_row.has_explicit_alias = target.new_row.has_explicit_alias = range.alias != nullptr;
   target.relations = {{&table, view_owner_oid_}};
   for (const ScopeColumn& column : target.old_row.columns) {
@@ -193,15 +194,6 @@ Binder::ModifyTarget Binder::bind_target_table(const PgQuery__RangeVar& range,
   }
   target.node.old_row_slot = target.old_row.table->first_slot;
   target.node.new_row_slot = target.new_row.table->first_slot;
-  for (const ColumnIndex index : list_all_columns(table)) {
-    const Column& column = table.columns[index];
-    if (column.is_visible() && column.generation == ColumnGeneration::stored) {
-      target.node.generated_columns.push_back(
-          {target.node.new_row_slot + index,
-           apply_default_settings(coerce_to_column(
-               bind_stored_expression(column.default_expression, &target.new_row), column))});
-    }
-  }
   return target;
 }
 

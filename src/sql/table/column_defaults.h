@@ -9,13 +9,13 @@
 
 namespace quorate::sql {
 
-// Completes rows that do not come from a plan: those of COPY, cascading actions and ALTER TABLE.
+// Computes defaults and generated columns outside a plan.
 class ColumnDefaults {
  public:
-  ColumnDefaults(const Relation& table, std::span<const ColumnIndex> default_columns,
+  ColumnDefaults(const Relation& table, std::span<const ColumnIndex> columns,
                  StatementContext& context);
 
-  // Assigns the defaults of `default_columns`, then every generated column.
+  // Assigns each of `columns`.
   void complete_row(std::span<Value> row, EvaluationContext& context) const;
 
  private:

@@ -1,7 +1,6 @@
 #include "sql/table/foreign_keys.h"
 
 #include <algorithm>
-#include <iterator>
 #include <map>
 
 #include "sql/catalog/catalog_store.h"
@@ -10,8 +9,8 @@
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/pending_change_wait.h"
-#include "sql/table/row_writer.h"
 #include "sql/table/violations.h"
+#include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
@@ -59,9 +58,16 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
                      : transaction.get(key, clustered_key, mode))) {
     return false;
   }
+  const std::string prefix = make_storage_prefix(row_storage_id);
+  if (WriteDependencies* dependencies = transaction.get_locks().find_write_dependencies()) {
+    dependencies->add_reference(make_storage_prefix(index.storage_id), key);
+    if (!is_clustered) {
+      dependencies->add_reference(prefix, prefix + clustered_key);
+    }
+    return true;
+  }
   // A written row waits for every lock that a referenced one does.
   if (!is_clustered || !transaction.has_written_key(key)) {
-    const std::string prefix = make_storage_prefix(row_storage_id);
     ReferencedRows& references = transaction.get_locks().get_implicit_locks().get_referenced_rows();
     if (!is_clustered) {
       references.add_index_entry(key);
@@ -73,22 +79,11 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   return true;
 }
 
-// Whether the change of a parent row can delete or update rows of `table`.
-bool has_referential_action(const Relation& table) {
-  const auto changes_child = [](ReferentialAction action) {
-    return action != ReferentialAction::no_action && action != ReferentialAction::restrict;
-  };
-  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
-    return constraint.kind == ConstraintKind::foreign_key &&
-           (changes_child(constraint.delete_action) || changes_child(constraint.update_action));
-  });
-}
-
 // Finds the rows that reference a key, through the index with the longest usable prefix.
 class ChildFinder {
  public:
   explicit ChildFinder(const ForeignKey& foreign_key)
-      : foreign_key_(foreign_key), layout_(*foreign_key.child, choose_index()) {}
+      : foreign_key_(foreign_key), index_(choose_index()), layout_(*foreign_key.child, index_) {}
 
   // Stops when `visit` returns false. `visit` may change or delete the row that it receives.
   void visit_children(const Row& key, StatementContext& context,
@@ -96,6 +91,13 @@ class ChildFinder {
     Row prefix;
     for (const std::size_t key_index : prefix_order_) {
       prefix.push_back(key[key_index]);
+    }
+    if (auto* dependencies = context.transaction->get_locks().find_write_dependencies()) {
+      std::string first_key = make_storage_prefix(index_.storage_id);
+      for (std::size_t key_index = 0; key_index < prefix.size(); ++key_index) {
+        append_key(first_key, prefix[key_index], index_.keys[key_index].order);
+      }
+      dependencies->add_search({first_key, get_prefix_end(first_key)});
     }
     IndexCursor cursor(layout_);
     cursor.seek(*context.transaction, {.equal_prefix = prefix}, ScanDirection::forward,
@@ -137,6 +139,7 @@ class ChildFinder {
   const ForeignKey& foreign_key_;
   // Per leading key of the chosen index, the index into the constraint's columns.
   std::vector<std::size_t> prefix_order_;
+  const Index& index_;
   ScanLayout layout_;
 };
 
@@ -185,6 +188,9 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
   if (event.kind == EventKind::missing_parent) {
     throw_missing_parent(foreign_key, orphan, context);
   }
+  std::string child_row_key;
+  encode_row_key(child_row_key, *foreign_key.child, orphan);
+  context.transaction->get_locks().record_conflicting_key(child_row_key);
   const Constraint& constraint = *foreign_key.constraint;
   throw_violation(
       context, *foreign_key.child,
@@ -242,20 +248,20 @@ void check_event(ForeignKeyEvent& event, StatementContext& context) {
 class ActionRunner {
  public:
   ActionRunner(const ForeignKey& foreign_key, ReferentialAction action,
-               std::shared_ptr<const WritePlan> child_plan, StatementContext& context)
+               StatementModifications& statement, StatementContext& context)
       : action_(action),
         context_(context),
         finder_(foreign_key),
-        child_plan_(std::move(child_plan)),
-        writer_(*child_plan_, context),
+        child_plan_(
+            create_write_plan(*foreign_key.child, ModificationCause::referential_action, context)),
+        pipeline_(*child_plan_, statement, context),
         defaults_(*foreign_key.child,
                   action == ReferentialAction::set_default
                       ? std::span(foreign_key.constraint->columns)
                       : std::span<const ColumnIndex>(),
                   context) {}
 
-  // Returns the events that the action causes.
-  std::vector<ForeignKeyEvent> run_action(const ForeignKeyEvent& event) {
+  void run_action(const ForeignKeyEvent& event) {
     // The defaults and checks are the owner's code, which must not get the caller's privileges.
     const ScopedAssignment caller(context_.calling_role_oid, context_.role_oid);
     const ScopedAssignment owner(context_.role_oid, event.foreign_key->child->access.owner);
@@ -265,13 +271,13 @@ class ActionRunner {
         retry_after_pending_change(context_, *event.foreign_key->child, constraint.oid);
       }
       if (action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted) {
-        writer_.delete_row(row);
+        pipeline_.delete_row(row);
       } else {
-        writer_.update_row(row, make_updated_row(event, row));
+        Row new_row = make_updated_row(event, row);
+        pipeline_.update_row(row, new_row);
       }
       return true;
     });
-    return writer_.take_foreign_key_events();
   }
 
  private:
@@ -295,7 +301,7 @@ class ActionRunner {
   StatementContext& context_;
   ChildFinder finder_;
   std::shared_ptr<const WritePlan> child_plan_;
-  RowWriter writer_;
+  ModificationPipeline pipeline_;
   ColumnDefaults defaults_;
 };
 
@@ -369,68 +375,72 @@ void throw_missing_parent(const ForeignKey& foreign_key, std::span<const Value> 
        .constraint_name = constraint.name});
 }
 
-bool has_reference_changed(const ForeignKey& foreign_key, std::span<const Value> old_row,
-                           std::span<const Value> new_row) {
-  return !are_columns_equal(old_row, new_row, foreign_key.constraint->columns);
-}
-
-void record_child_change(const ForeignKey& foreign_key, std::span<const Value> new_row,
-                         std::string_view row_key, bool may_remove_parent, Transaction& transaction,
-                         std::vector<ForeignKeyEvent>& events) {
+std::optional<ForeignKeyEvent> make_child_event(const ForeignKey& foreign_key,
+                                                const RowChange& change, bool may_remove_parent,
+                                                Transaction& transaction) {
+  if (change.new_row.empty()) {
+    return std::nullopt;
+  }
+  const Constraint& constraint = *foreign_key.constraint;
+  const bool is_changed = change.old_row.empty() ||
+                          !are_columns_equal(change.old_row, change.new_row, constraint.columns);
+  // A queued check finds its row by key, and an online validation may have passed the new key.
+  // So a moved row is checked like a new one, unless NOT VALID exempts it.
+  const bool is_checked_as_new =
+      change.key_change == KeyChange::moved_own_row ||
+      (change.key_change == KeyChange::moved_committed_row &&
+       (constraint.is_validated || constraint.pending_validation != PendingValidation::none));
+  if (!is_changed && !is_checked_as_new) {
+    return std::nullopt;
+  }
   // The action for a later removal would delete or change this row, so the check must precede it.
-  // Without an action, the removal's own check finds the row, and only the error's message differs.
-  constexpr std::size_t max_redundant_check_count = 1024;
-  if ((may_remove_parent &&
-       (events.size() < max_redundant_check_count || has_referential_action(*foreign_key.child))) ||
-      !is_reference_satisfied(foreign_key, new_row, transaction, ReadIntent::existence)) {
-    events.push_back({.kind = EventKind::missing_parent,
-                      .foreign_key = &foreign_key,
-                      .child_row_key = std::string(row_key)});
+  if (!(is_changed && may_remove_parent) &&
+      is_reference_satisfied(foreign_key, change.new_row, transaction, ReadIntent::existence)) {
+    return std::nullopt;
   }
+  return ForeignKeyEvent{.kind = EventKind::missing_parent,
+                         .foreign_key = &foreign_key,
+                         .child_row_key = std::string(change.new_row_key)};
 }
 
-void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
-                          std::span<const Value> new_row, std::vector<ForeignKeyEvent>& events) {
+std::optional<ForeignKeyEvent> make_parent_event(const ForeignKey& foreign_key,
+                                                 const RowChange& change) {
   const std::vector<ColumnIndex>& columns = foreign_key.constraint->referenced_columns;
+  const bool is_deleted = change.new_row.empty();
   // A key that only changes its representation, such as from 1.0 to 1.00, cascades too.
-  if (!new_row.empty() && std::ranges::all_of(columns, [&](ColumnIndex column) {
-        return are_values_identical(old_row[column], new_row[column]);
-      })) {
-    return;
+  const auto is_unchanged = [&change](ColumnIndex column) {
+    return are_values_identical(change.old_row[column], change.new_row[column]);
+  };
+  if (change.old_row.empty() || (!is_deleted && std::ranges::all_of(columns, is_unchanged))) {
+    return std::nullopt;
   }
-  Row key = project_columns(old_row, columns);
-  if (std::ranges::none_of(key, &Value::is_null)) {
-    events.push_back(
-        {.kind = new_row.empty() ? EventKind::parent_deleted : EventKind::parent_updated,
-         .foreign_key = &foreign_key,
-         .key = std::move(key),
-         .new_key = new_row.empty() ? Row() : project_columns(new_row, columns)});
+  Row key = project_columns(change.old_row, columns);
+  if (std::ranges::any_of(key, &Value::is_null)) {
+    return std::nullopt;
   }
+  return ForeignKeyEvent{.kind = is_deleted ? EventKind::parent_deleted : EventKind::parent_updated,
+                         .foreign_key = &foreign_key,
+                         .key = std::move(key),
+                         .new_key = is_deleted ? Row() : project_columns(change.new_row, columns)};
 }
 
-void process_foreign_key_events(std::vector<ForeignKeyEvent> events, StatementContext& context) {
+void process_foreign_key_events(EventQueue& events, StatementModifications& statement,
+                                StatementContext& context) {
   // Actions append to `events` instead of recursing, so a chain of any length uses no stack.
   std::map<std::pair<Oid, ReferentialAction>, ActionRunner> runners;
-  for (std::size_t index = 0; index < events.size(); ++index) {
+  while (std::optional<ForeignKeyEvent> event = events.pop_event()) {
     context.check_interrupts();
-    const ReferentialAction action = get_action(events[index]);
+    const ReferentialAction action = get_action(*event);
     if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
-      check_event(events[index], context);
+      check_event(*event, context);
       continue;
     }
-    ForeignKeyEvent event = std::move(events[index]);
-    const ForeignKey& foreign_key = *event.foreign_key;
-    const std::pair runner_key(foreign_key.constraint->oid, action);
-    auto runner = runners.find(runner_key);
-    if (runner == runners.end()) {
-      runner = runners
-                   .try_emplace(runner_key, foreign_key, action,
-                                create_write_plan(*foreign_key.child, context), context)
-                   .first;
-    }
-    std::ranges::move(runner->second.run_action(event), std::back_inserter(events));
+    const ForeignKey& foreign_key = *event->foreign_key;
+    runners
+        .try_emplace({foreign_key.constraint->oid, action}, foreign_key, action, statement, context)
+        .first->second.run_action(*event);
     if (action == ReferentialAction::set_default) {
-      check_event(event, context);  // The default may be the removed key itself.
+      check_event(*event, context);  // The default may be the removed key itself.
     }
   }
 }

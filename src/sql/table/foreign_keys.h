@@ -2,15 +2,17 @@
 
 // A referencing row certifies only the existence of its parent's key, so it does not conflict with
 // updates of the parent's other columns. The removal of a parent's key certifies its search for
-// referencing rows. Whichever of the two is ordered second aborts.
+// referencing rows. Whichever of the two is ordered second aborts. At READ COMMITTED, both lock
+// that key, and the second waits.
 
+#include <optional>
 #include <span>
-#include <string>
+#include <string_view>
 #include <vector>
 
 #include "sql/catalog/catalog.h"
 #include "sql/context/statement_context.h"
-#include "sql/table/row_codec.h"
+#include "sql/table/modification_pipeline.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -27,16 +29,14 @@ struct ForeignKey {
   std::vector<std::size_t> parent_key_order;
 };
 
-// Work that waits for the end of the statement.
-struct ForeignKeyEvent {
-  enum class Kind : std::uint8_t { missing_parent, parent_deleted, parent_updated };
-
-  Kind kind;
-  const ForeignKey* foreign_key;
-  // In the order of the constraint's columns.
-  Row key;
-  Row new_key;                // parent_updated only
-  std::string child_row_key;  // missing_parent only
+struct RowChange {
+  // Empty for an insert.
+  std::span<const Value> old_row;
+  // Empty for a delete.
+  std::span<const Value> new_row;
+  std::string_view new_row_key;
+  // For an update.
+  KeyChange key_change;
 };
 
 [[nodiscard]] std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog,
@@ -51,20 +51,18 @@ struct ForeignKeyEvent {
 [[noreturn]] void throw_missing_parent(const ForeignKey& foreign_key,
                                        std::span<const Value> child_row, StatementContext& context);
 
-[[nodiscard]] bool has_reference_changed(const ForeignKey& foreign_key,
-                                         std::span<const Value> old_row,
-                                         std::span<const Value> new_row);
-// `may_remove_parent` is true if the same statement can still delete the referenced row or change
-// its key.
-void record_child_change(const ForeignKey& foreign_key, std::span<const Value> new_row,
-                         std::string_view row_key, bool may_remove_parent, Transaction& transaction,
-                         std::vector<ForeignKeyEvent>& events);
-// `new_row` is empty for a delete.
-void record_parent_change(const ForeignKey& foreign_key, std::span<const Value> old_row,
-                          std::span<const Value> new_row, std::vector<ForeignKeyEvent>& events);
+// Both return the event that `change` causes, if any. `may_remove_parent` is true if the same
+// statement can still delete the referenced row or change its key.
+[[nodiscard]] std::optional<ForeignKeyEvent> make_child_event(const ForeignKey& foreign_key,
+                                                              const RowChange& change,
+                                                              bool may_remove_parent,
+                                                              Transaction& transaction);
+[[nodiscard]] std::optional<ForeignKeyEvent> make_parent_event(const ForeignKey& foreign_key,
+                                                               const RowChange& change);
 
 // Runs the referential actions, transitively, then the checks. Throws 23503, or defers the check to
 // the commit.
-void process_foreign_key_events(std::vector<ForeignKeyEvent> events, StatementContext& context);
+void process_foreign_key_events(EventQueue& events, StatementModifications& statement,
+                                StatementContext& context);
 
 }  // namespace quorate::sql

@@ -196,11 +196,4 @@ void IndexCursor::fetch_row(std::span<Value> row) {
   layout_->decoder_.decode_value(row_value, row);
 }
 
-void certify_row(Transaction& transaction, const Relation& table, std::span<const Value> row) {
-  std::string key;
-  encode_row_key(key, table, row);
-  // A read, unlike certify_key(), also records the row's expiry.
-  std::ignore = transaction.contains(key, {ReadIntent::certified, Visibility::latest});
-}
-
 }  // namespace quorate::sql

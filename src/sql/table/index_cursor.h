@@ -131,8 +131,4 @@ class IndexCursor {
   std::uint32_t step_budget_ = 0;
 };
 
-// Certifies the row at every isolation level. `row` needs the columns of
-// the clustered index only.
-void certify_row(Transaction& transaction, const Relation& table, std::span<const Value> row);
-
 }  // namespace quorate::sql

@@ -6,34 +6,14 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/table/foreign_keys.h"
-#include "sql/table/index_entry.h"
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
-#include "sql/table/row_mirror.h"
 #include "sql/table/violations.h"
+#include "sql/table/write_plan.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
-
-struct WritePlan {
-  struct Check {
-    const Constraint* constraint;
-    StandaloneExpression expression;
-  };
-
-  std::shared_ptr<const Catalog> catalog;
-  const Relation* table;
-  RowEncoder encoder;
-  RowDecoder decoder;
-  std::optional<ColumnIndex> row_id_column;
-  std::vector<ColumnIndex> not_null_columns;
-  std::vector<Check> checks;
-  std::vector<IndexEntryEncoder> secondary_indexes;
-  std::vector<ForeignKey> outgoing_foreign_keys;
-  std::vector<ForeignKey> incoming_foreign_keys;
-  std::unique_ptr<const RowMirror> mirror;
-};
 
 namespace {
 
@@ -54,12 +34,10 @@ std::int64_t generate_row_id(WallTime current_time) {
   return row_id;
 }
 
-bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
-  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
-    return (constraint.kind == ConstraintKind::primary_key ||
-            constraint.kind == ConstraintKind::not_null) &&
-           std::ranges::count(constraint.columns, column) != 0;
-  });
+bool can_be_referenced(const Index& index) {
+  return index.is_unique && index.predicate.empty() &&
+         std::ranges::all_of(index.keys,
+                             [](const IndexKey& key) { return key.column.has_value(); });
 }
 
 [[noreturn]] void throw_duplicate_key(const Relation& table, const Index& index,
@@ -76,45 +54,30 @@ bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
 
 }  // namespace
 
-std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
-                                                   StatementContext& context) {
-  WritePlan plan{.catalog = context.catalog->make_shared_copy(),
-                 .table = &table,
-                 .encoder = RowEncoder(table),
-                 .decoder = RowDecoder(table, list_all_columns(table)),
-                 .outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table),
-                 .incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table)};
-  for (const ColumnIndex column : list_all_columns(table)) {
-    if (table.columns[column].is_row_id) {
-      plan.row_id_column = column;
-    } else if (table.columns[column].is_not_null || is_becoming_not_null(table, column)) {
-      plan.not_null_columns.push_back(column);
-    }
+RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
+    : plan_(&plan),
+      context_(&context),
+      dependencies_(context.transaction->get_locks().find_write_dependencies()) {
+  if (dependencies_ != nullptr) {
+    declare_indexes();
   }
-  for (const Constraint& constraint : table.constraints) {
-    if (constraint.kind == ConstraintKind::check) {
-      plan.checks.push_back({&constraint, bind_table_expression(constraint.check_expression,
-                                                                context, table, types::boolean)});
-    }
-  }
-  // PostgreSQL tests them in name order.
-  std::ranges::sort(plan.checks, {},
-                    [](const WritePlan::Check& check) { return check.constraint->name; });
-  for (const Index& index : std::span(table.indexes).subspan(1)) {
-    plan.secondary_indexes.emplace_back(table, index, context);
-  }
-  if (table.has_next_storage()) {
-    plan.mirror = std::make_unique<const RowMirror>(table, context);
-  }
-  return std::make_shared<const WritePlan>(std::move(plan));
 }
 
-RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
-    : plan_(&plan), context_(&context) {}
-
-RowWriter::RowWriter(RowWriter&&) noexcept = default;
-RowWriter& RowWriter::operator=(RowWriter&&) noexcept = default;
-RowWriter::~RowWriter() = default;
+void RowWriter::declare_indexes() const {
+  const Relation& table = *plan_->table;
+  for (const Index& index : table.indexes) {
+    // The steps of an online build write entries without writing their rows.
+    const IndexLocking locking = index.is_ready && !index.is_unique ? IndexLocking::no_keys
+                                 : plan_->row_id_column && &index == &table.get_clustered_index()
+                                     ? IndexLocking::existing_keys
+                                     : IndexLocking::all_keys;
+    dependencies_->declare_index(make_storage_prefix(index.storage_id), locking);
+    if (index.next_storage_id.value != 0) {
+      dependencies_->declare_index(make_storage_prefix(index.next_storage_id),
+                                   IndexLocking::all_keys);
+    }
+  }
+}
 
 void RowWriter::insert_row(std::span<Value> row) {
   prepare_insert(row);
@@ -148,6 +111,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
 
   const bool has_primary_key = !plan_->row_id_column;
   if (has_primary_key && is_arbiter(clustered_index) && read_existing_row(row_key_)) {
+    transaction.get_locks().record_conflicting_key(row_key_);
     return false;
   }
   // Of an index that is being built, and has the key.
@@ -167,6 +131,7 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
         throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
                         index.get_index().name);
       }
+      transaction.get_locks().record_conflicting_key(entry_key_);
       return false;
     }
   }
@@ -190,12 +155,14 @@ bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* cons
 
 void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value> new_row) {
   const Relation& table = *plan_->table;
-  check_row(new_row);
   encode_old_row_key(old_row);
   encode_row_key(row_key_, table, new_row);
   const bool is_moved = old_row_key_ != row_key_;
-  const bool was_written = is_moved && context_->transaction->has_written_key(old_row_key_);
+  key_change_ = KeyChange::none;
   if (is_moved) {
+    key_change_ = context_->transaction->has_written_key(old_row_key_)
+                      ? KeyChange::moved_own_row
+                      : KeyChange::moved_committed_row;
     require_unused_row_key(new_row);
     context_->transaction->remove(old_row_key_);
   }
@@ -208,26 +175,17 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
       put_index_entry(index, new_row, expiry, false);
     }
   }
+  // As in PostgreSQL, the change of a key that could be referenced conflicts with FOR KEY SHARE.
+  const auto has_changed_key = [&](const IndexEntryEncoder& index) {
+    return can_be_referenced(index.get_index()) && index.is_affected(old_row, new_row);
+  };
+  if (dependencies_ != nullptr &&
+      (is_moved || std::ranges::any_of(plan_->secondary_indexes, has_changed_key))) {
+    dependencies_->require_lock(old_row_key_, LockMode::exclusive);
+  }
   if (plan_->mirror != nullptr) [[unlikely]] {
     plan_->mirror->remove_row(old_row, *context_);
     put_mirrored_row(new_row, expiry);
-  }
-  for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
-    record_parent_change(foreign_key, old_row, new_row, get_event_queue());
-  }
-  for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
-    // A queued check finds its row by key, and an online validation may have passed the new key.
-    // So a moved row is checked like a new one, unless NOT VALID exempts it.
-    const bool is_checked_as_new =
-        was_written ||
-        (is_moved && (foreign_key.constraint->is_validated ||
-                      foreign_key.constraint->pending_validation != PendingValidation::none));
-    if (const bool is_changed = has_reference_changed(foreign_key, old_row, new_row);
-        is_changed || is_checked_as_new) {
-      record_child_change(foreign_key, new_row, row_key_,
-                          is_changed && can_remove_parent(foreign_key), *context_->transaction,
-                          get_event_queue());
-    }
   }
 }
 
@@ -240,57 +198,20 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
   if (plan_->mirror != nullptr) [[unlikely]] {
     plan_->mirror->remove_row(old_row, *context_);
   }
-  for (const ForeignKey& foreign_key : plan_->incoming_foreign_keys) {
-    record_parent_change(foreign_key, old_row, {}, get_event_queue());
-  }
 }
 
-void RowWriter::finish_statement() {
-  if (!foreign_key_events_.empty()) {
-    process_foreign_key_events(take_foreign_key_events(), *context_);
+void RowWriter::retain_row(std::span<const Value> row) {
+  encode_row_key(row_key_, *plan_->table, row);
+  // A read, unlike certify_key(), also records the row's expiry.
+  std::ignore = context_->transaction->contains(row_key_, constraint_read_mode);
+  if (dependencies_ != nullptr) {
+    dependencies_->add_unchanged_key(row_key_);
   }
 }
 
 bool RowWriter::is_modified_by_statement(std::span<const Value> row) {
   encode_row_key(row_key_, *plan_->table, row);
   return context_->transaction->is_written_by_current_statement(row_key_);
-}
-
-std::vector<ForeignKeyEvent> RowWriter::take_foreign_key_events() {
-  return std::exchange(foreign_key_events_, {});
-}
-
-bool RowWriter::can_remove_parent(const ForeignKey& foreign_key) const {
-  return std::ranges::count(changed_table_oids_, foreign_key.parent->oid) != 0;
-}
-
-void RowWriter::check_row(std::span<const Value> row) {
-  const Relation& table = *plan_->table;
-  for (const ColumnIndex column : plan_->not_null_columns) {
-    if (row[column].is_null()) [[unlikely]] {
-      const std::string& column_name = table.columns[column].name;
-      throw_violation(
-          *context_, table,
-          {.sqlstate = SqlState::not_null_violation,
-           .message = fmt::format(
-               R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-               column_name, table.name),
-           .detail = describe_failing_row(table, row, *context_->evaluation),
-           .column_name = column_name});
-    }
-  }
-  for (const WritePlan::Check& check : plan_->checks) {
-    const Value result = check.expression.evaluate(row, *context_->evaluation);
-    if (!result.is_null() && !result.get_bool()) [[unlikely]] {
-      throw_violation(
-          *context_, table,
-          {.sqlstate = SqlState::check_violation,
-           .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
-                                  table.name, check.constraint->name),
-           .detail = describe_failing_row(table, row, *context_->evaluation),
-           .constraint_name = check.constraint->name});
-    }
-  }
 }
 
 // A bulk load usually fills an empty index or appends to one. Knowing where the stored keys end
@@ -310,7 +231,6 @@ void RowWriter::find_unused_key_ranges() {
 
 // Assigns row_key_. With a row identifier, that key is unused.
 void RowWriter::prepare_insert(std::span<Value> row) {
-  check_row(row);
   if (++insert_count_ == min_bulk_insert_count) [[unlikely]] {
     find_unused_key_ranges();
   }
@@ -338,10 +258,6 @@ void RowWriter::write_new_row(std::span<const Value> row,
   if (plan_->mirror != nullptr) [[unlikely]] {
     put_mirrored_row(row, expiry);
   }
-  for (const ForeignKey& foreign_key : plan_->outgoing_foreign_keys) {
-    record_child_change(foreign_key, row, row_key_, can_remove_parent(foreign_key),
-                        *context_->transaction, get_event_queue());
-  }
 }
 
 void RowWriter::encode_old_row_key(std::span<const Value> old_row) {
@@ -355,6 +271,7 @@ void RowWriter::encode_old_row_key(std::span<const Value> old_row) {
 
 void RowWriter::require_unused_row_key(std::span<const Value> row) {
   if (context_->transaction->contains(row_key_, constraint_read_mode)) [[unlikely]] {
+    context_->transaction->get_locks().record_conflicting_key(row_key_);
     throw_duplicate_key(*plan_->table, plan_->table->get_clustered_index(), row, *context_);
   }
 }
@@ -387,6 +304,9 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
     std::string owner_key;
     if (context_->transaction->get(entry_key_, owner_key, constraint_read_mode) &&
         owner_key != clustered_key) {
+      if (dependencies_ != nullptr) {
+        dependencies_->add_unchanged_key(entry_key_);
+      }
       return;
     }
   }
@@ -414,6 +334,7 @@ void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const 
     return;
   }
   if (kind == EntryKind::unique && !is_known_unique && find_duplicate_row(index, clustered_key)) {
+    context_->transaction->get_locks().record_conflicting_key(entry_key_);
     throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
   }
   context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);

@@ -1,74 +1,55 @@
 #pragma once
 
-#include <memory>
+#include <cstdint>
 #include <optional>
 #include <span>
 #include <string>
-#include <vector>
+#include <string_view>
 
 #include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
 #include "sql/table/row_codec.h"
 
+namespace quorate {
+class WriteDependencies;
+}
+
 namespace quorate::sql {
 
 struct WritePlan;
-struct ForeignKey;
-struct ForeignKeyEvent;
 class IndexEntryEncoder;
 
-// Binds the table's checks and index expressions. Call it at plan time: the result is immutable
-// and thread-safe, and keeps context.catalog, to which `table` belongs, alive.
-[[nodiscard]] std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
-                                                                 StatementContext& context);
+// What an update has done to the clustered key of its row.
+enum class KeyChange : std::uint8_t { none, moved_committed_row, moved_own_row };
 
-// Changes one table's rows for one statement. It maintains indexes, enforces every constraint and
-// certifies the table's schema version. The caller checks privileges, and supplies complete rows:
-// defaults, generated columns and assignment casts applied, and NULL for dropped columns. An old
-// row has every column, as read with ScanLayout(table, index). Not thread-safe.
+// The storage stage of ModificationPipeline: it writes rows and index entries, and enforces
+// uniqueness. Not thread-safe.
 class RowWriter {
  public:
-  // Both must outlive the writer's use. Allocates nothing.
+  // Both must outlive the writer's use.
   RowWriter(const WritePlan& plan, StatementContext& context);
-  RowWriter(RowWriter&&) noexcept;
-  RowWriter& operator=(RowWriter&&) noexcept;
-  ~RowWriter();
-
-  // Names the tables whose referenced keys the statement may change or delete, which must outlive
-  // the writer's use.
-  void set_changed_tables(std::span<const Oid> table_oids) { changed_table_oids_ = table_oids; }
-
-  // Queues this writer's foreign-key events in `writer`, so that those of one statement run in the
-  // order of its row changes. `writer` must not move or end before this one.
-  void share_event_queue(RowWriter& writer) { event_queue_owner_ = &writer; }
 
   // Assigns the row identifier, if the table has one.
   void insert_row(std::span<Value> row);
-  // Leaves unchanged index entries alone. `new_row` carries the old row identifier.
-  void update_row(std::span<const Value> old_row, std::span<const Value> new_row);
-  void delete_row(std::span<const Value> old_row);
-  // Runs foreign-key checks and actions. Call once, after the statement's last write.
-  void finish_statement();
-
-  // INSERT ... ON CONFLICT. Checks NOT NULL and CHECK. If `row` then conflicts in one of the unique
-  // `arbiters` (empty: in any unique index), returns false and, unless `existing_row` is empty,
-  // assigns the conflicting row to it. Otherwise inserts `row`, without reading any key twice.
+  // If `row` conflicts in one of the unique `arbiters` (empty: in any unique index), returns false
+  // and, unless `existing_row` is empty, assigns the conflicting row to it. Otherwise inserts
+  // `row`, without reading any key twice.
   [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
                                     std::span<Value> existing_row);
-  // True if this statement has inserted, updated or deleted the row with the clustered key of
-  // `row`. UPDATE and DELETE skip such a row; ON CONFLICT DO UPDATE raises 21000.
+  // Leaves unchanged index entries alone.
+  void update_row(std::span<const Value> old_row, std::span<const Value> new_row);
+  void delete_row(std::span<const Value> old_row);
+  // Certifies or locks `row` as an update would.
+  void retain_row(std::span<const Value> row);
   [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row);
 
-  // For cascading actions, which process these themselves instead of calling finish_statement().
-  [[nodiscard]] std::vector<ForeignKeyEvent> take_foreign_key_events();
+  // Of the last insert or update.
+  [[nodiscard]] std::string_view get_row_key() const { return row_key_; }
+  // Of the last update.
+  [[nodiscard]] KeyChange get_key_change() const { return key_change_; }
 
  private:
-  [[nodiscard]] bool can_remove_parent(const ForeignKey& foreign_key) const;
-  [[nodiscard]] std::vector<ForeignKeyEvent>& get_event_queue() {
-    return event_queue_owner_ != nullptr ? event_queue_owner_->foreign_key_events_
-                                         : foreign_key_events_;
-  }
-  void check_row(std::span<const Value> row);
+  void declare_indexes() const;
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
@@ -86,15 +67,15 @@ class RowWriter {
 
   const WritePlan* plan_;
   StatementContext* context_;
-  std::span<const Oid> changed_table_oids_;
-  RowWriter* event_queue_owner_ = nullptr;
+  // Null unless the level is READ COMMITTED.
+  WriteDependencies* dependencies_;
+  KeyChange key_change_ = KeyChange::none;
   std::size_t insert_count_ = 0;
   // See InheritedIndex::find_row().
   std::size_t scanned_row_count_ = 0;
   std::string row_key_;
   std::string old_row_key_;
   std::string entry_key_;
-  std::vector<ForeignKeyEvent> foreign_key_events_;
 };
 
 }  // namespace quorate::sql

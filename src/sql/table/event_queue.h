@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sql/context/spill_file.h"
+#include "sql/table/row_codec.h"
+
+namespace quorate::sql {
+
+struct ForeignKey;
+
+// Work that waits for the end of the statement.
+struct ForeignKeyEvent {
+  enum class Kind : std::uint8_t { missing_parent, parent_deleted, parent_updated };
+
+  Kind kind;
+  const ForeignKey* foreign_key;
+  // In the order of the constraint's columns.
+  Row key;
+  Row new_key;                // parent_updated only
+  std::string child_row_key;  // missing_parent only
+};
+
+// One statement's events, first in, first out. All but the first and the last chunk are in a
+// temporary file. Not thread-safe.
+class EventQueue {
+ public:
+  // event.foreign_key must outlive the event. Both throw SqlError if the file fails.
+  void push_event(const ForeignKeyEvent& event, const StatementContext& context);
+  [[nodiscard]] std::optional<ForeignKeyEvent> pop_event();
+
+ private:
+  // An encoded event holds an index into this.
+  std::vector<const ForeignKey*> foreign_keys_;
+  std::string first_chunk_;
+  std::size_t read_offset_ = 0;
+  // Each chunk follows its size.
+  std::unique_ptr<SpillFile> file_;
+  std::uint64_t file_offset_ = 0;
+  std::string last_chunk_;
+};
+
+}  // namespace quorate::sql

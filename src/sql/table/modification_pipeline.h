@@ -1,0 +1,77 @@
+#pragma once
+
+// Every change of a row passes these stages, as far as its WritePlan has them:
+//
+//   1. Generated columns are computed.
+//   2. NOT NULL and CHECK constraints are tested.
+//   3. RowWriter stores the row and its index entries, and enforces uniqueness.
+//   4. The change queues its events, which run after the statement's last change, and may cause
+//      further changes.
+//
+// See journal/modification-pipeline.md.
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sql/table/event_queue.h"
+#include "sql/table/row_writer.h"
+
+namespace quorate::sql {
+
+// What the pipelines of one statement share. Not thread-safe.
+class StatementModifications {
+ public:
+  // Runs the events in the order of the changes. Call once, after the statement's last change.
+  void finish_statement(StatementContext& context);
+
+  // The tables whose referenced keys the statement may change or delete, if that is known.
+  std::vector<Oid> changed_parent_oids;
+
+ private:
+  friend class ModificationPipeline;
+
+  // Null until a table with a foreign key changes.
+  std::unique_ptr<EventQueue> events_;
+};
+
+// Changes one table's rows for one statement. The caller checks privileges, and supplies rows with
+// defaults and assignment casts applied, and NULL for dropped columns. An old row has every column,
+// as read with ScanLayout(table, index). Not thread-safe.
+class ModificationPipeline {
+ public:
+  // All three must outlive the pipeline's use, and `plan` also the statement's events.
+  ModificationPipeline(const WritePlan& plan, StatementModifications& statement,
+                       StatementContext& context)
+      : plan_(plan), statement_(statement), context_(context), writer_(plan, context) {}
+
+  // Assigns the generated columns, and the row identifier if the table has one.
+  void insert_row(std::span<Value> row);
+  // INSERT ... ON CONFLICT: as insert_row(), but see RowWriter::try_insert_row().
+  [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
+                                    std::span<Value> existing_row);
+  // Assigns the generated columns. `new_row` carries the old row identifier.
+  void update_row(std::span<const Value> old_row, std::span<Value> new_row);
+  void delete_row(std::span<const Value> old_row);
+  // For the conflicting row that ON CONFLICT DO UPDATE leaves unchanged.
+  void retain_row(std::span<const Value> row) { writer_.retain_row(row); }
+
+  // True if this statement has inserted, updated or deleted the row with the clustered key of
+  // `row`. UPDATE and DELETE skip such a row; ON CONFLICT DO UPDATE raises 21000.
+  [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row) {
+    return writer_.is_modified_by_statement(row);
+  }
+
+ private:
+  // Stages 1 and 2.
+  void prepare_row(std::span<Value> row) const;
+  // Stage 4. `old_row` is empty for an insert, and `new_row` for a delete.
+  void record_change(std::span<const Value> old_row, std::span<const Value> new_row);
+
+  const WritePlan& plan_;
+  StatementModifications& statement_;
+  StatementContext& context_;
+  RowWriter writer_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,62 @@
+#include "sql/table/write_plan.h"
+
+#include <algorithm>
+
+namespace quorate::sql {
+namespace {
+
+bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
+  return std::ranges::any_of(table.constraints, [&](const Constraint& constraint) {
+    return (constraint.kind == ConstraintKind::primary_key ||
+            constraint.kind == ConstraintKind::not_null) &&
+           std::ranges::count(constraint.columns, column) != 0;
+  });
+}
+
+}  // namespace
+
+std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, ModificationCause cause,
+                                                   StatementContext& context) {
+  const bool changes_rows = cause != ModificationCause::rewrite;
+  WritePlan plan{.catalog = context.catalog->make_shared_copy(),
+                 .table = &table,
+                 .encoder = RowEncoder(table),
+                 .decoder = RowDecoder(table, list_all_columns(table))};
+  std::vector<ColumnIndex> generated_columns;
+  for (const ColumnIndex index : list_all_columns(table)) {
+    const Column& column = table.columns[index];
+    if (column.is_row_id) {
+      plan.row_id_column = index;
+    } else if (column.is_not_null || is_becoming_not_null(table, index)) {
+      plan.not_null_columns.push_back(index);
+    }
+    if (changes_rows && column.is_visible() && column.generation == ColumnGeneration::stored) {
+      generated_columns.push_back(index);
+    }
+  }
+  if (!generated_columns.empty()) {
+    plan.generated_columns.emplace(table, generated_columns, context);
+  }
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.kind == ConstraintKind::check && (changes_rows || constraint.is_validated)) {
+      plan.checks.push_back({&constraint, bind_table_expression(constraint.check_expression,
+                                                                context, table, types::boolean)});
+    }
+  }
+  // PostgreSQL tests them in name order.
+  std::ranges::sort(plan.checks, {},
+                    [](const WritePlan::Check& check) { return check.constraint->name; });
+  for (const Index& index : std::span(table.indexes).subspan(1)) {
+    plan.secondary_indexes.emplace_back(table, index, context);
+  }
+  if (table.has_next_storage()) {
+    plan.mirror = std::make_unique<const RowMirror>(table, context);
+  }
+  if (changes_rows) {
+    plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
+    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
+  }
+  return std::make_shared<const WritePlan>(std::move(plan));
+}
+
+}  // namespace quorate::sql

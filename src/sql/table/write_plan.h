@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "sql/table/column_defaults.h"
+#include "sql/table/foreign_keys.h"
+#include "sql/table/index_entry.h"
+#include "sql/table/row_mirror.h"
+
+namespace quorate::sql {
+
+// Why rows change, which selects the stages of ModificationPipeline.
+enum class ModificationCause : std::uint8_t {
+  // INSERT, UPDATE, DELETE or MERGE.
+  statement,
+  copy,
+  referential_action,
+  // CREATE TABLE AS.
+  table_creation,
+  // Existing rows move to new storage. They are complete, and no user has changed them.
+  rewrite,
+};
+
+// What each stage does for one table and cause. Immutable and thread-safe.
+struct WritePlan {
+  struct Check {
+    const Constraint* constraint;
+    StandaloneExpression expression;
+  };
+
+  // Keeps `table` alive.
+  std::shared_ptr<const Catalog> catalog;
+  const Relation* table;
+
+  std::optional<ColumnDefaults> generated_columns;
+
+  std::vector<ColumnIndex> not_null_columns;
+  std::vector<Check> checks;
+
+  RowEncoder encoder;
+  RowDecoder decoder;
+  std::optional<ColumnIndex> row_id_column;
+  std::vector<IndexEntryEncoder> secondary_indexes;
+  std::unique_ptr<const RowMirror> mirror;
+
+  std::vector<ForeignKey> outgoing_foreign_keys;
+  std::vector<ForeignKey> incoming_foreign_keys;
+};
+
+// Binds the table's expressions. `table` belongs to context.catalog, or outlives the result.
+[[nodiscard]] std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
+                                                                 ModificationCause cause,
+                                                                 StatementContext& context);
+
+}  // namespace quorate::sql
