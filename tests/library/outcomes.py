@@ -2,6 +2,7 @@
 
 import dataclasses
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from cluster import wait_until
@@ -50,6 +51,20 @@ def execute_with_retry(connection, statement, attempt_count=5):
 
 def fetch_value(connection, query):
     return connection.execute(query).fetchone()[0]
+
+
+def start_blocked_statement(observer, connection, statement):
+    """Returns the future Outcome of statement, once that waits for a lock."""
+    executor = ThreadPoolExecutor(1)
+    future = executor.submit(try_execute, connection, statement)
+    executor.shutdown(wait=False)
+
+    def is_blocked():
+        assert not future.done(), future.result()
+        return observer.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount
+
+    wait_until(is_blocked, f"{statement!r} waits for a lock")
+    return future
 
 
 def poll_until(predicate, timeout_s):

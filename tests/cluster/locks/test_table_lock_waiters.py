@@ -31,15 +31,14 @@ def test_holder_of_table_lock_locks_rows_beside_waiters(start_cluster, waiter_co
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-def test_one_request_cannot_exceed_limit_on_locks(start_cluster):
-    """Each row would queue every waiter again, in one step that delays all commits."""
+def test_waiting_table_locks_do_not_limit_row_locks(start_cluster):
     cluster, holder = start_table_lock_waiters(start_cluster, "SHARE", waiter_count=800)
     holder.execute("SELECT FROM parcels LIMIT 10 FOR UPDATE")
 
     outcome = try_execute(holder, "SAVEPOINT a; SELECT FROM parcels LIMIT 1000 FOR UPDATE")
 
     assert cluster.try_execute(1, "SELECT pg_advisory_xact_lock(1)").sqlstate == SUCCESS
-    assert outcome.sqlstate == "53200", outcome
+    assert outcome.sqlstate == SUCCESS, outcome
 
 
 @pytest.mark.exclusive
@@ -58,13 +57,12 @@ def test_table_locks_after_many_row_locks_do_not_pause_commits(start_cluster):
         waiter.exec_(b"BEGIN")
     holder.execute("BEGIN; SELECT FROM parcels LIMIT 16000 FOR UPDATE")
 
-    def is_every_request_queued_or_refused():
-        for waiter in waiters:
-            waiter.consume_input()
-        queued_count = fetch_value(observer, "SELECT count(*) FROM pg_locks WHERE NOT granted")
-        return queued_count == sum(waiter.is_busy() for waiter in waiters) < len(waiters)
+    def is_every_request_queued():
+        return fetch_value(observer, "SELECT count(*) FROM pg_locks WHERE NOT granted") == len(
+            waiters
+        )
 
     with cluster.check_small_writes(latency_limit_s=2):
         for waiter in waiters:
             waiter.send_query(b"LOCK TABLE parcels")
-        assert poll_until(is_every_request_queued_or_refused, 60)
+        assert poll_until(is_every_request_queued, 60)

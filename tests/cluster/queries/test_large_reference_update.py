@@ -27,9 +27,21 @@ def test_large_update_that_assigns_unchanged_key(start_cluster, key_assignment):
     check_update_of_wide_keys(start_cluster, key_assignment, action="")
 
 
-@pytest.mark.known_bug("with a referential action, each changed reference queues one check")
 def test_large_update_that_assigns_unchanged_key_with_cascade(start_cluster):
     check_update_of_wide_keys(start_cluster, "id = id,", action="ON DELETE CASCADE")
+
+
+def test_events_beyond_memory_run_in_order(start_cluster):
+    """Each action moves a child to the key that the previous event has vacated."""
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TABLE pallets (id int PRIMARY KEY, label text UNIQUE)",
+        "CREATE TABLE parcels (id int, label text REFERENCES pallets (label) ON UPDATE CASCADE)",
+        "CREATE INDEX ON parcels (label)",
+        "INSERT INTO pallets SELECT id, lpad(id::text, 500) FROM generate_series(1, 3000) id",
+        "INSERT INTO parcels TABLE pallets",
+        "UPDATE pallets SET label = lpad((id - 1)::text, 500)",
+    )
+    assert not connection.execute("TABLE pallets EXCEPT TABLE parcels").fetchall()
 
 
 @pytest.mark.parametrize("action", ["", "ON UPDATE RESTRICT", "ON UPDATE CASCADE"])
