@@ -38,15 +38,23 @@ void LockWorkload::start_client(SimulatedNode& node) {
   Client& client = clients_.emplace_back(
       Client{node, node.get_generation(), node.get_state_change_count(), random.draw_percent(50),
              random.draw_below(2), lock_client.create_owner()});
-  client.ticket = lock_client.acquire_lock(
-      {{.owner_number = client.owner.number,
-        .kind = client.is_advisory ? LockKind::advisory : LockKind::statement,
-        .intervals = {KeyInterval::from_read({.key = client.get_key()})}}},
-      [&client](LockState state) {
-        if (state == LockState::granted) {
-          client.grant_sequence_number = get_applied_sequence_number(client.node);
-        }
-      });
+  LockRequest request{.owner_number = client.owner.number,
+                      .kind = client.is_advisory ? LockKind::advisory : LockKind::statement,
+                      .intervals = {KeyInterval::from_read({.key = client.get_key()})}};
+  client.has_parent = !client.is_advisory && random.draw_percent(50) &&
+                      node.get_replica().get_cluster_version() >= ClusterVersion::v4;
+  if (client.has_parent) {
+    client.mode = random.draw_percent(50) ? LockMode::exclusive : LockMode::share_row_exclusive;
+    request.kind = LockKind::modification;
+    request.mode = client.mode;
+    request.intervals.push_back(KeyInterval::from_read({.key = client.get_parent_key()}));
+    request.interval_modes = {client.mode, LockMode::row_share};
+  }
+  client.ticket = lock_client.acquire_lock({std::move(request)}, [&client](LockState state) {
+    if (state == LockState::granted) {
+      client.grant_sequence_number = get_applied_sequence_number(client.node);
+    }
+  });
 }
 
 void LockWorkload::advance_client(Client& client) {
@@ -92,17 +100,27 @@ void LockWorkload::submit_commit(Client& client) {
         client.node.get_lock_client().forget_lock(number);
         const SequenceNumber grant = client.grant_sequence_number;
         const SequenceNumber commit = outcome.sequence_number;
-        auto& periods = holding_periods_[client.get_key()];
-        const auto next = periods.upper_bound(grant);
-        QUORATE_EXPECT(next == periods.end() || next->second >= commit, "locks",
-                       "two holders commit under one lock, one from entry {} to {}", grant, commit);
-        periods[commit] = grant;
+        add_holding_period(client.get_key(), {grant, commit, client.mode});
+        if (client.has_parent) {
+          add_holding_period(client.get_parent_key(), {grant, commit, LockMode::row_share});
+        }
         QUORATE_EXPECT(
             client.is_advisory ||
                 environment_.model.find_write(client.key_index, commit).sequence_number <= grant,
             "locks", "key {} is written while it is locked from entry {} to {}", client.key_index,
             grant, commit);
       });
+}
+
+void LockWorkload::add_holding_period(const std::string& key, HoldingPeriod period) {
+  std::vector<HoldingPeriod>& periods = holding_periods_[key];
+  for (const HoldingPeriod& other : periods) {
+    QUORATE_EXPECT(other.commit <= period.grant || other.grant >= period.commit ||
+                       !do_modes_conflict(other.mode, period.mode),
+                   "locks", "two holders commit under one lock, one from entry {} to {}",
+                   period.grant, period.commit);
+  }
+  periods.push_back(period);
 }
 
 bool LockWorkload::is_finished() const {
