@@ -158,6 +158,8 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.conflict_count);
   metrics.add_value("quorate_revalidations_total", "Comparisons of reads with a later snapshot",
                     report.transactions.revalidation_count);
+  metrics.add_value("quorate_revalidated_rows_total", "Rows that successful revalidations compared",
+                    report.transactions.revalidated_row_count);
   metrics.add_value("quorate_snapshot_refreshes_total",
                     "Moves of a running transaction to a later snapshot",
                     report.transactions.refresh_count);

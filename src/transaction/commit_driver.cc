@@ -110,8 +110,8 @@ class CommitDriver {
     throw_if_interrupted(client_);
     ++services_.counters.revalidation_count;
     if (!revalidator_) {
-      revalidator_ =
-          std::make_unique<Revalidator>(workspace_, services_.storage, *services_.channel, client_);
+      revalidator_ = std::make_unique<Revalidator>(workspace_, services_.storage,
+                                                   *services_.channel, services_.counters, client_);
     }
     protocol_.handle_outcome(revalidator_->decide_outcome(action.reads));
   }

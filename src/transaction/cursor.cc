@@ -47,7 +47,6 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   cursor->rows = cursor->snapshot->scan(range, direction);
   if (auto written_rows =
           state.writes.scan(range, direction, state.get_visible_position(mode.visibility))) {
-    state.has_statement_read_writes = true;
     cursor->rows = make_overlay_iterator(std::move(written_rows), std::move(cursor->rows),
                                          direction, state.get_write_expiry_time(mode.visibility));
   }

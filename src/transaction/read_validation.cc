@@ -24,9 +24,10 @@ void validate_certified_reads(const Transaction::State& state, Revalidator& reva
 }
 
 void validate_scope(Transaction::State& state, ReadScope scope) {
-  Revalidator revalidator(state, state.services.storage, *state.services.channel, state.client);
-  if (scope == ReadScope::statement && (!state.statement_reads || state.has_statement_read_writes ||
-                                        !state.get_statement_effects().contains(Effect::write))) {
+  Revalidator revalidator(state, state.services.storage, *state.services.channel,
+                          state.services.counters, state.client);
+  if (scope == ReadScope::statement &&
+      (!state.statement_reads || !state.get_statement_effects().contains(Effect::write))) {
     ++state.full_validation_count;
     scope = ReadScope::certified;
   }
@@ -58,7 +59,6 @@ void Transaction::State::begin_statement_reads() {
       reads.set_copy(statement_reads->reads);
     }
     statement_reads->reads.clear();
-    has_statement_read_writes = false;
   }
 }
 

@@ -14,6 +14,7 @@ void TransactionCounters::count_commit(Duration wait) {
 TransactionStatistics TransactionCounters::get_statistics() const {
   TransactionStatistics statistics{.conflict_count = conflict_count,
                                    .revalidation_count = revalidation_count,
+                                   .revalidated_row_count = revalidated_row_count,
                                    .refresh_count = refresh_count,
                                    .forwarded_count = forwarded_count,
                                    .replay_count = replay_count,

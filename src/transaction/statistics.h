@@ -19,6 +19,7 @@ struct TransactionStatistics {
   std::uint64_t commit_count = 0;
   std::uint64_t conflict_count = 0;
   std::uint64_t revalidation_count = 0;
+  std::uint64_t revalidated_row_count = 0;
   std::uint64_t refresh_count = 0;
   std::uint64_t forwarded_count = 0;
   // As the sequencer: executions of replays that ran to their end, and requests that it declined.
@@ -45,6 +46,7 @@ struct alignas(64) TransactionCounters {
   std::array<std::atomic<std::uint64_t>, commit_wait_bucket_count> commit_wait_counts{};
   std::atomic<std::uint64_t> conflict_count = 0;
   std::atomic<std::uint64_t> revalidation_count = 0;
+  std::atomic<std::uint64_t> revalidated_row_count = 0;
   std::atomic<std::uint64_t> refresh_count = 0;
   std::atomic<std::uint64_t> forwarded_count = 0;
   std::atomic<std::uint64_t> replay_count = 0;

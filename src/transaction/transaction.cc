@@ -37,7 +37,6 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                             ReadMode mode) {
   if (const auto* write = state.writes.find(key, state.get_visible_position(mode.visibility))) {
     trace_own_write(state, *write, mode.intent);
-    state.has_statement_read_writes = true;
     const StoredRow row = make_uncommitted_row(*write);
     if (value != nullptr) {
       value->assign(row.value);

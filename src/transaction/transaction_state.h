@@ -106,8 +106,6 @@ struct Transaction::State final : RunningTransaction {
   // The running statement's certified reads, once the transaction has been validated often.
   std::unique_ptr<DetachedReadSet> statement_reads;
   std::uint32_t full_validation_count = 0;
-  // The running statement may have read a write, which depends on the reads of other statements.
-  bool has_statement_read_writes = false;
   // The last charge of `writes` to write_memory, or their spill, has failed.
   bool has_uncharged_writes = false;
   // The running statement has added to query_reads.

@@ -19,10 +19,12 @@ constexpr std::uint64_t log_size_per_key = 2048;
 }  // namespace
 
 Revalidator::Revalidator(const Workspace& workspace, const Storage& storage,
-                         const CommitChannel& channel, TransactionClient* client)
+                         const CommitChannel& channel, TransactionCounters& counters,
+                         TransactionClient* client)
     : workspace_(workspace),
       storage_(storage),
       channel_(channel),
+      counters_(counters),
       client_(client),
       sequence_number_(workspace.snapshot->get_sequence_number()),
       base_snapshot_(workspace.snapshot) {
@@ -56,7 +58,9 @@ SequenceNumber Revalidator::advance_snapshot() {
 
 SequenceNumber Revalidator::validate_reads(std::string_view reads) const {
   const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
-  SnapshotComparison(workspace_, *latest).validate_reads(reads);
+  SnapshotComparison comparison(workspace_, *latest);
+  comparison.validate_reads(reads);
+  counters_.revalidated_row_count += comparison.get_compared_count();
   return latest->get_sequence_number();
 }
 
@@ -73,6 +77,7 @@ void Revalidator::compare_snapshots() {
   base_snapshot_ = get_latest_snapshot();
   SnapshotComparison comparison(workspace_, *base_snapshot_);
   comparison.validate_transaction(workspace_.reads, workspace_.writes);
+  counters_.revalidated_row_count += comparison.get_compared_count();
   sequence_number_ = base_snapshot_->get_sequence_number();
   log_validator_.reset();
   remaining_log_size_ = 0;

@@ -9,6 +9,7 @@
 #include "storage/storage.h"
 #include "transaction/commit/log_validator.h"
 #include "transaction/commit_channel.h"
+#include "transaction/statistics.h"
 #include "transaction/workspace/workspace.h"
 
 namespace quorate {
@@ -20,7 +21,7 @@ class Revalidator {
  public:
   // `workspace` must not change while this exists. `client` may be null.
   Revalidator(const Workspace& workspace, const Storage& storage, const CommitChannel& channel,
-              TransactionClient* client);
+              TransactionCounters& counters, TransactionClient* client);
 
   // Returns a recent sequence number at which the transaction's reads hold and its written keys are
   // unchanged. Throws ConflictError if there is none. Suspends the fiber.
@@ -43,6 +44,7 @@ class Revalidator {
   const Workspace& workspace_;
   const Storage& storage_;
   const CommitChannel& channel_;
+  TransactionCounters& counters_;
   TransactionClient* client_;
   // The transaction is valid at this sequence number.
   SequenceNumber sequence_number_;

@@ -1,57 +1,30 @@
-"""The confirmation of a skipped row takes no longer as its block grows."""
-
-from pathlib import Path
+"""The confirmation of a skipped row compares no more rows as its block grows."""
 
 import pytest
 from outcomes import try_execute
 
-STATEMENT_COUNT = 500
+STATEMENT_COUNT = 100
 
 
-def get_processor_time_ns(cluster):
-    tasks = Path(f"/proc/{cluster.get_pid(0)}/task").iterdir()
-    return sum(int((task / "schedstat").read_text().split()[0]) for task in tasks)
-
-
-def test_processor_time_of_skipped_row_does_not_grow_with_block(start_cluster):
-    cluster = start_cluster(node_count=1)
-    connection = cluster.execute_setup(
-        "CREATE TABLE scans (id int PRIMARY KEY)",
-        "INSERT INTO scans SELECT generate_series(1, 100000)",
-        "BEGIN",
-    )
-
-    durations_ns = []
-    for first_key in range(1, 6 * STATEMENT_COUNT, STATEMENT_COUNT):
-        start_time_ns = get_processor_time_ns(cluster)
-        for key in range(first_key, first_key + STATEMENT_COUNT):
-            connection.execute(f"INSERT INTO scans VALUES ({31 * key}) ON CONFLICT DO NOTHING")
-        durations_ns.append(get_processor_time_ns(cluster) - start_time_ns)
-    assert durations_ns[-1] < 2.5 * durations_ns[0], durations_ns
-
-
-@pytest.mark.known_bug("a statement that reads a row of its block confirms the whole block")
-@pytest.mark.parametrize("skipped_key", [-1, 0], ids=["own_row", "control_committed_row"])
-def test_processor_time_of_skipped_own_row_does_not_grow_with_block(start_cluster, skipped_key):
-    cluster = start_cluster(node_count=1)
-    connection = cluster.execute_setup(
-        "CREATE TABLE scans (id int PRIMARY KEY)",
-        "INSERT INTO scans SELECT generate_series(0, 80000, 2)",
-        "BEGIN; INSERT INTO scans VALUES (-1)",
-    )
-
-    def measure_skipped_rows_ns():
-        start_time_ns = get_processor_time_ns(cluster)
-        for _ in range(100):
-            connection.execute(f"INSERT INTO scans VALUES ({skipped_key}) ON CONFLICT DO NOTHING")
-        return get_processor_time_ns(cluster) - start_time_ns
-
-    small_block_ns = measure_skipped_rows_ns()
+@pytest.mark.parametrize("skipped_key", [-1, 0], ids=["own_row", "committed_row"])
+def test_confirmation_of_skipped_row_does_not_grow_with_block(create_cluster, skipped_key):
+    (node,) = create_cluster(node_count=1).initialize_cluster().nodes
+    connection = node.open_connection()
     connection.execute(
-        "INSERT INTO scans SELECT generate_series(2, 80000, 2) ON CONFLICT DO NOTHING"
+        "CREATE TABLE scans (id int PRIMARY KEY);"
+        "INSERT INTO scans SELECT generate_series(0, 20000, 2)"
     )
-    large_block_ns = measure_skipped_rows_ns()
-    assert large_block_ns < 6 * small_block_ns
+    connection.execute("BEGIN; INSERT INTO scans VALUES (-1)")
+
+    def count_compared_rows():
+        initial_count = node.get_metrics()["quorate_revalidated_rows_total"]
+        for _ in range(STATEMENT_COUNT):
+            connection.execute(f"INSERT INTO scans VALUES ({skipped_key}) ON CONFLICT DO NOTHING")
+        return node.get_metrics()["quorate_revalidated_rows_total"] - initial_count
+
+    small_block_count = count_compared_rows()
+    connection.execute("INSERT INTO scans SELECT generate_series(1, 20000) ON CONFLICT DO NOTHING")
+    assert 0 < count_compared_rows() < 2.5 * small_block_count
 
 
 @pytest.mark.parametrize(
@@ -65,7 +38,7 @@ def test_processor_time_of_skipped_own_row_does_not_grow_with_block(start_cluste
         (
             "INSERT INTO scans SELECT id + 500 FROM scans WHERE id = 0",
             "DELETE FROM scans",
-            "INSERT INTO scans VALUES (500) ON CONFLICT DO NOTHING",
+            "INSERT INTO scans VALUES (500) ON CONFLICT DO NOTHING; COMMIT",
         ),
     ],
     ids=["key", "range", "repeated_key", "skipped_row", "schema", "own_write"],
