@@ -24,7 +24,7 @@ void CommitClient::start_commit(HotKeyTable& hot_keys, ReplayPolicy replay_polic
                                 Callbacks callbacks) {
   callbacks_ = std::move(callbacks);
   channel_ = make_replica_channel(node_.get_replica());
-  revalidator_.emplace(workspace_, *node_.get_disk().storage, *channel_, nullptr);
+  revalidator_.emplace(workspace_, *node_.get_disk().storage, *channel_, counters_, nullptr);
   if (is_staged) {
     revalidator_->prefer_log();
   }

@@ -55,6 +55,7 @@ class CommitClient final : public std::enable_shared_from_this<CommitClient>,
   Workspace workspace_;
   Callbacks callbacks_;
   std::unique_ptr<CommitChannel> channel_;
+  TransactionCounters counters_;
   std::optional<Revalidator> revalidator_;
   std::optional<CommitProtocol> protocol_;
   // By the index of the submission.
