@@ -1,0 +1,142 @@
+"""The documented ways to upgrade keep every commit, and the others are refused."""
+
+import hashlib
+import shutil
+
+import pytest
+from cluster import BINARY_DIRECTORY, get_release_directory, wait_until
+from release_upgrades import LATEST_CLUSTER_VERSION, PREVIOUS_RELEASE
+
+ROW_COUNT = 30
+
+
+def start_process(node, release=None):
+    node.cluster.binary_directory = get_release_directory(release) if release else BINARY_DIRECTORY
+    node.start_process()
+    node.cluster.binary_directory = BINARY_DIRECTORY
+
+
+def create_loaded_cluster(create_cluster, releases):
+    """Returns a running cluster with one node of each of `releases`, and rows from every node."""
+    cluster = create_cluster(node_count=len(releases))
+    for node, release in zip(cluster.nodes, releases, strict=True):
+        start_process(node, release)
+        node.wait_for_state("uninitialized")
+    cluster.binary_directory = get_release_directory(min(releases))
+    cluster.run_command("init")
+    cluster.binary_directory = BINARY_DIRECTORY
+    cluster.wait_until_synced()
+    cluster.nodes[0].execute_sql("CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE)")
+    for key in range(ROW_COUNT):
+        cluster.nodes[key % len(releases)].execute_sql(f"INSERT INTO parcels VALUES ({key}, {key})")
+    return cluster
+
+
+def wait_for_version(cluster, version):
+    wait_until(
+        lambda: all(node.get_status().get("cluster_version") == version for node in cluster.nodes),
+        f"every node has cluster_version={version}",
+    )
+
+
+def check_rows_and_locks(nodes):
+    for node in nodes:
+        assert len(node.execute_sql("SELECT id FROM parcels FOR UPDATE")) == ROW_COUNT
+        assert node.execute_sql(f"SELECT pg_try_advisory_lock({node.sql_port})") == [(True,)]
+        node.execute_sql(f"UPDATE parcels SET code = code + {ROW_COUNT}")
+
+
+def hash_files(directory):
+    files = (path for path in directory.rglob("*") if path.is_file())
+    return {path: hashlib.sha256(path.read_bytes()).digest() for path in files}
+
+
+@pytest.mark.parametrize("releases", [(1, 1, 1), (2, 2, 2), (3, 3, 3), (1, 2, 3)], ids=str)
+def test_killed_cluster_starts_on_this_release(create_cluster, releases):
+    cluster = create_loaded_cluster(create_cluster, releases)
+    for node in cluster.nodes:
+        node.kill_process()
+
+    cluster.start_nodes()
+
+    wait_for_version(cluster, LATEST_CLUSTER_VERSION)
+    check_rows_and_locks(cluster.nodes)
+    cluster.verify_data()
+
+
+@pytest.mark.parametrize("release", [1, 2, 3])
+def test_cluster_with_a_lost_node_starts_on_this_release(create_cluster, release):
+    cluster = create_loaded_cluster(create_cluster, [release] * 3)
+    lost_node = cluster.find_sequencer()
+    survivors = [node for node in cluster.nodes if node is not lost_node]
+    lost_node.kill_process()
+    shutil.rmtree(lost_node.data_directory)
+    for node in survivors:
+        node.stop_process()
+
+    cluster.start_nodes(survivors, state="non_primary")
+    for node in survivors:
+        cluster.run_command("node", "confirm", "--node", node.name)
+
+    cluster.wait_until_synced()
+    check_rows_and_locks(survivors)
+    cluster.run_command("node", "remove", "--node", lost_node.name)
+    cluster.nodes.remove(lost_node)
+    cluster.write_configuration()
+    wait_for_version(cluster, LATEST_CLUSTER_VERSION)
+    cluster.verify_data()
+
+
+@pytest.mark.parametrize("releases", [(1, 1, 1), (2, 2, 2), (3, 3, 2), (2, 3, 3)], ids=str)
+def test_rolling_upgrade_below_version_3_is_refused_without_a_change(create_cluster, releases):
+    cluster = create_loaded_cluster(create_cluster, releases)
+    node = cluster.nodes[0]
+    node.kill_process()
+    expected_hashes = hash_files(node.data_directory)
+
+    start_process(node)
+
+    assert node.wait_for_exit() == 1
+    assert "stop all nodes, then start them on this release" in node.read_log()
+    assert hash_files(node.data_directory) == expected_hashes
+    start_process(node, releases[0])
+    cluster.wait_until_synced()
+    assert node.execute_sql("SELECT count(*) FROM parcels") == [(ROW_COUNT,)]
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_process_of_an_old_release_cannot_rejoin(create_cluster, release):
+    cluster = create_loaded_cluster(create_cluster, [release] * 3)
+    for node in cluster.nodes:
+        node.kill_process()
+    old_node, *upgraded_nodes = cluster.nodes
+    cluster.start_nodes(upgraded_nodes, state="non_primary")
+
+    start_process(old_node, release)
+
+    wait_until(lambda: "too old for the cluster" in old_node.read_log(), "the refusal is logged")
+    assert old_node.get_status()["state"] == "non_primary"
+    old_node.kill_process()
+    cluster.start_nodes()
+    cluster.wait_until_synced()
+    check_rows_and_locks(cluster.nodes)
+
+
+def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cluster):
+    cluster = create_loaded_cluster(create_cluster, [PREVIOUS_RELEASE] * 3)
+    node = cluster.nodes[0]
+    node.stop_process()
+    cluster.start_nodes()
+    check_rows_and_locks([node])
+    node.stop_process()
+    expected_hashes = hash_files(node.data_directory)
+
+    start_process(node, PREVIOUS_RELEASE)
+
+    assert node.wait_for_exit() == 1
+    assert hash_files(node.data_directory) == expected_hashes
+    shutil.rmtree(node.data_directory)
+    start_process(node, PREVIOUS_RELEASE)
+    cluster.wait_until_synced()
+    check_rows_and_locks(cluster.nodes)
+    cluster.verify_data()
