@@ -25,6 +25,8 @@ Without a `ttl_column`, the start time is unknown, but any later log entry bound
 - A row of a long block looks like one whose `ttl` was lengthened. If the log still has the table's earlier descriptors, they show since when the `ttl` is unchanged, and later rows are left alone.
 - Deadlines that 0.1 left too late stay. That release promised to keep those rows.
 
+One run each, on one node of a shared machine with data in memory: 2 million correct rows with one index took 1.3 s, and as many wrong ones 35 s. With 2,000 empty tables, the stop, the start and the first login took 0.4 s, and verification 25 s.
+
 ## Unique indexes
 
 I expected to need a descriptor flag for the planner. It already ignores such indexes, so only unique checks were wrong.

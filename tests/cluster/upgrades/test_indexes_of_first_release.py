@@ -60,7 +60,7 @@ def test_inherited_duplicates_admit_no_further_one(start_cluster, deleted_id, is
     wait_until_verified(cluster)
     connection = cluster.open_connection()
     if is_rewritten:
-        connection.execute("ALTER TABLE parcels ALTER depot TYPE bigint")
+        connection.execute("ALTER TABLE parcels ALTER depot TYPE numeric")
 
     connection.execute(f"DELETE FROM parcels WHERE id = {deleted_id}")
 

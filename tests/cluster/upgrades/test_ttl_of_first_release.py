@@ -1,6 +1,8 @@
 """A ttl that the first release lengthened applies to existing rows after the upgrade."""
 
+import random
 import shutil
+import signal
 import subprocess
 import time
 
@@ -14,7 +16,7 @@ from node_operations import (
     run_command,
     signal_until_exit,
 )
-from outcomes import fetch_value, poll_until
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 from release_upgrades import (
     PREVIOUS_RELEASE,
     start_release,
@@ -134,7 +136,8 @@ def create_lengthened_tables(cluster, initial_ttl, row_count):
     """Their ttl is 365 days. `logins` has a ttl_column, and `sessions` has none."""
     for table, options in [("sessions", ""), ("logins", ", ttl_column = 'start_time'")]:
         cluster.execute_setup(
-            f"CREATE TABLE {table} (id int PRIMARY KEY, code int UNIQUE, start_time timestamptz)"
+            f"CREATE TABLE {table}"
+            " (id int PRIMARY KEY, code int UNIQUE, start_time timestamptz, depot int)"
             f" WITH (ttl = '{initial_ttl}'{options})",
             f"INSERT INTO {table} SELECT i, i, now() FROM generate_series(1, {row_count}) i",
             f"ALTER TABLE {table} SET (ttl = '365 days')",
@@ -185,7 +188,7 @@ def test_row_survives_deadline_that_passes_before_the_first_start(
 
 
 @pytest.mark.parametrize(
-    "action", ["SET (fillfactor = 90)", "ALTER code TYPE bigint", "ADD UNIQUE (code, id)"]
+    "action", ["SET (fillfactor = 90)", "ALTER depot TYPE numeric", "ADD UNIQUE (code, id)"]
 )
 def test_shorter_ttl_and_schema_change_during_verification_keep_rows(start_cluster, action):
     cluster = start_release(start_cluster, 1, node_count=1)
@@ -228,6 +231,59 @@ def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
     cluster.open_connection(1).execute("ALTER TABLE logins SET (ttl = '90 days')")
 
     assert_row_counts(cluster, 50_000)
+    run_command(cluster, "verify")
+
+
+def test_verification_continues_beside_writers_and_after_kills(start_cluster):
+    row_count = 100_000
+    cluster = start_release(start_cluster, 1)
+    create_lengthened_tables(cluster, "30 days", row_count)
+    upgrade_with_full_stop(cluster)
+
+    def change_code(connection):
+        table, key = random.choice(["sessions", "logins"]), random.randint(1, row_count)
+        return try_execute(connection, f"UPDATE {table} SET code = -code WHERE id = {key}")
+
+    with cluster.run_loops(change_code, [0, 0], interval_s=0.005) as outcomes:
+        for node in (1, 2, 1):
+            signal_until_exit(cluster, node, signal.SIGKILL)
+            start_stopped_nodes(cluster)
+        wait_until_verified(cluster)
+
+    assert any(outcome.sqlstate == SUCCESS for outcome in outcomes)
+    for table in ("logins", "sessions"):
+        cluster.execute_setup(f"ALTER TABLE {table} SET (ttl = '90 days')")
+    assert_row_counts(cluster, row_count)
+    run_command(cluster, "verify")
+
+
+def test_interrupted_rewrite_of_previous_release_keeps_rows(start_cluster):
+    row_count = 200_000
+    cluster = start_release(start_cluster, 1, node_count=1)
+    create_lengthened_tables(cluster, "30 days", row_count)
+    cluster.run_dev("down")
+    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    observer, writer = cluster.open_connection(), cluster.open_connection()
+    writer.pgconn.send_query(b"ALTER TABLE logins ALTER depot TYPE numeric")
+    is_retyped = "SELECT pg_typeof(depot) = 'numeric'::regtype FROM logins LIMIT 1"
+    # No other change of a table may overlap its rewrite.
+    other_change = "BEGIN; COMMENT ON TABLE logins IS 'probe'"
+
+    def has_rewrite_started():
+        sqlstate = try_execute(observer, other_change).sqlstate
+        observer.rollback()
+        return sqlstate == "55P03" or fetch_value(observer, is_retyped)
+
+    assert poll_until(has_rewrite_started, 60)
+    signal_until_exit(cluster, 0, signal.SIGKILL)
+
+    start_stopped_nodes(cluster)
+    wait_until_verified(cluster)
+
+    assert fetch_value(
+        cluster.execute_setup("ALTER TABLE logins SET (ttl = '90 days')"), is_retyped
+    )
+    assert_row_counts(cluster, row_count)
     run_command(cluster, "verify")
 
 
