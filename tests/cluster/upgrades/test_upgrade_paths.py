@@ -1,11 +1,20 @@
 """The documented ways to upgrade keep every commit, and the others are refused."""
 
 import hashlib
+import os
 import shutil
 
 import pytest
 from cluster import BINARY_DIRECTORY, get_release_directory, wait_until
-from release_upgrades import LATEST_CLUSTER_VERSION, PREVIOUS_RELEASE
+from node_operations import run_command, signal_until_exit
+from release_upgrades import (
+    LATEST_CLUSTER_VERSION,
+    PREVIOUS_RELEASE,
+    start_release,
+    start_stopped_nodes,
+    upgrade_nodes,
+)
+from sql_workloads import read_linearizable
 
 ROW_COUNT = 30
 
@@ -140,3 +149,26 @@ def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cl
     cluster.wait_until_synced()
     check_rows_and_locks(cluster.nodes)
     cluster.verify_data()
+
+
+def test_node_of_previous_release_takes_snapshot_from_this_release(start_cluster):
+    cluster = start_release(
+        start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
+    )
+    upgrade_nodes(cluster, [0, 1])
+    signal_until_exit(cluster, 2)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE labels (image bytea)")
+    first_missed_entry = cluster.get_status(0)["applied_sequence_number"]
+
+    def write_until_evicted():
+        connection.execute("INSERT INTO labels VALUES (%b)", [os.urandom(1 << 20)])
+        key = "first_retained_sequence_number"
+        return all(cluster.get_status(node)[key] > first_missed_entry for node in (0, 1))
+
+    wait_until(write_until_evicted, "both donors have evicted the entries that node 2 lacks")
+    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+
+    query = "SELECT count(*) FROM labels"
+    assert read_linearizable(cluster, 2, query) == connection.execute(query).fetchall()
+    run_command(cluster, "verify")
