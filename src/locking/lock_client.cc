@@ -194,13 +194,34 @@ std::set<LockId> LockClient::list_lasting_blockers(std::uint64_t number) const {
   const std::scoped_lock lock(mutex_);
   std::set<LockId> ids;
   if (const QueuedLock* waiter = table_copy_.find_lock({client_id_, number})) {
-    table_copy_.visit_first_blockers(*waiter, [&ids](const LockRequest& blocker) {
-      if (blocker.kind != LockKind::retry) {
-        ids.insert(blocker.id);
-      }
-    });
+    table_copy_.visit_blockers(*waiter, /*visits_only_first=*/true,
+                               [&ids](const LockRequest& blocker) {
+                                 if (blocker.kind != LockKind::retry) {
+                                   ids.insert(blocker.id);
+                                 }
+                               });
   }
   return ids;
+}
+
+std::set<std::int32_t> LockClient::list_blocking_processes(std::int32_t process_id) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<std::int32_t> process_ids;
+  const auto add_process = [&](const LockRequest& blocker) {
+    process_ids.insert(blocker.process_id);
+  };
+  for (const auto& [number, own] : requests_) {
+    const LockRequest& request = own.acquisition.request;
+    // A session does not wait for its references.
+    if (request.process_id != process_id || own.ticket->state != LockState::waiting ||
+        request.kind == LockKind::reference) {
+      continue;
+    }
+    if (const QueuedLock* waiter = table_copy_.find_lock(request.id)) {
+      table_copy_.visit_blockers(*waiter, /*visits_only_first=*/false, add_process);
+    }
+  }
+  return process_ids;
 }
 
 std::vector<QueuedLock> LockClient::list_locks() const {

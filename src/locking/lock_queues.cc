@@ -258,15 +258,15 @@ bool LockQueues::is_blocked(const LockRequest& request, LockRank rank) const {
   return false;
 }
 
-void LockQueues::visit_first_blockers(const QueuedLock& lock,
-                                      absl::FunctionRef<void(const LockRequest&)> visit) const {
+void LockQueues::visit_blockers(const QueuedLock& lock, bool visits_only_first,
+                                absl::FunctionRef<void(const LockRequest&)> visit) const {
   const LockRequest& request = lock.request;
   const auto try_visit = [&](const LockRequest& other) {
     const bool is_blocker = can_block(other, request.get_owner());
     if (is_blocker) {
       visit(other);
     }
-    return is_blocker;
+    return is_blocker && visits_only_first;
   };
   for (std::size_t index = 0; index < request.intervals.size(); ++index) {
     for (const LockRank rank : {std::min(front_rank, lock.rank), lock.rank}) {

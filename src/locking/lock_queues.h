@@ -62,9 +62,10 @@ class LockQueues {
                                                               RequestPredicate is_selected) const {
     return find_conflict(range, mode, front_rank, is_selected);
   }
-  // Visits, for each interval for which `lock` waits, a holder or else a waiter that it waits for.
-  void visit_first_blockers(const QueuedLock& lock,
-                            absl::FunctionRef<void(const LockRequest&)> visit) const;
+  // Visits the requests that `lock` waits for, some repeatedly. With `visits_only_first`, that is
+  // one for each interval: a holder, or else a waiter.
+  void visit_blockers(const QueuedLock& lock, bool visits_only_first,
+                      absl::FunctionRef<void(const LockRequest&)> visit) const;
   // Visits requests that wait for `lock`, some repeatedly. Unless `includes_indirect`, omits those
   // that also wait for a visited one.
   void visit_waiters(const QueuedLock& lock, bool includes_indirect,

@@ -99,6 +99,14 @@ std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client
   return services_->lock_client.list_locks();
 }
 
+std::vector<std::int32_t> TransactionManager::list_blocking_processes(std::int32_t process_id,
+                                                                      TransactionClient* client) {
+  wait_for_submissions(client);
+  throw_if_interrupted(client);
+  const auto process_ids = services_->lock_client.list_blocking_processes(process_id);
+  return {process_ids.begin(), process_ids.end()};
+}
+
 std::optional<WallTime> TransactionManager::read_entry_timestamp(
     SequenceNumber sequence_number) const {
   return services_->channel->read_entry_timestamp(sequence_number);

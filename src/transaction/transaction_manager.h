@@ -53,6 +53,9 @@ class TransactionManager {
   void wait_for_submissions(const TransactionClient* client);
   // Waits for a barrier, and returns the cluster's granted and waiting lock requests.
   [[nodiscard]] std::vector<QueuedLock> list_locks(TransactionClient* client = nullptr);
+  // As LockClient::list_blocking_processes(), after a barrier.
+  [[nodiscard]] std::vector<std::int32_t> list_blocking_processes(std::int32_t process_id,
+                                                                  TransactionClient* client);
   // As Replica::read_entry_timestamp().
   [[nodiscard]] std::optional<WallTime> read_entry_timestamp(SequenceNumber sequence_number) const;
   // As Replica::read_applied_commits().

@@ -1,5 +1,6 @@
 #include "sql/session/lock_functions.h"
 
+#include <algorithm>
 #include <array>
 #include <map>
 
@@ -97,6 +98,30 @@ void register_advisory_functions(FunctionRegistry& registry, std::string_view su
   add_overloads("pg_advisory_unlock", types::boolean, unlock_advisory_key<mode>);
 }
 
+std::vector<std::int32_t> list_blocking_processes(const FunctionCall& call) {
+  StatementEnvironment& environment = call.context.get_service<SessionState>().environment;
+  return environment.get_engine().transaction_manager.list_blocking_processes(
+      static_cast<std::int32_t>(call.get_integer(0)),
+      environment.get_context().transaction->get_client());
+}
+
+Value get_blocking_processes(const FunctionCall& call) {
+  std::vector<Value> process_ids;
+  for (const std::int32_t process_id : list_blocking_processes(call)) {
+    process_ids.push_back(Value::from_integer(process_id));
+  }
+  return Value::from_array(std::move(process_ids));
+}
+
+Value is_blocked_by_processes(const FunctionCall& call) {
+  const std::vector<std::int32_t> process_ids = list_blocking_processes(call);
+  return Value::from_bool(
+      std::ranges::any_of(call.arguments[1].get_elements(), [&](const Value& candidate) {
+        return !candidate.is_null() &&
+               std::ranges::count(process_ids, candidate.get_integer()) != 0;
+      }));
+}
+
 // The columns of pg_locks that say what is locked.
 struct LockTarget {
   std::string_view type;
@@ -148,6 +173,10 @@ void list_locks(StatementContext& context,
 void register_lock_functions(FunctionRegistry& registry) {
   register_advisory_functions<LockMode::exclusive>(registry, "");
   register_advisory_functions<LockMode::share>(registry, "_shared");
+  registry.add_function("pg_blocking_pids", {types::int4}, types::int4_array,
+                        get_blocking_processes, volatile_options);
+  registry.add_function("pg_isolation_test_session_is_blocked", {types::int4, types::int4_array},
+                        types::boolean, is_blocked_by_processes, volatile_options);
   registry.add_function("pg_advisory_unlock_all", {}, types::void_type, unlock_advisory_keys,
                         volatile_options);
 }
