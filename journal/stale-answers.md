@@ -37,3 +37,11 @@ Under `SERIALIZABLE`, which `evening-sort` uses, the read-sets are as before.
 At the weaker levels an `UPDATE` that scans a busy table now conflicts on rows that it rejects. An
 autocommit statement loses that way once: its second run is on a snapshot from after the statement
 began, where a later change of a rejected row is a phantom that these levels allow.
+
+## Skipped rows of the block itself
+
+A statement that read one of its block's writes confirmed all of the block's reads, so thousands of them took
+quadratic time. Recording which reads each write depends on would not help after one large statement, and
+following the log needs an index of the read-set. But the answer is not stale at all: the row exists because
+the block wrote it, and the commit certifies the reads behind that write. So such a statement now confirms only its
+own reads. The test counts compared rows: 12 for each statement of a block with 20,000 keys.

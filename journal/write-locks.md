@@ -1,0 +1,50 @@
+# Write locks at READ COMMITTED
+
+## Problem
+
+Each statement of such a block has its own snapshot, but a commit is certified from one. So something else
+must protect a statement's written keys, its parents and its searches for children until the commit.
+
+## Which keys
+
+The written keys come from the write buffer, and an index must be declared to be exempt. The opposite,
+where `RowWriter` names the keys to lock, would lose an update wherever a later feature forgets one. Entries
+of a ready index that is not unique contain their row's key, so the row's lock covers them. Those of an index
+that is being built do not, because a step of the build writes them without the row.
+
+The first design locked every key that a constraint had read. `INSERT ... ON CONFLICT DO NOTHING` followed by
+`SELECT ... FOR UPDATE`, in two blocks, would then deadlock, and does not in PostgreSQL. A statement now only
+awaits a block that has removed the conflicting key, and holds nothing.
+
+## After a change of sequencer
+
+| Option | Outcome |
+|---|---|
+| Store row locks in the log, like advisory locks | One more write for each statement. Not built |
+| Validate from the block's latest snapshot | Wrong: that snapshot can already contain a commit that followed the loss |
+| Keep each statement's snapshot | A long block would pin many versions of the storage. Not built |
+| Keep the count of present keys, and their latest commit | Built: 16 bytes, and equal exactly if no key has changed |
+
+Locked keys alone are not enough. A block deletes a parent, the lock is lost, and a child commits: the parent's
+row is unchanged. So the searches for children are validated too.
+
+`LockClient` could request lost locks again at once, while their session is idle. A commit would then find
+its locks granted before anyone had validated them, so the session does both, at its next statement.
+
+## Large statements
+
+One owner's release is one step of the sequencer, so 16,384 keys stay the limit.
+
+| Beyond it | Existing keys | New keys |
+|---|---|---|
+| Ranges | Built. Writers of the rows between them wait | Random keys, such as UUIDs, would lock the whole table for every bulk load |
+| No lock, and validation at the commit | A large `UPDATE` beside other writers would never commit | Built. Only a real duplicate gives 40001 |
+
+## Parents at the other levels
+
+A child's commit waits for `FOR UPDATE` on its parent. If the child's transaction holds a lock that the parent's
+holder asks for, that is a deadlock which PostgreSQL avoids, since its child locks the parent at the `INSERT`.
+Locking every parent would charge two log entries to transactions that take no lock. But only a holder
+can be in a cycle. So a transaction requests its parents once it takes another lock, without waiting for the
+reply, and the request ends if it is part of a deadlock. If the parents turn out to be locked, the other lock is
+released and requested again behind them.
