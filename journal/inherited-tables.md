@@ -20,7 +20,7 @@ Rows could still expire between the first start and that commit, because the fir
 
 Without a `ttl_column`, the start time is unknown, but any later log entry bounds it. Using the first retained entry always ends, so the rescan requests by which 0.3 searched for a node with a longer log are gone. The price is that such rows live up to one more `ttl`.
 
-- The result of 0.3's pass is ignored. It skipped a table after any error, and accepted an error of 0.1% of the `ttl`. A cluster that 0.3 created is recognized, because no catalog key is older than the pass's end marker.
+- The result of 0.3's pass is ignored. It skipped a table after any error, and accepted an error of 0.1% of the `ttl`. A cluster that 0.3 created is recognized, because no catalog key is older than the pass's end marker. I had assumed that 0.3 always writes that marker with the catalog. In 1 of 20 runs it came a second later, so the first two descriptors are exempt near the start of the log.
 - A correct start time precedes its commit, so an exact comparison would write every row again. I first planned to add 0.25 s to all deadlines and stay exact. That pushes rows into the next rounding interval, up to 10 s later. The comparison now tolerates 0.25 s.
 - A row of a long block looks like one whose `ttl` was lengthened. If the log still has the table's earlier descriptors, they show since when the `ttl` is unchanged, and later rows are left alone.
 - Deadlines that 0.1 left too late stay. That release promised to keep those rows.

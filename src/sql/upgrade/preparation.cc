@@ -18,16 +18,25 @@ constexpr std::string_view rescan_request_prefix = "\001v";
 constexpr std::string_view preparation_position_key = "\001x";
 constexpr std::size_t max_tables_per_step = 100;
 
+// If release 0.3 creates the catalog before the cluster version has risen, its pass ends a second
+// later. The first two descriptors then precede that `commit` without being inherited.
+bool is_bootstrap_of_release_3(std::string_view key, SequenceNumber commit) {
+  constexpr SequenceNumber max_commit{32};
+  return commit <= max_commit && (key == make_descriptor_key(public_schema_oid) ||
+                                  key == make_descriptor_key(administrator_role_oid));
+}
+
 bool has_earlier_row(Transaction& transaction, std::string_view prefix, SequenceNumber commit) {
   for (Cursor cursor = transaction.scan_prefix(prefix); cursor.next();) {
-    if (cursor.get_sequence_number() < commit) {
+    if (cursor.get_sequence_number() < commit &&
+        !is_bootstrap_of_release_3(cursor.get_key(), commit)) {
       return true;
     }
   }
   return false;
 }
 
-// Release 0.3 ends its pass in the commit that creates the catalog.
+// In a cluster that release 0.3 created, its pass ended before any schema change.
 bool was_created_before_release_3(Transaction& transaction) {
   std::string position;
   if (!transaction.get(repair_position_key, position) || position != encode_end_of_repair() ||

@@ -289,6 +289,8 @@ def test_interrupted_rewrite_of_previous_release_keeps_rows(start_cluster):
 
 def test_table_of_previous_release_needs_no_verification(start_cluster):
     cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
+    # A table from before the end of that release's own pass looks like an inherited one.
+    wait_until_verified(cluster)
     create_lengthened_tables(cluster, "30 days", 10)
     upgrade_nodes(cluster, [0])
     wait_until_verified(cluster)
