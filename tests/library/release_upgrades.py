@@ -55,11 +55,19 @@ def upgrade_with_full_stop(cluster):
     wait_for_latest_version(cluster)
 
 
-def wait_until_verified(cluster, node=0):
-    """Waits until the running process of `node` has seen every inherited table verified."""
+def wait_for_log_message(cluster, node, message):
+    """Waits until the running process of `node` has logged `message`."""
 
-    def is_verified():
+    def is_logged():
         log_text = get_log_path(cluster, node).read_text()
-        return "no table is left" in log_text.rpartition("starting: version=")[2]
+        return message in log_text.rpartition("starting: version=")[2]
 
-    assert poll_until(is_verified, 120)
+    assert poll_until(is_logged, 120)
+
+
+def wait_until_verified(cluster, node=0):
+    wait_for_log_message(cluster, node, "no table is left to verify")
+
+
+def wait_until_converted(cluster, node=0):
+    wait_for_log_message(cluster, node, "no definition is left to convert")

@@ -84,11 +84,14 @@ bool Relation::has_provisional_index(Oid index_oid) const {
          index->name == Index::make_provisional_name(index_oid);
 }
 
-bool Relation::reads_column(Oid relation_oid, ColumnIndex column) const {
-  return std::ranges::any_of(view_dependencies, [&](const ViewDependency& dependency) {
-    return dependency.relation_oid == relation_oid &&
-           std::ranges::count(dependency.read_columns, column) != 0;
-  });
+RecordShape Relation::make_row_shape() const {
+  auto shape = std::make_shared<std::vector<RecordField>>();
+  for (const Column& column : columns) {
+    if (column.is_visible()) {
+      shape->push_back({column.name, column.type});
+    }
+  }
+  return shape;
 }
 
 std::string_view Relation::get_kind_name() const {

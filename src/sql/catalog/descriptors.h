@@ -1,7 +1,7 @@
 #pragma once
 
 // The definitions of schema objects, as the replicated key space stores them. See
-// docs/formats/rows.md. Expressions and views are SQL text.
+// docs/formats/rows.md.
 
 #include <cstddef>
 #include <cstdint>
@@ -16,6 +16,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "common/identifiers.h"
+#include "common/tagged_fields.h"
 #include "common/time.h"
 #include "sql/types/evaluation_context.h"
 #include "sql/types/key_encoding.h"
@@ -77,6 +78,17 @@ struct AccessControl {
   void serialize(auto& archive) { archive(owner, grants); }
 };
 
+// An expression or a query, which sql/definitions/stored_definition.h reads and writes.
+struct StoredDefinition {
+  std::string bytes;
+
+  [[nodiscard]] bool empty() const { return bytes.empty(); }
+  // As cluster version 3 stores it. An encoded tree starts with a zero byte.
+  [[nodiscard]] bool is_text() const { return !empty() && bytes[0] != '\0'; }
+  friend bool operator==(const StoredDefinition&, const StoredDefinition&) = default;
+  void serialize(auto& archive) { archive(bytes); }
+};
+
 enum class ColumnGeneration : std::uint8_t {
   none,
   identity_always,      // default_expression calls nextval
@@ -93,8 +105,8 @@ struct Column {
   // The bigint key of a table without a primary key. RowWriter assigns it.
   bool is_row_id = false;
   ColumnGeneration generation = ColumnGeneration::none;
-  // Empty means NULL. Needs an assignment cast to `type`.
-  std::string default_expression;
+  // Empty means NULL.
+  StoredDefinition default_expression;
   // The stored value (storage_encoding.h) in rows that were written before the column was added.
   // Nullopt means NULL.
   std::optional<std::string> missing_value;
@@ -115,7 +127,7 @@ struct Column {
 struct IndexKey {
   // Nullopt for an expression.
   std::optional<ColumnIndex> column;
-  std::string expression;
+  StoredDefinition expression;
   Type type;
   KeyOrder order;
 
@@ -132,7 +144,7 @@ struct Index {
   StorageId next_storage_id;
   std::vector<IndexKey> keys;
   // Empty unless the index is partial.
-  std::string predicate;
+  StoredDefinition predicate;
   bool is_unique = false;
   bool has_distinct_nulls = true;
   // False during an online build: writes maintain the index, but queries must not use it.
@@ -164,7 +176,7 @@ struct Constraint {
   std::vector<ColumnIndex> columns;
   // The index that enforces a primary or unique key, or the referenced unique index.
   Oid index_oid = 0;
-  std::string check_expression;
+  StoredDefinition check_expression;
   Oid referenced_table_oid = 0;
   std::vector<ColumnIndex> referenced_columns;
   ReferentialAction update_action = ReferentialAction::no_action;
@@ -212,7 +224,7 @@ struct ColumnRewrite {
   ColumnIndex position = 0;
   Column column;
   // The new value, from the current columns. It calls built-in functions only.
-  std::string expression;
+  StoredDefinition expression;
   // Every writer evaluates `expression` with these settings of the statement.
   std::string time_zone_name;
   WallTime statement_time;
@@ -280,15 +292,18 @@ struct Relation {
   std::optional<ColumnRewrite> column_rewrite;
   // Only with a column_rewrite that changes no value.
   std::optional<PendingExpiry> pending_expiry;
+  // Only with a column_rewrite: by OID, the CHECK constraints as they read the retyped column.
+  std::map<Oid, StoredDefinition> rewritten_checks;
   // The last one that succeeded. Its statement learns the outcome from this.
   Oid completed_rewrite_oid = 0;
   // Options of WITH (...), as pg_class.reloptions shows them.
   std::map<std::string, std::string> options;
 
-  // Views only. A SELECT whose relation names are schema-qualified. Its first columns.size()
-  // result columns are the view's. It runs with the owner's privileges.
-  std::string view_query;
-  std::vector<ViewDependency> view_dependencies;
+  // Views only. Its first columns.size() result columns are the view's. It runs with the owner's
+  // privileges.
+  StoredDefinition view_query;
+  // Only while view_query is text.
+  std::vector<ViewDependency> view_text_dependencies;
 
   std::optional<SequenceOptions> sequence;
   // Virtual tables and sequences only. Not stored.
@@ -311,8 +326,8 @@ struct Relation {
   // itself while it is being reclustered by a complete primary key.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
   [[nodiscard]] bool has_provisional_index(Oid index_oid) const;
-  // Whether this view reads the column of another relation.
-  [[nodiscard]] bool reads_column(Oid relation_oid, ColumnIndex column) const;
+  // The visible columns, as the fields of a whole row.
+  [[nodiscard]] RecordShape make_row_shape() const;
   // "table", "view" or "sequence", for messages.
   [[nodiscard]] std::string_view get_kind_name() const;
   [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }
@@ -320,9 +335,10 @@ struct Relation {
   void serialize(auto& archive) {
     archive(oid, schema_oid, name, kind, access, columns, comment, indexes, constraints,
             referencing_table_oids, expiry, column_rewrite, completed_rewrite_oid, options,
-            view_query, view_dependencies, sequence);
-    if (archive.has_trailing_fields(pending_expiry.has_value())) {
+            view_query, view_text_dependencies, sequence);
+    if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty())) {
       archive(pending_expiry);
+      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks));
     }
   }
 };

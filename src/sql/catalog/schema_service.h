@@ -19,7 +19,6 @@ class FunctionRegistry;
 class NodeMemory;
 class SequenceAllocator;
 class StatisticsService;
-struct StoredExpressionBinder;
 
 // The schema state that a node's sessions share. Thread-safe. NodeSchemaService implements it.
 class SchemaService {
@@ -37,7 +36,6 @@ class SchemaService {
   [[nodiscard]] virtual ChangeSupervisor& get_change_supervisor() = 0;
   [[nodiscard]] virtual NodeMemory* find_memory() = 0;
   [[nodiscard]] virtual StatisticsService& get_statistics_service() = 0;
-  [[nodiscard]] virtual const StoredExpressionBinder& get_expression_binder() const = 0;
   // The functions that need no client session.
   [[nodiscard]] virtual const FunctionRegistry& get_standalone_functions() const = 0;
 };

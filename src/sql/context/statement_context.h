@@ -28,10 +28,6 @@ struct QueryMemoryPool {
   std::atomic<std::size_t> used_byte_count = 0;
 };
 
-// For each literal whose value depends on the session, by its location and text: an expression
-// that has the same value in every session.
-using ResolvedLiterals = std::map<std::pair<int, std::string>, std::string>;
-
 // What planning and running a statement use. The session owns everything that it points to, keeps
 // one context per connection, and updates it before each statement. Not thread-safe.
 struct StatementContext {
@@ -71,8 +67,6 @@ struct StatementContext {
   QueryMemoryPool* memory_pool = nullptr;
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
   std::string_view temporary_directory;
-  // Set during a schema change. The binder then evaluates such literals once and records them.
-  ResolvedLiterals* resolved_literals = nullptr;
 
   // Call once per row in every loop; `step_count` is the work done, in rows read sequentially. May
   // suspend the fiber or throw.

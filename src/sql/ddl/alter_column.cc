@@ -2,25 +2,21 @@
 
 #include <algorithm>
 
-#include "sql/ddl/dependent_definitions.h"
+#include "sql/analysis/tree_codec.h"
+#include "sql/analysis/type_names.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/definition_text.h"
-#include "sql/planner/standalone_expression.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/table/column_defaults.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
-
-Oid get_identity_sequence_oid(const Relation& table, ColumnIndex column) {
-  return list_mentioned_relations(table.columns[column].default_expression).at(0);
-}
 
 [[noreturn]] void throw_column_error(SqlState sqlstate, const Relation& table, ColumnIndex column,
                                      std::string_view condition) {
@@ -34,11 +30,13 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
   const Column& column = table.columns[index];
   Value value;
   if (!column.default_expression.empty()) {
-    const StandaloneExpression expression = bind_standalone_expression(
-        column.default_expression, ddl.context, {.table = &table, .target_type = column.type});
+    const ResolvedPtr definition =
+        load_expression(column.default_expression, table, column.type, ddl.context);
+    const StandaloneExpression expression =
+        lower_standalone_expression(*definition, &table, ddl.context);
     if (expression.volatility == Volatility::volatile_call ||
         !expression.column_positions.empty()) {
-      if (try_rewrite_column_online(ddl, old_table, index, column, column.default_expression)) {
+      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
         return;
       }
       const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
@@ -74,14 +72,11 @@ bool preserves_stored_values(Type source, Type target) {
   return source == target || (source.is(target) && target.typmod < 0);
 }
 
-StandaloneExpression bind_conversion(DdlContext& ddl, const Relation& table, ColumnIndex index,
-                                     Type type, const Node* using_expression) {
-  const ExpressionOptions options{.table = &table,
-                                  .target_type = type,
-                                  .clause_name = "transform expressions",
-                                  .source_text = ddl.source_text};
+ResolvedPtr analyze_conversion(DdlContext& ddl, const Relation& table, ColumnIndex index, Type type,
+                               const Node* using_expression) {
+  const ExpressionSite site{&table, type, "transform expressions"};
   if (is_present(using_expression)) {
-    return bind_standalone_expression(*using_expression, ddl.context, options);
+    return analyze_definition(ddl, *using_expression, site);
   }
   const Column& column = table.columns[index];
   if (!find_cast(column.type, type, CastContext::assignment)) {
@@ -92,43 +87,81 @@ StandaloneExpression bind_conversion(DdlContext& ddl, const Relation& table, Col
         .with_hint(fmt::format("You might need to specify \"USING {}::{}\".",
                                quote_identifier(column.name), type_name));
   }
-  return bind_standalone_expression(quote_identifier(column.name), ddl.context, options);
+  return reanalyze_expression(*make_resolved_column(table_range, index, column.type), table, site,
+                              ddl.context);
 }
 
-// Binds the table's expressions again. Returns whether an index expression reads the column.
-bool rebind_expressions(DdlContext& ddl, Relation& table, ColumnIndex index) {
-  const auto bind_text = [&](const std::string& text, std::optional<Type> target_type) {
-    return bind_standalone_expression(text, ddl.context,
-                                      {.table = &table, .target_type = target_type});
+// Resolves the expressions that involve the retyped `columns` of `table` again. Returns whether an
+// index expression is among them.
+bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
+                       std::span<const ColumnIndex> columns) {
+  // Returns null if the definition stays as it is.
+  const auto adapt_definition = [&](StoredDefinition& definition, std::optional<Type> old_type,
+                                    std::optional<Type> type) -> ResolvedPtr {
+    const ResolvedPtr original =
+        definition.empty() ? nullptr
+                           : load_expression(definition, old_table, old_type, ddl.context);
+    if (original == nullptr ||
+        (type == old_type &&
+         !have_common_column(list_read_columns(*original, old_table), columns))) {
+      return nullptr;
+    }
+    ResolvedPtr adapted = reanalyze_expression(*original, old_table, {&table, type}, ddl.context);
+    definition = store_expression(*adapted, table, ddl.context);
+    return adapted;
   };
   bool is_indexed = false;
-  const auto bind_index_text = [&](const std::string& text) {
-    const StandaloneExpression bound = bind_text(text, std::nullopt);
-    if (bound.volatility > Volatility::setting_dependent) {
+  const auto adapt_index_definition = [&](StoredDefinition& definition, std::optional<Type> type) {
+    ResolvedPtr adapted = adapt_definition(definition, type, type);
+    if (adapted != nullptr && !is_immutable(*adapted, table, ddl.context)) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "functions in index expression must be marked IMMUTABLE");
     }
-    is_indexed |= std::ranges::count(bound.column_positions, index) != 0;
-    return bound.type;
+    is_indexed |= adapted != nullptr;
+    return adapted;
   };
-  if (const Column& column = table.columns[index]; !column.default_expression.empty()) {
-    bind_text(column.default_expression, column.type);
+  for (const ColumnIndex index : columns) {
+    Column& column = table.columns[index];
+    adapt_definition(column.default_expression, old_table.columns[index].type, column.type);
   }
-  for (const Constraint& constraint : table.constraints) {
-    if (constraint.kind == ConstraintKind::check) {
-      bind_text(constraint.check_expression, types::boolean);
-    }
+  for (Constraint& constraint : table.constraints) {
+    adapt_definition(constraint.check_expression, types::boolean, types::boolean);
   }
-  for (Index& table_index : table.indexes) {
-    for (IndexKey& key : table_index.keys) {
-      key.type = key.column ? table.columns[*key.column].type : bind_index_text(key.expression);
+  for (Index& index : table.indexes) {
+    for (IndexKey& key : index.keys) {
+      if (key.column) {
+        key.type = table.columns[*key.column].type;
+      } else if (const ResolvedPtr adapted = adapt_index_definition(key.expression, std::nullopt)) {
+        key.type = adapted->type;
+      }
       require_indexable_type(key.type, ddl.context);
     }
-    if (!table_index.predicate.empty()) {
-      bind_index_text(table_index.predicate);
-    }
+    adapt_index_definition(index.predicate, types::boolean);
   }
   return is_indexed;
+}
+
+// Until the rewrite is complete, rows are checked with both the old and the new type.
+bool try_retype_online(DdlContext& ddl, Relation table, const Relation& new_table,
+                       ColumnIndex index, const ResolvedExpression& conversion) {
+  const auto encode_new_meaning = [&](const StoredDefinition& definition) {
+    const LoadedDefinition loaded =
+        try_load_expression(definition, new_table, types::boolean, ddl.context);
+    return loaded.error ? std::string() : encode_canonical_tree(*loaded.expression);
+  };
+  for (const Constraint& constraint : table.constraints) {
+    const StoredDefinition& adapted = new_table.find_constraint(constraint.oid)->check_expression;
+    if (adapted == constraint.check_expression) {
+      continue;
+    }
+    if (!stores_definitions_as_text(ddl.context)) {
+      table.rewritten_checks.emplace(constraint.oid, adapted);
+    } else if (encode_new_meaning(constraint.check_expression) != encode_new_meaning(adapted)) {
+      // Release 0.3 needs one text for both types.
+      return false;
+    }
+  }
+  return try_rewrite_column_online(ddl, table, index, new_table.columns[index], conversion);
 }
 
 Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
@@ -147,12 +180,16 @@ Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
                               Type type) {
-  if (!list_reading_views(ddl, table.oid, index).empty()) {
-    throw_sql_error(SqlState::feature_not_supported,
-                    "cannot alter type of a column used by a view or rule");
-  }
-  for (const ColumnIndex other : list_all_columns(table)) {
-    if (is_generated_from(table, other, index, ddl.context)) {
+  for (const DefinitionSite& site :
+       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
+    // The statement may have dropped the dependent.
+    if (site.kind == DefinitionSite::Kind::view &&
+        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a view or rule");
+    }
+    if (site.kind == DefinitionSite::Kind::column &&
+        table.columns[site.element].generation == ColumnGeneration::stored) {
       throw_sql_error(SqlState::feature_not_supported,
                       "cannot alter type of a column used by a generated column");
     }
@@ -186,83 +223,94 @@ void recheck_foreign_keys(DdlContext& ddl, const Relation& table,
   }
 }
 
-}  // namespace
-
-void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command) {
+// Returns the constraints of the column.
+std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
+                                         const PgQuery__AlterTableCmd& command) {
   const PgQuery__ColumnDef& definition = *command.def->column_def;
   if (table.find_column(definition.colname)) {
     ddl.report_unless_skipped(command.missing_ok != 0, SqlState::duplicate_column,
                               fmt::format(R"(column "{}" of relation "{}" already exists)",
                                           definition.colname, table.name));
-    return;
+    return {};
   }
   ColumnIndex index = 0;
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     index = append_column(
         edited, {.name = definition.colname, .type = resolve_column_type(definition, ddl.context)});
   });
-  const std::vector<ConstraintClause> clauses =
-      define_columns(ddl, table.oid, NodeList(&command.def, 1));
+  std::vector<ConstraintClause> clauses = define_columns(ddl, table.oid, NodeList(&command.def, 1));
   ddl.allows_online_change &= clauses.empty();
   fill_new_column(ddl, table, index);
-  for (ConstraintClause clause : clauses) {
+  for (ConstraintClause& clause : clauses) {
     const bool is_always_null =
         ddl.catalog.get_relation(table.oid).columns[index].default_expression.empty();
     clause.holds_for_existing_rows =
         is_always_null && clause.syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN;
-    add_constraint(ddl, table.oid, clause);
+  }
+  return clauses;
+}
+
+}  // namespace
+
+void add_columns(DdlContext& ddl, Oid table_oid,
+                 std::span<const PgQuery__AlterTableCmd* const> commands) {
+  std::vector<ConstraintClause> clauses;
+  for (const PgQuery__AlterTableCmd* command : commands) {
+    ddl.check_limits();
+    std::ranges::move(add_column(ddl, ddl.catalog.get_relation(table_oid), *command),
+                      std::back_inserter(clauses));
+  }
+  for (const ConstraintClause& clause : clauses) {
+    ddl.check_limits();
+    add_constraint(ddl, table_oid, clause);
   }
 }
 
 void alter_column_types(DdlContext& ddl, const Relation& original_table,
                         std::span<const PgQuery__AlterTableCmd* const> commands) {
-  const Relation& unpinned_table = ddl.catalog.get_relation(original_table.oid);
-  std::vector<Column> new_columns = unpinned_table.columns;
+  const Relation& table = ddl.catalog.get_relation(original_table.oid);
+  Relation new_table = table;
   std::vector<ColumnIndex> indexes;
-  std::vector<StandaloneExpression> conversions;
+  ResolvedList conversions;
   bool needs_rewrite = false;
   for (const PgQuery__AlterTableCmd* command : commands) {
     const PgQuery__ColumnDef& definition = *command->def->column_def;
-    const ColumnIndex index = indexes.emplace_back(resolve_column(unpinned_table, command->name));
-    const Type old_type = unpinned_table.columns[index].type;
-    if (new_columns[index].type != old_type) {
+    const ColumnIndex index = indexes.emplace_back(resolve_column(table, command->name));
+    const Type old_type = table.columns[index].type;
+    if (new_table.columns[index].type != old_type) {
       throw_sql_error(SqlState::feature_not_supported, "cannot alter type of column \"{}\" twice",
                       command->name);
     }
-    const Type type = new_columns[index].type =
-        resolve_new_type(ddl, unpinned_table, index, definition);
+    const Type type = new_table.columns[index].type =
+        resolve_new_type(ddl, table, index, definition);
     conversions.push_back(
-        bind_conversion(ddl, original_table, index, type, definition.raw_default));
-    require_retypable_column(ddl, unpinned_table, index, type);
+        analyze_conversion(ddl, original_table, index, type, definition.raw_default));
+    require_retypable_column(ddl, table, index, type);
     needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
   }
-  const Relation& table = pin_expression_types(ddl, unpinned_table, new_columns);
-  Relation new_table = table;
   for (const ColumnIndex index : indexes) {
-    new_table.columns[index].type = new_columns[index].type;
-  }
-  for (const ColumnIndex index : indexes) {
-    const Column& column = new_table.columns[index];
-    if (column.is_identity()) {
-      alter_sequence_options(ddl, get_identity_sequence_oid(table, index), {}, column.type);
+    if (const Column& column = new_table.columns[index]; column.is_identity()) {
+      alter_sequence_options(ddl, get_identity_sequence_oid(column), {}, column.type);
+      ddl.allows_online_change = false;
     }
-    const bool is_in_index_expression = rebind_expressions(ddl, new_table, index);
-    needs_rewrite |= is_in_index_expression;
-    ddl.allows_online_change &= !is_in_index_expression && !column.is_identity();
+  }
+  if (adapt_expressions(ddl, table, new_table, indexes)) {
+    needs_rewrite = true;
+    ddl.allows_online_change = false;
   }
   // A statement that may run online has one command.
-  if (const Node* using_expression = commands[0]->def->column_def->raw_default;
-      needs_rewrite && ddl.allows_online_change &&
-      try_rewrite_column_online(ddl, table, indexes[0], new_table.columns[indexes[0]],
-                                is_present(using_expression)
-                                    ? make_stored_text(*using_expression, ddl.context)
-                                    : quote_identifier(commands[0]->name))) {
+  if (needs_rewrite && ddl.allows_online_change &&
+      try_retype_online(ddl, table, new_table, indexes[0], *conversions[0])) {
     return;
   }
   if (needs_rewrite) {
+    std::vector<StandaloneExpression> new_values;
+    for (const ResolvedPtr& conversion : conversions) {
+      new_values.push_back(lower_standalone_expression(*conversion, &original_table, ddl.context));
+    }
     const auto convert_row = [&](std::span<const Value> old_row, std::span<Value> new_row) {
       for (std::size_t number = 0; number < indexes.size(); ++number) {
-        new_row[indexes[number]] = conversions[number].evaluate(old_row, *ddl.context.evaluation);
+        new_row[indexes[number]] = new_values[number].evaluate(old_row, *ddl.context.evaluation);
       }
     };
     // The transaction still reads the original storage, even if a drop has replaced it.
@@ -284,7 +332,8 @@ void alter_column_default(DdlContext& ddl, const Relation& table,
   }
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     edited.columns[index].default_expression =
-        is_present(command.def) ? make_default_text(ddl, column, *command.def) : "";
+        is_present(command.def) ? make_default_definition(ddl, table, column, *command.def)
+                                : StoredDefinition();
   });
 }
 
@@ -336,7 +385,7 @@ void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__Alter
                        "is not an identity column");
   }
   const NodeList options = get_list_items(*command.def);
-  alter_sequence_options(ddl, get_identity_sequence_oid(table, index), options);
+  alter_sequence_options(ddl, get_identity_sequence_oid(table.columns[index]), options);
   for (const Node* option : options) {
     if (std::string_view(option->def_elem->defname) == "generated") {
       ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
@@ -359,10 +408,10 @@ void drop_generation(DdlContext& ddl, const Relation& table,
                     is_identity ? "an identity" : "a stored generated"));
     return;
   }
-  const Oid sequence_oid = is_identity ? get_identity_sequence_oid(table, index) : 0;
+  const Oid sequence_oid = is_identity ? get_identity_sequence_oid(table.columns[index]) : 0;
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     edited.columns[index].generation = ColumnGeneration::none;
-    edited.columns[index].default_expression.clear();
+    edited.columns[index].default_expression = {};
   });
   if (is_identity) {
     ObjectDropper(ddl, PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT).drop_relations({sequence_oid});

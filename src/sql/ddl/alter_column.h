@@ -6,7 +6,9 @@
 
 namespace quorate::sql {
 
-void add_column(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
+// Runs all ADD COLUMN `commands` of one statement, whose constraints may name any of the columns.
+void add_columns(DdlContext& ddl, Oid table_oid,
+                 std::span<const PgQuery__AlterTableCmd* const> commands);
 // Runs all TYPE `commands` of one statement, in one rewrite. Each converts the rows of
 // `original_table`, the descriptor from before the statement.
 void alter_column_types(DdlContext& ddl, const Relation& original_table,

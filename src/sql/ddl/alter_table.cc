@@ -107,8 +107,6 @@ void drop_named_column(DdlContext& ddl, const Relation& table, const Command& co
 
 void run_table_command(DdlContext& ddl, const Relation& table, const Command& command) {
   switch (command.subtype) {
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
-      return add_column(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
       return drop_named_column(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
@@ -179,6 +177,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   ddl.allows_online_change &= commands.size() == 1;
   std::vector<const Command*> option_commands;
   std::vector<const Command*> type_commands;
+  std::vector<const Command*> column_commands;
   for (const auto& [phase, command] : commands) {
     ddl.check_limits();
     const Relation& relation = ddl.catalog.get_relation(named->oid);
@@ -195,6 +194,11 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
         type_commands.push_back(command);
         if (type_commands.size() == commands.count(phase)) {
           alter_column_types(ddl, *named, type_commands);
+        }
+      } else if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
+        column_commands.push_back(command);
+        if (column_commands.size() == commands.count(phase)) {
+          add_columns(ddl, relation.oid, column_commands);
         }
       } else {
         run_table_command(ddl, relation, *command);

@@ -17,6 +17,7 @@ class CatalogEditor {
   explicit CatalogEditor(StatementContext& context);
 
   [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+  [[nodiscard]] StatementContext& get_context() const { return context_; }
   // As it was when the editor was created.
   [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
   [[nodiscard]] const std::set<Oid>& get_changed_oids() const { return changed_oids_; }

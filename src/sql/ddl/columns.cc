@@ -1,13 +1,11 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analysis/type_names.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/sequence_statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/definition_text.h"
-#include "sql/planner/standalone_expression.h"
-#include "sql/types/text.h"
-#include "sql/types/value_io.h"
+#include "sql/functions/registry.h"
 
 namespace quorate::sql {
 namespace {
@@ -23,25 +21,21 @@ std::optional<Type> find_serial_type(const PgQuery__TypeName& type_name) {
   return name == "bigserial" || name == "serial8" ? std::optional(types::int8) : std::nullopt;
 }
 
-std::string make_generation_text(DdlContext& ddl, const Relation& table, ColumnIndex column,
-                                 const Node& expression) {
-  const StandaloneExpression bound =
-      bind_standalone_expression(expression, ddl.context,
-                                 {.table = &table,
-                                  .target_type = table.columns[column].type,
-                                  .clause_name = "column generation expressions",
-                                  .source_text = ddl.source_text});
-  for (const ColumnIndex source : bound.column_positions) {
+StoredDefinition make_generation_definition(DdlContext& ddl, const Relation& table,
+                                            ColumnIndex column, const Node& expression) {
+  const ResolvedPtr value = analyze_definition(
+      ddl, expression, {&table, table.columns[column].type, "column generation expressions"});
+  for (const ColumnIndex source : list_read_columns(*value, table)) {
     if (table.columns[source].generation == ColumnGeneration::stored) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "cannot use generated column \"{}\" in column generation expression",
                       table.columns[source].name);
     }
   }
-  if (bound.volatility > Volatility::setting_dependent) {
+  if (!is_immutable(*value, table, ddl.context)) {
     throw_sql_error(SqlState::invalid_object_definition, "generation expression is not immutable");
   }
-  return make_stored_text(expression, ddl.context);
+  return store_expression(*value, table, ddl.context);
 }
 
 void apply_constraint_attribute(std::vector<ConstraintClause>& clauses, PgQuery__ConstrType type) {
@@ -86,7 +80,7 @@ std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
         break;
       case PG_QUERY__CONSTR_TYPE__CONSTR_DEFAULT:
         ++default_count;
-        column.default_expression = make_default_text(ddl, column, *syntax.raw_expr);
+        column.default_expression = make_default_definition(ddl, table, column, *syntax.raw_expr);
         break;
       case PG_QUERY__CONSTR_TYPE__CONSTR_IDENTITY:
         ++default_count;
@@ -97,7 +91,7 @@ std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
       case PG_QUERY__CONSTR_TYPE__CONSTR_GENERATED:
         ++default_count;
         column.generation = ColumnGeneration::stored;
-        column.default_expression = make_generation_text(ddl, table, index, *syntax.raw_expr);
+        column.default_expression = make_generation_definition(ddl, table, index, *syntax.raw_expr);
         break;
       case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_DEFERRABLE:
       case PG_QUERY__CONSTR_TYPE__CONSTR_ATTR_NOT_DEFERRABLE:
@@ -128,19 +122,9 @@ std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
 }  // namespace
 
 void require_default_collation(NodeList collation_name) {
-  const std::string_view name = collation_name.empty() ? "C" : get_string(*collation_name.back());
-  if (name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic") {
-    throw_unsupported(fmt::format("collation \"{}\"", name));
+  if (!collation_name.empty()) {
+    require_default_collation(get_string(*collation_name.back()));
   }
-}
-
-bool is_generated_from(const Relation& table, ColumnIndex column, ColumnIndex source,
-                       StatementContext& context) {
-  return table.columns[column].generation == ColumnGeneration::stored &&
-         std::ranges::count(bind_standalone_expression(table.columns[column].default_expression,
-                                                       context, {.table = &table})
-                                .column_positions,
-                            source) != 0;
 }
 
 Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementContext& context) {
@@ -182,7 +166,8 @@ ColumnIndex append_column(Relation& relation, Column column) {
   return static_cast<ColumnIndex>(relation.columns.size() - 1);
 }
 
-std::string make_default_text(DdlContext& ddl, const Column& column, const Node& expression) {
+StoredDefinition make_default_definition(DdlContext& ddl, const Relation& table,
+                                         const Column& column, const Node& expression) {
   visit_nodes(expression, [](const Node& node) {
     if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
       throw_sql_error(SqlState::feature_not_supported,
@@ -190,28 +175,13 @@ std::string make_default_text(DdlContext& ddl, const Column& column, const Node&
     }
     return node.node_case != PG_QUERY__NODE__NODE_SUB_LINK;
   });
-  std::ignore = bind_standalone_expression(expression, ddl.context,
-                                           {.target_type = column.type,
-                                            .clause_name = "DEFAULT expressions",
-                                            .source_text = ddl.source_text});
-  if (expression.node_case == PG_QUERY__NODE__NODE_A_CONST) {
-    if (expression.a_const->isnull != 0) {
-      return {};
-    }
-    // A literal such as 'now' is converted once, and is shown with its type.
-    if (expression.a_const->val_case == PG_QUERY__A__CONST__VAL_SVAL &&
-        !is_object_name_type(column.type)) {
-      EvaluationContext evaluation = *ddl.context.evaluation;
-      evaluation.settings = {.time_zone = evaluation.settings.time_zone};
-      const Type type = get_literal_input_type(column.type);
-      const std::string literal = quote_literal(format_value(
-          parse_text_value(expression.a_const->sval->sval, type, evaluation), type, evaluation));
-      return type.oid >= first_user_oid || type.is(types::bpchar) || is_array_type(type)
-                 ? literal
-                 : fmt::format("{}::{}", literal, format_type(type));
-    }
+  const ResolvedPtr value =
+      analyze_definition(ddl, expression, {nullptr, column.type, "DEFAULT expressions"});
+  if ((value->is_constant() && value->value.is_null()) ||
+      (expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull != 0)) {
+    return {};
   }
-  return make_stored_text(expression, ddl.context);
+  return store_expression(*value, table, ddl.context);
 }
 
 ColumnGeneration get_identity_generation(char generated_when) {
@@ -223,11 +193,14 @@ void attach_sequence(DdlContext& ddl, Oid table_oid, ColumnIndex column,
                      ColumnGeneration generation, NodeList sequence_options) {
   const Oid sequence_oid =
       create_column_sequence(ddl, ddl.catalog.get_relation(table_oid), column, sequence_options);
+  const ResolvedPtr next_value = make_resolved_call(
+      ResolvedKind::function_call,
+      {ddl.context.functions->resolve_function("nextval", {&types::regclass, 1})},
+      {make_resolved_constant(Value::from_integer(sequence_oid), types::regclass)});
   ddl.editor.edit_relation(table_oid, [&](Relation& table) {
     table.columns[column].is_not_null = true;
     table.columns[column].generation = generation;
-    table.columns[column].default_expression =
-        fmt::format("nextval({})", format_stored_regclass(sequence_oid));
+    table.columns[column].default_expression = store_expression(*next_value, table, ddl.context);
   });
 }
 

@@ -1,10 +1,9 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/online_change.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/standalone_expression.h"
 
 namespace quorate::sql {
 namespace {
@@ -121,20 +120,18 @@ void add_key_constraint(DdlContext& ddl, const Relation& table, const Constraint
 
 void add_check_constraint(DdlContext& ddl, const Relation& table,
                           const PgQuery__Constraint& syntax) {
-  const StandaloneExpression bound = bind_standalone_expression(*syntax.raw_expr, ddl.context,
-                                                                {.table = &table,
-                                                                 .target_type = types::boolean,
-                                                                 .clause_name = "check constraints",
-                                                                 .source_text = ddl.source_text});
+  const ResolvedPtr condition =
+      analyze_definition(ddl, *syntax.raw_expr, {&table, types::boolean, "check constraints"});
+  const std::vector<ColumnIndex> columns = list_read_columns(*condition, table);
   std::vector<std::string> column_names;
-  if (bound.column_positions.size() == 1) {
-    column_names.push_back(table.columns[bound.column_positions[0]].name);
+  if (columns.size() == 1) {
+    column_names.push_back(table.columns[columns[0]].name);
   }
   add_checked_constraint(ddl, table.oid,
                          {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
                           .kind = ConstraintKind::check,
-                          .columns = bound.column_positions,
-                          .check_expression = make_stored_text(*syntax.raw_expr, ddl.context)},
+                          .columns = columns,
+                          .check_expression = store_expression(*condition, table, ddl.context)},
                          syntax.skip_validation != 0);
 }
 

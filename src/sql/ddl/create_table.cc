@@ -1,11 +1,11 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/executor/execution.h"
-#include "sql/planner/definition_text.h"
 #include "sql/table/sequences.h"
 #include "sql/table/write_plan.h"
 #include "transaction/statement_frame.h"
@@ -34,6 +34,10 @@ class TableCreator {
       } else if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
         copy_columns(*element->table_like_clause);
       }
+    }
+    for (const auto& [source, column] : copied_defaults_) {
+      map_expression(*source, table_.columns[column].default_expression,
+                     table_.columns[column].type);
     }
     ddl_.editor.put_descriptor(table_);
     clauses_ = define_columns(ddl_, table_.oid, elements);
@@ -72,10 +76,22 @@ class TableCreator {
     return resolve_column(table_, source.columns[column].name);
   }
 
+  // Makes a copied definition read the new table's columns.
+  void map_expression(const Relation& source, StoredDefinition& definition,
+                      std::optional<Type> type) const {
+    if (!definition.empty()) {
+      StatementContext& context = ddl_.context;
+      const ResolvedPtr original = load_expression(definition, source, type, context);
+      definition = store_expression(
+          *reanalyze_expression(*original, source, {&table_, type}, context), table_, context);
+    }
+  }
+
   [[nodiscard]] Constraint copy_constraint(const Relation& source, Constraint constraint) const {
     for (ColumnIndex& column : constraint.columns) {
       column = map_column(source, column);
     }
+    map_expression(source, constraint.check_expression, types::boolean);
     constraint.comment.clear();
     return constraint;
   }
@@ -121,6 +137,7 @@ class TableCreator {
           (like.options & (is_generated ? like_generated : like_defaults)) != 0) {
         column.generation = original.generation;
         column.default_expression = original.default_expression;
+        copied_defaults_.emplace_back(&source, table_.columns.size());
       }
       if ((like.options & like_comments) != 0) {
         column.comment = original.comment;
@@ -146,6 +163,7 @@ class TableCreator {
         std::vector<std::string> names;
         for (IndexKey& key : index.keys) {
           names.push_back(key.column ? source->columns[*key.column].name : "expr");
+          map_expression(*source, key.expression, std::nullopt);
           key.column = key.column ? std::optional(map_column(*source, *key.column)) : std::nullopt;
         }
         index.name = is_primary ? ddl_.choose_name(table_, {}, "pkey")
@@ -154,6 +172,7 @@ class TableCreator {
           index.comment.clear();
         }
         index.next_storage_id = {};
+        map_expression(*source, index.predicate, types::boolean);
         std::optional<Constraint> constraint;
         if (original != nullptr) {
           constraint = copy_constraint(*source, *original);
@@ -201,6 +220,8 @@ class TableCreator {
   Relation table_;
   std::vector<ConstraintClause> clauses_;
   std::vector<LikeSource> like_sources_;
+  // A generation expression can read later columns, so it is mapped once the table has them all.
+  std::vector<std::pair<const Relation*, std::size_t>> copied_defaults_;
 };
 
 void require_no_commit_action(PgQuery__OnCommitAction action) {

@@ -8,6 +8,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/online_change.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -129,8 +130,9 @@ DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& clien
       allows_online_change(is_only_statement && !context.transaction->has_writes()),
       client_(client) {
   require_assumed_role(context);
-  context.resolved_literals = &resolved_literals_;
 }
+
+DdlContext::~DdlContext() = default;
 
 void DdlContext::check_limits() {
   context.check_interrupts();
@@ -300,13 +302,11 @@ std::vector<const Relation*> DdlContext::list_user_relations() const {
   return relations;
 }
 
-std::vector<const Relation*> DdlContext::list_dependent_views(Oid relation_oid) const {
-  std::vector<const Relation*> views = list_user_relations();
-  std::erase_if(views, [&](const Relation* view) {
-    return std::ranges::count(view->view_dependencies, relation_oid,
-                              &ViewDependency::relation_oid) == 0;
-  });
-  return views;
+const DependencyGraph& DdlContext::get_dependency_graph() {
+  if (dependency_graph_ == nullptr) {
+    dependency_graph_ = std::make_unique<DependencyGraph>(editor.get_old_catalog(), context);
+  }
+  return *dependency_graph_;
 }
 
 std::vector<const Relation*> DdlContext::list_owned_sequences(

@@ -12,6 +12,8 @@
 
 namespace quorate::sql {
 
+class DependencyGraph;
+
 // Both throw 0A000 for a name in another database.
 [[nodiscard]] QualifiedName get_name(const PgQuery__RangeVar& range);
 [[nodiscard]] QualifiedName get_name(NodeList name_parts);
@@ -41,7 +43,7 @@ class DdlContext {
              std::string_view statement_source_text, bool is_only_statement);
   DdlContext(const DdlContext&) = delete;
   DdlContext& operator=(const DdlContext&) = delete;
-  ~DdlContext() { context.resolved_literals = nullptr; }
+  ~DdlContext();
 
   StatementContext& context;
   CatalogEditor editor;
@@ -84,14 +86,15 @@ class DdlContext {
                                         std::string_view suffix) const;
 
   [[nodiscard]] std::vector<const Relation*> list_user_relations() const;
-  [[nodiscard]] std::vector<const Relation*> list_dependent_views(Oid relation_oid) const;
+  // As of the start of the statement.
+  [[nodiscard]] const DependencyGraph& get_dependency_graph();
   // Of one column, or of the whole table.
   [[nodiscard]] std::vector<const Relation*> list_owned_sequences(
       Oid table_oid, std::optional<ColumnIndex> column = std::nullopt) const;
 
  private:
   UtilityClient& client_;
-  ResolvedLiterals resolved_literals_;
+  std::unique_ptr<DependencyGraph> dependency_graph_;
 };
 
 }  // namespace quorate::sql

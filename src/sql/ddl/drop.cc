@@ -7,8 +7,8 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/bound_definition.h"
-#include "sql/table/index_entry.h"
+#include "sql/definitions/dependency_graph.h"
+#include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 namespace {
@@ -106,19 +106,16 @@ void ObjectDropper::drop_relations(const std::set<Oid>& relation_oids) {
   drop_dependent_definitions();
 }
 
-const ObjectDropper::Dependents& ObjectDropper::get_dependents(Oid relation_oid) {
-  if (!dependents_) {
-    dependents_.emplace();
+const std::vector<Oid>& ObjectDropper::get_owned_sequence_oids(Oid table_oid) {
+  if (!owned_sequence_oids_) {
+    owned_sequence_oids_.emplace();
     for (const Relation* relation : ddl_.list_user_relations()) {
-      for (const ViewDependency& dependency : relation->view_dependencies) {
-        (*dependents_)[dependency.relation_oid].view_oids.push_back(relation->oid);
-      }
       if (relation->sequence) {
-        (*dependents_)[relation->sequence->owning_table_oid].sequence_oids.push_back(relation->oid);
+        (*owned_sequence_oids_)[relation->sequence->owning_table_oid].push_back(relation->oid);
       }
     }
   }
-  return (*dependents_)[relation_oid];
+  return (*owned_sequence_oids_)[table_oid];
 }
 
 void ObjectDropper::drop_relation(Oid relation_oid) {
@@ -131,15 +128,17 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
     if (relation == nullptr) {
       continue;
     }
-    const Dependents& dependents = get_dependents(relation->oid);
-    for (const Oid view_oid : dependents.view_oids) {
-      if (target_oids_.insert(view_oid).second) {
+    for (const DefinitionSite& site :
+         ddl_.get_dependency_graph().find_dependents({relation->oid})) {
+      if (site.kind == DefinitionSite::Kind::view &&
+          ddl_.catalog.find_relation(site.relation_oid) != nullptr &&
+          target_oids_.insert(site.relation_oid).second) {
         require_cascade(describe_relation(*relation),
-                        describe_relation(ddl_.catalog.get_relation(view_oid)));
-        oids.push_back(view_oid);
+                        describe_relation(ddl_.catalog.get_relation(site.relation_oid)));
+        oids.push_back(site.relation_oid);
       }
     }
-    oids.insert(oids.end(), dependents.sequence_oids.begin(), dependents.sequence_oids.end());
+    std::ranges::copy(get_owned_sequence_oids(relation->oid), std::back_inserter(oids));
     remove_relation(relation->oid);
   }
 }
@@ -148,10 +147,10 @@ void ObjectDropper::remove_relation(Oid relation_oid) {
   const Relation* relation = &ddl_.catalog.get_relation(relation_oid);
   ddl_.get_client().require_unused_relation(*relation, "DROP TABLE");
   const std::string description = describe_relation(*relation);
-  record_dropped_object(relation_oid, relation->name, description);
+  dropped_descriptions_.emplace(relation_oid, description);
   for (const Index& index : relation->indexes) {
     if (index.oid != 0) {
-      record_dropped_object(index.oid, index.name, description);
+      dropped_descriptions_.emplace(index.oid, description);
     }
   }
   if (relation->column_rewrite) {
@@ -168,43 +167,20 @@ void ObjectDropper::remove_relation(Oid relation_oid) {
   ddl_.editor.remove_descriptor(relation_oid);
 }
 
-void ObjectDropper::record_dropped_object(Oid oid, std::string_view name,
-                                          std::string_view description) {
-  dropped_descriptions_.emplace(oid, description);
-  dropped_names_.add_name(name);
-  dropped_names_.add_name(std::to_string(oid));
-}
-
 void ObjectDropper::drop_dependent_definitions() {
-  const Catalog& old_catalog = ddl_.editor.get_old_catalog();
   while (!dropped_descriptions_.empty()) {
-    const std::map<Oid, std::string> descriptions = std::exchange(dropped_descriptions_, {});
-    const NameFilter names = std::exchange(dropped_names_, {});
-    for (const Relation* relation : ddl_.list_user_relations()) {
+    for (const auto& [oid, description] : std::exchange(dropped_descriptions_, {})) {
       ddl_.context.check_interrupts();
-      const Relation* old_relation = old_catalog.find_relation(relation->oid);
-      visit_definitions(*relation, [&](const std::string& text, const DefinitionSite& site) {
-        if (old_relation == nullptr || !names.matches_text(text)) {
-          return;
-        }
-        std::set<Oid> required_oids;
-        {
-          const ScopedAssignment selected_catalog(ddl_.context.catalog, &old_catalog);
-          required_oids = list_required_oids({old_relation, text, site.target_type}, ddl_.context);
-        }
-        for (const Oid oid : required_oids) {
-          if (const auto dropped = descriptions.find(oid); dropped != descriptions.end()) {
-            drop_definition(relation->oid, site, dropped->second);
-          }
-        }
-      });
+      for (const DefinitionSite& site : ddl_.get_dependency_graph().find_dependents({oid})) {
+        drop_definition(site, description);
+      }
     }
   }
 }
 
 // Does nothing if an earlier cascade has dropped the definition.
-void ObjectDropper::drop_definition(Oid relation_oid, const DefinitionSite& site,
-                                    std::string_view description) {
+void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view description) {
+  const Oid relation_oid = site.relation_oid;
   const Relation* relation = ddl_.catalog.find_relation(relation_oid);
   if (relation == nullptr) {
     return;
@@ -241,7 +217,7 @@ void ObjectDropper::drop_definition(Oid relation_oid, const DefinitionSite& site
   } else if (!relation->columns[column].default_expression.empty()) {
     require_cascade(description, "default value for " + describe_column(*relation, column));
     ddl_.editor.edit_relation(
-        relation_oid, [&](Relation& edited) { edited.columns[column].default_expression.clear(); });
+        relation_oid, [&](Relation& edited) { edited.columns[column].default_expression = {}; });
   }
 }
 
@@ -267,11 +243,7 @@ void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
   const std::string& name = ddl_.catalog.get_relation(table_oid).find_index(index_oid)->name;
   drop_incoming_foreign_keys(table_oid, index_oid, "index " + name);
   const Relation& table = ddl_.catalog.get_relation(table_oid);
-  record_dropped_object(index_oid, name, "index " + name);
-  if (table.find_constraint_of_index(index_oid) != nullptr) {
-    // A view that groups by a primary key names only the table.
-    dropped_names_.add_name(table.name);
-  }
+  dropped_descriptions_.emplace(index_oid, "index " + name);
   Relation new_table = table;
   erase_index(new_table, index_oid);
   if (table.get_clustered_index().oid == index_oid) {
@@ -309,16 +281,14 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   if (table.expiry && table.expiry->column == column) {
     throw_required_by(description, "option ttl_column of table " + table.name);
   }
-  for (const Relation* view : list_reading_views(ddl_, table_oid, column)) {
-    if (ddl_.catalog.find_relation(view->oid) != nullptr) {
-      require_cascade(description, describe_relation(*view));
-      drop_relation(view->oid);
-    }
-  }
-  for (const ColumnIndex other : list_all_columns(table)) {
-    if (other != column && is_generated_from(table, other, column, ddl_.context)) {
-      require_cascade(description, describe_column(table, other));
-      remove_column(table_oid, other);
+  std::set<Oid> index_oids;
+  for (const DefinitionSite& site :
+       ddl_.get_dependency_graph().find_dependents({table_oid, column})) {
+    if (site.kind == DefinitionSite::Kind::index) {
+      index_oids.insert(site.element);
+    } else if (site.kind == DefinitionSite::Kind::view ||
+               site.kind == DefinitionSite::Kind::column) {
+      drop_definition(site, description);
     }
   }
   for (const Constraint& constraint : table.constraints) {
@@ -328,8 +298,8 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   }
   for (const Index& index : table.indexes) {
     if (ddl_.catalog.find_table_of_index(index.oid) != nullptr &&
-        std::ranges::count(IndexEntryEncoder(table, index, ddl_.context).get_columns(), column) !=
-            0) {
+        (index_oids.contains(index.oid) ||
+         std::ranges::count(index.keys, column, &IndexKey::column) != 0)) {
       drop_index(table_oid, index.oid);
     }
   }
@@ -360,7 +330,7 @@ void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
     }
   }
   ddl_.editor.remove_descriptor(enumeration.oid);
-  record_dropped_object(enumeration.oid, enumeration.name, description);
+  dropped_descriptions_.emplace(enumeration.oid, description);
 }
 
 void ObjectDropper::drop_schema(const Schema& schema) {
@@ -382,7 +352,7 @@ void ObjectDropper::drop_schema(const Schema& schema) {
   }
   drop_default_privileges(ddl_, schema.oid);
   ddl_.editor.remove_descriptor(schema.oid);
-  record_dropped_object(schema.oid, schema.name, description);
+  dropped_descriptions_.emplace(schema.oid, description);
 }
 
 void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/ddl/ddl_context.h"
-#include "sql/ddl/dependent_definitions.h"
+#include "sql/definitions/definition_site.h"
 
 namespace quorate::sql {
 
@@ -33,20 +33,14 @@ class ObjectDropper {
   void drop_schema(const Schema& schema);
 
  private:
-  struct Dependents {
-    std::vector<Oid> view_oids;
-    std::vector<Oid> sequence_oids;
-  };
-
-  [[nodiscard]] const Dependents& get_dependents(Oid relation_oid);
+  [[nodiscard]] const std::vector<Oid>& get_owned_sequence_oids(Oid table_oid);
   void drop_relation(Oid relation_oid);
   void remove_relation(Oid relation_oid);
   void remove_constraint(Oid table_oid, Oid constraint_oid);
   void remove_column(Oid table_oid, ColumnIndex column);
-  void record_dropped_object(Oid oid, std::string_view name, std::string_view description);
-  // Drops the views and expressions that require a recorded object.
+  // Drops the views and expressions that require an object of dropped_descriptions_.
   void drop_dependent_definitions();
-  void drop_definition(Oid relation_oid, const DefinitionSite& site, std::string_view description);
+  void drop_definition(const DefinitionSite& site, std::string_view description);
   // Of one index, or of the whole table if `index_oid` is 0.
   void drop_incoming_foreign_keys(Oid table_oid, Oid index_oid, std::string_view description);
   void require_cascade(std::string_view dropped, std::string_view dependent);
@@ -56,9 +50,8 @@ class ObjectDropper {
   // The relations that the statement names or is in the middle of dropping.
   std::set<Oid> target_oids_;
   std::map<Oid, std::string> dropped_descriptions_;
-  NameFilter dropped_names_;
   // By relation, as of the first one that was dropped.
-  std::optional<std::map<Oid, Dependents>> dependents_;
+  std::optional<std::map<Oid, std::vector<Oid>>> owned_sequence_oids_;
 };
 
 }  // namespace quorate::sql

@@ -5,8 +5,8 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/statements.h"
 #include "sql/expression/expression.h"
+#include "sql/expression/stored_expression.h"
 #include "sql/parser/tokens.h"
-#include "sql/planner/standalone_expression.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {

@@ -1,28 +1,24 @@
 #include <algorithm>
 
+#include "sql/analysis/column_names.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
 #include "sql/ddl/statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/standalone_expression.h"
 
 namespace quorate::sql {
 namespace {
 
-StandaloneExpression bind_immutable(DdlContext& ddl, const Relation& table, const Node& expression,
-                                    std::optional<Type> target_type, std::string_view clause_name) {
-  StandaloneExpression bound = bind_standalone_expression(expression, ddl.context,
-                                                          {.table = &table,
-                                                           .target_type = target_type,
-                                                           .clause_name = clause_name,
-                                                           .source_text = ddl.source_text});
-  if (bound.volatility > Volatility::setting_dependent) {
+ResolvedPtr analyze_immutable(DdlContext& ddl, const Relation& table, const Node& expression,
+                              std::optional<Type> target_type, std::string_view clause_name) {
+  ResolvedPtr resolved = analyze_definition(ddl, expression, {&table, target_type, clause_name});
+  if (!is_immutable(*resolved, table, ddl.context)) {
     throw_sql_error(SqlState::invalid_object_definition, "functions in {} must be marked IMMUTABLE",
                     clause_name.substr(0, clause_name.size() - 1));
   }
-  return bound;
+  return resolved;
 }
 
 IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element) {
@@ -36,15 +32,14 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
   }
   IndexKey key;
   if (is_present(element.expr)) {
-    const StandaloneExpression bound =
-        bind_immutable(ddl, table, *element.expr, std::nullopt, "index expressions");
-    require_indexable_type(bound.type, ddl.context);
-    key.type = bound.type;
-    if (element.expr->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-        bound.column_positions.size() == 1) {
-      key.column = bound.column_positions[0];
+    const ResolvedPtr value =
+        analyze_immutable(ddl, table, *element.expr, std::nullopt, "index expressions");
+    require_indexable_type(value->type, ddl.context);
+    key.type = value->type;
+    if (value->kind == ResolvedKind::column) {
+      key.column = value->index;
     } else {
-      key.expression = make_stored_text(*element.expr, ddl.context);
+      key.expression = store_expression(*value, table, ddl.context);
     }
   } else {
     const std::optional<ColumnIndex> column = table.find_column(element.name);
@@ -143,8 +138,9 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
     index.keys.push_back(make_index_key(ddl, table, *element->index_elem));
   }
   if (is_present(statement.where_clause)) {
-    bind_immutable(ddl, table, *statement.where_clause, types::boolean, "index predicates");
-    index.predicate = make_stored_text(*statement.where_clause, ddl.context);
+    index.predicate = store_expression(
+        *analyze_immutable(ddl, table, *statement.where_clause, types::boolean, "index predicates"),
+        table, ddl.context);
   }
   if (ddl.skip_existing_class(table.schema_oid, index.name, statement.if_not_exists != 0)) {
     return;

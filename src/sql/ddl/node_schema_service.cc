@@ -4,7 +4,6 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/ddl/change_workers.h"
-#include "sql/planner/standalone_expression.h"
 #include "sql/statistics/statistics_service.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/virtual_table.h"
@@ -49,10 +48,6 @@ std::vector<std::string> NodeSchemaService::check_all_indexes(
     }
   }
   return problems;
-}
-
-const StoredExpressionBinder& NodeSchemaService::get_expression_binder() const {
-  return get_stored_expression_binder();
 }
 
 const FunctionRegistry& NodeSchemaService::get_standalone_functions() const {

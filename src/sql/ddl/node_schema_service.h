@@ -42,7 +42,6 @@ class NodeSchemaService final : public SchemaService {
   [[nodiscard]] StatisticsService& get_statistics_service() override {
     return *statistics_service_;
   }
-  [[nodiscard]] const StoredExpressionBinder& get_expression_binder() const override;
   [[nodiscard]] const FunctionRegistry& get_standalone_functions() const override;
 
  private:

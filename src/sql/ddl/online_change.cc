@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/change_supervisor.h"
@@ -12,8 +13,8 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/expression/expression.h"
-#include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "transaction/transaction_manager.h"
@@ -44,32 +45,33 @@ void allocate_next_storage(CatalogEditor& editor, Relation& table) {
 }
 
 // Whether the expression calls no function that needs the session or the catalog.
-bool is_self_contained(std::string_view expression, const Relation& table,
-                       StatementContext context) {
+bool is_self_contained(const ResolvedExpression& expression) {
   static const FunctionRegistry builtin_functions = make_builtin_registry();
-  context.functions = &builtin_functions;
-  try {
-    std::ignore = bind_standalone_expression(expression, context, {.table = &table});
-    return true;
-  } catch (const SqlError&) {
-    return false;
-  }
+  return !contains_node(expression, [](const ResolvedExpression& node, std::size_t) {
+    const std::string_view name =
+        node.kind == ResolvedKind::function_call ? node.get_overload().name
+        : node.kind == ResolvedKind::value_function
+            ? get_underlying_function_name(node.get_variant<ValueFunction>())
+            : std::string_view();
+    return !name.empty() && builtin_functions.get_overloads(name).empty();
+  });
 }
 
 bool is_self_contained(const Constraint& constraint, const Relation& table,
-                       const StatementContext& context) {
+                       StatementContext& context) {
   return constraint.kind != ConstraintKind::check ||
-         is_self_contained(constraint.check_expression, table, context);
+         is_self_contained(
+             *load_expression(constraint.check_expression, table, types::boolean, context));
 }
 
 // Neither a new view nor a dropped type changes the table's descriptor, so neither was refused.
-void require_valid_rewrite(const Catalog& catalog, const Relation& table) {
+void require_valid_rewrite(StatementContext& context, const Relation& table) {
+  const Catalog& catalog = *context.catalog;
   const ColumnRewrite& rewrite = *table.column_rewrite;
-  for (const auto& [oid, relation] : catalog.get_relations()) {
-    if (relation->reads_column(table.oid, rewrite.position)) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
+  if (DependencyGraph(catalog, context)
+          .has_dependent({table.oid, rewrite.position}, DefinitionSite::Kind::view)) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot alter type of a column used by a view or rule");
   }
   const Oid type_oid = rewrite.column.type.oid;
   if (type_oid >= first_user_oid && catalog.find_enum(type_oid & ~1U) == nullptr) {
@@ -81,7 +83,7 @@ void require_valid_rewrite(const Catalog& catalog, const Relation& table) {
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
   editor.edit_relation(table_oid, [&](Relation& table) {
     if (table.column_rewrite && !table.pending_expiry) {
-      require_valid_rewrite(editor.get_catalog(), table);
+      require_valid_rewrite(editor.get_context(), table);
     }
     mark_complete(table, pending_oid);
     if (needs_reclustering(table)) {
@@ -167,6 +169,7 @@ class OnlineChange {
         editor.edit_relation(table_oid_, [](Relation& edited) {
           edited.column_rewrite.reset();
           edited.pending_expiry.reset();
+          edited.rewritten_checks.clear();
           for (Index& index : edited.indexes) {
             index.next_storage_id = {};
           }
@@ -368,15 +371,11 @@ void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
 }
 
 // A ColumnRewrite does not record IntervalStyle.
-bool may_print_iso_interval(const std::string& text, const Relation& table,
-                            StatementContext& context) {
-  bool has_interval = false;
-  visit_expression(*bind_standalone_expression(text, context, {.table = &table}).root,
-                   [&](const Expression& part) {
-                     has_interval |= part.type.is(types::interval) ||
-                                     part.type.is(get_array_type(types::interval));
-                   });
-  return has_interval && context.evaluation->settings.prints_iso_intervals;
+bool may_print_iso_interval(const ResolvedExpression& expression, const StatementContext& context) {
+  return context.evaluation->settings.prints_iso_intervals &&
+         contains_node(expression, [](const ResolvedExpression& node, std::size_t) {
+           return node.type.is(types::interval) || node.type.is(get_array_type(types::interval));
+         });
 }
 
 // Whether the mirror can maintain and check everything that involves the column.
@@ -395,14 +394,14 @@ bool can_mirror_column(StatementContext& context, const Relation& table, ColumnI
 }
 
 void start_column_rewrite(DdlContext& ddl, Relation new_table, ColumnIndex position,
-                          const Column& column, const std::string& expression) {
+                          const Column& column, const ResolvedExpression& expression) {
   const EvaluationContext& evaluation = *ddl.context.evaluation;
   const Oid oid = ddl.editor.allocate_oid();
   const Oid table_oid = new_table.oid;
   new_table.column_rewrite = {.oid = oid,
                               .position = position,
                               .column = column,
-                              .expression = expression,
+                              .expression = store_expression(expression, new_table, ddl.context),
                               .time_zone_name = evaluation.settings.time_zone.get_name(),
                               .statement_time = evaluation.statement_time,
                               .extra_float_digits = evaluation.settings.extra_float_digits};
@@ -414,11 +413,10 @@ void start_column_rewrite(DdlContext& ddl, Relation new_table, ColumnIndex posit
 }  // namespace
 
 bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnIndex position,
-                               const Column& column, const std::string& expression) {
+                               const Column& column, const ResolvedExpression& expression) {
   if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
-      !can_mirror_column(ddl.context, table, position) ||
-      !is_self_contained(expression, table, ddl.context) ||
-      may_print_iso_interval(expression, table, ddl.context)) {
+      !can_mirror_column(ddl.context, table, position) || !is_self_contained(expression) ||
+      may_print_iso_interval(expression, ddl.context)) {
     return false;
   }
   start_column_rewrite(ddl, table, position, column, expression);
@@ -433,7 +431,7 @@ bool try_set_deadlines_online(DdlContext& ddl, const Relation& table, PendingExp
   Relation new_table = table;
   new_table.pending_expiry = std::move(pending);
   start_column_rewrite(ddl, std::move(new_table), position, table.columns[position],
-                       quote_identifier(table.columns[position].name));
+                       *make_resolved_column(table_range, position, table.columns[position].type));
   return true;
 }
 

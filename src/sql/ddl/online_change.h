@@ -3,6 +3,7 @@
 // Completes pending indexes, constraints and rewrites in small transactions, beside live writes.
 // Each step stores its position, so any node can continue, and several nodes may run steps at once.
 
+#include "sql/analysis/resolved_expression.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/ddl/ddl_context.h"
 
@@ -19,12 +20,12 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid);
 // build.
 void await_pending_index(DdlContext& ddl, Oid class_oid);
 
-// Schedules an online rewrite after which `column` is at `position`, with the value of the stored
-// text `expression`. `table` replaces the current descriptor meanwhile. Returns false, having
+// Schedules an online rewrite after which `column` is at `position`, with the value of
+// `expression`. `table` replaces the current descriptor meanwhile. Returns false, having
 // changed nothing, if the rewrite must run in the statement's transaction instead.
 [[nodiscard]] bool try_rewrite_column_online(DdlContext& ddl, const Relation& table,
                                              ColumnIndex position, const Column& column,
-                                             const std::string& expression);
+                                             const ResolvedExpression& expression);
 
 // The same for a rewrite that gives every row the deadline of pending.expiry. Precondition: no row
 // of `table` has a deadline, since one that passed during the rewrite would not reach the copy.

@@ -3,7 +3,6 @@
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/definition_text.h"
 
 namespace quorate::sql {
 namespace {
@@ -72,9 +71,6 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
     edited.columns[column].name = name;
     if (edited.expiry && edited.expiry->column == column) {
       edited.options["ttl_column"] = name;
-    }
-    if (edited.kind == RelationKind::view) {
-      edited.view_query = wrap_view_query(edited.view_query, edited);
     }
   });
 }

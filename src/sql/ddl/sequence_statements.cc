@@ -2,9 +2,8 @@
 
 #include <map>
 
+#include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
-#include "sql/planner/definition_text.h"
-#include "sql/planner/standalone_expression.h"
 #include "sql/table/sequences.h"
 
 namespace quorate::sql {

@@ -34,14 +34,13 @@ ColumnIndex append_column(Relation& relation, Column column);
 // `elements` are column definitions and table constraints. Returns the other constraints.
 [[nodiscard]] std::vector<ConstraintClause> define_columns(DdlContext& ddl, Oid table_oid,
                                                            NodeList elements);
-[[nodiscard]] std::string make_default_text(DdlContext& ddl, const Column& column,
-                                            const Node& expression);
+[[nodiscard]] StoredDefinition make_default_definition(DdlContext& ddl, const Relation& table,
+                                                       const Column& column,
+                                                       const Node& expression);
 // Creates the sequence of a serial or identity column, and makes it the column's default.
 void attach_sequence(DdlContext& ddl, Oid table_oid, ColumnIndex column,
                      ColumnGeneration generation, NodeList sequence_options);
 [[nodiscard]] ColumnGeneration get_identity_generation(char generated_when);
-[[nodiscard]] bool is_generated_from(const Relation& table, ColumnIndex column, ColumnIndex source,
-                                     StatementContext& context);
 void require_default_collation(NodeList collation_name);
 
 // constraints.cc

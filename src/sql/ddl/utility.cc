@@ -10,7 +10,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/copy.h"
-#include "sql/ddl/dependent_definitions.h"
+#include "sql/ddl/definition_changes.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
@@ -277,7 +277,7 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
-    translate_dependent_definitions(ddl);
+    preserve_text_definitions(ddl);
     ddl.editor.finish();
     return tag;
   }

@@ -1,12 +1,9 @@
 #include <algorithm>
 
 #include "sql/ddl/statements.h"
-#include "sql/ddl/stored_text.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/planner/definition_text.h"
-#include "sql/planner/plan.h"
-#include "sql/planner/plan_body.h"
-#include "transaction/transaction.h"
+#include "sql/definitions/stored_definition.h"
+#include "sql/planner/query_lowering.h"
 
 namespace quorate::sql {
 namespace {
@@ -33,50 +30,32 @@ void require_compatible_columns(const Relation& old_view, const Relation& new_vi
   }
 }
 
-void require_no_cycle(const Catalog& catalog, const Relation& view) {
-  std::vector<const Relation*> reached = {&view};
-  for (std::size_t index = 0; index < reached.size(); ++index) {
-    for (const ViewDependency& dependency : reached[index]->view_dependencies) {
-      if (dependency.relation_oid == view.oid) {
-        throw_sql_error(SqlState::invalid_object_definition,
-                        "infinite recursion detected in rules for relation \"{}\"", view.name);
-      }
-      const Relation* relation = &catalog.get_relation(dependency.relation_oid);
-      if (std::ranges::count(reached, relation) == 0) {
-        reached.push_back(relation);
-      }
-    }
-  }
+QueryPtr analyze_view_query(DdlContext& ddl, const Node& select, const Relation* old_view) {
+  const auto keeps_types = [&](const ResolvedQuery& query) {
+    const auto get_type = [](const NamedValue& column) { return column.value->type; };
+    return old_view == nullptr || std::ranges::mismatch(old_view->columns, query.get_columns(), {},
+                                                        &Column::type, get_type)
+                                          .in1 == old_view->columns.end();
+  };
+  AnalysisOptions options = make_definition_options(ddl.context, ddl.source_text);
+  QueryPtr query = analyze_statement(select, ddl.context, options).query;
+  // The text that created a view below cluster version 4 can still replace it.
+  options.uses_version_3_types = true;
+  return keeps_types(*query) ? query : analyze_statement(select, ddl.context, options).query;
 }
 
-// Puts the view's column names into the stored query, where pg_get_viewdef shows them.
-std::string make_view_text(DdlContext& ddl, const Node& query, const Relation& view,
-                           const Plan& plan) {
-  SyntaxTree tree(query);
-  PgQuery__SelectStmt* select = tree.get_root().select_stmt;
-  while (select->larg != nullptr) {
-    select = select->larg;
+// Expands the query, so that a view which no statement could read is refused. Returns whether that
+// has reached the view `view_oid`.
+bool expands_to_view(const ResolvedQuery& query, Oid view_oid, DdlContext& ddl) {
+  PlanBody body;
+  QueryLowering lowering(ddl.context, body, ddl.source_text);
+  lowering.lower_query(query);
+  if (lowering.is_writing()) {
+    throw_unsupported("a view that modifies or locks rows");
   }
-  // ORDER BY and GROUP BY may refer to the old names, and `*` hides positions.
-  const bool can_rename = select == tree.get_root().select_stmt && select->n_sort_clause == 0 &&
-                          select->n_group_clause == 0 && select->n_distinct_clause == 0 &&
-                          select->n_target_list == view.columns.size();
-  bool needs_wrapper = false;
-  for (std::size_t index = 0; index < view.columns.size(); ++index) {
-    if (view.columns[index].name == plan.columns[index].name) {
-      continue;
-    }
-    const Node* value = can_rename ? select->target_list[index]->res_target->val : nullptr;
-    if (value == nullptr ||
-        (value->node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
-         get_string(*QUORATE_NODES(*value->column_ref, fields).back()).empty())) {
-      needs_wrapper = true;
-    } else {
-      select->target_list[index]->res_target->name = tree.copy_string(view.columns[index].name);
-    }
-  }
-  const std::string text = make_stored_text(tree.get_root(), ddl.context);
-  return needs_wrapper ? wrap_view_query(text, view) : text;
+  return std::ranges::any_of(body.required_privileges, [&](const RequiredPrivilege& privilege) {
+    return privilege.relation->oid == view_oid;
+  });
 }
 
 }  // namespace
@@ -89,21 +68,6 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
   if (!is_plannable_statement(*statement.query)) {
     throw_sql_error(SqlState::feature_not_supported, "views must not contain SELECT INTO");
   }
-  const std::shared_ptr<const Plan> plan = create_plan(
-      *statement.query, ddl.context, {.allows_parameters = false, .source_text = ddl.source_text});
-  if (plan->is_writing) {
-    throw_unsupported("a view that modifies or locks rows");
-  }
-  // Every node binds the text. Earlier releases take no two subqueries for equal, and take an
-  // identity cast for its operand.
-  if ((plan->body->has_shared_subquery || plan->body->has_keys_differing_by_cast) &&
-      ddl.context.transaction->get_cluster_version() < ClusterVersion::v3) {
-    throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                    "a view with {} until every node is upgraded",
-                    plan->body->has_shared_subquery
-                        ? "GROUP BY or DISTINCT cannot repeat a subquery"
-                        : "grouping sets cannot have keys that differ only by a cast");
-  }
   const QualifiedName name = get_name(*statement.view);
   const Relation* old_view =
       statement.replace == 0 ? nullptr
@@ -113,36 +77,28 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
     require_relation_kind(*old_view, RelationKind::view);
     ddl.require_owner(*old_view);
   }
+  const QueryPtr query = analyze_view_query(ddl, *statement.query, old_view);
   Relation view = old_view != nullptr
                       ? *old_view
                       : *ddl.make_relation(*statement.view, RelationKind::view, false);
   view.columns.clear();
-  view.view_dependencies.clear();
+  const bool is_cyclic = expands_to_view(*query, view.oid, ddl);
   const std::vector<std::string> aliases = get_strings(QUORATE_NODES(statement, aliases));
-  if (aliases.size() > plan->columns.size()) {
+  if (aliases.size() > query->column_count) {
     throw_sql_error(SqlState::syntax_error, "CREATE VIEW specifies more column names than columns");
   }
-  for (std::size_t index = 0; index < plan->columns.size(); ++index) {
+  for (std::size_t index = 0; index < query->column_count; ++index) {
     append_column(view,
-                  {.name = index < aliases.size() ? aliases[index] : plan->columns[index].name,
-                   .type = plan->columns[index].type});
+                  {.name = index < aliases.size() ? aliases[index] : query->targets[index].name,
+                   .type = query->targets[index].value->type});
   }
-  for (const RelationDependency& dependency : get_plan_dependencies(*plan)) {
-    // A node of release 0.1 lacks some of these OIDs.
-    if (dependency.relation_oid < first_user_oid &&
-        ddl.context.transaction->get_cluster_version() < ClusterVersion::v2) {
-      continue;
-    }
-    view.view_dependencies.push_back(
-        {dependency.relation_oid,
-         static_cast<ColumnIndex>(ddl.catalog.get_relation(dependency.relation_oid).columns.size()),
-         dependency.column_positions});
-  }
-  view.view_query = make_view_text(ddl, *statement.query, view, *plan);
   if (old_view != nullptr) {
     require_compatible_columns(*old_view, view, ddl.context.evaluation->catalog);
-    require_no_cycle(ddl.catalog, view);
   }
+  if (is_cyclic) {
+    throw_view_recursion(view);
+  }
+  store_view_query(view, *query, ddl.context);
   ddl.editor.put_descriptor(std::move(view));
 }
 

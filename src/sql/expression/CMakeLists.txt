@@ -1,1 +1,1 @@
-quorate_add_module(quorate_sql_catalog)
+quorate_add_module(quorate_sql_definitions)

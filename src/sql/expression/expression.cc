@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "runtime/fiber.h"
 #include "sql/expression/plan_node.h"
 #include "sql/types/comparison.h"
 
@@ -59,16 +58,6 @@ bool is_null_propagating(const Expression& expression, const SlotSet& slots) {
   }
 }
 
-ExpressionPtr inline_let_value(const ExpressionPtr& body, const ExpressionPtr& value) {
-  return rewrite_expression(body, [&](const ExpressionPtr& part) {
-    if (part->kind == ExpressionKind::let_value) {
-      return value;
-    }
-    // A nested `let` reads only its own value.
-    return part->kind == ExpressionKind::let ? part : nullptr;
-  });
-}
-
 }  // namespace
 
 std::shared_ptr<Subquery> register_subquery(Subquery subquery,
@@ -110,10 +99,7 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
   if (expression.depth > max_plan_depth) {
     throw_plan_too_complex(fmt::format("{} levels", max_plan_depth));
   }
-  if (size > max_expression_size) {
-    throw_plan_too_complex(fmt::format("{} terms in an expression", max_expression_size));
-  }
-  expression.size = static_cast<std::uint32_t>(size);
+  expression.size = check_expression_size(size);
   expression.is_invariant &= expression.slots.empty() && !expression.is_volatile();
   expression.is_foldable &= expression.is_invariant;
   return std::make_shared<Expression>(std::move(expression));
@@ -123,8 +109,8 @@ ExpressionPtr make_expression(ExpressionKind kind, Type type, ExpressionList arg
   return make_expression({.kind = kind, .type = type, .arguments = std::move(arguments)});
 }
 
-ExpressionPtr make_constant(Value value, Type type, int location) {
-  return make_expression({.type = type, .value = std::move(value), .location = location});
+ExpressionPtr make_constant(Value value, Type type) {
+  return make_expression({.type = type, .value = std::move(value)});
 }
 
 ExpressionPtr make_slot_reference(Slot slot, Type type) {
@@ -140,30 +126,9 @@ ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type) {
   return copy;
 }
 
-ExpressionPtr remove_identity_casts(const ExpressionPtr& expression) {
-  return rewrite_expression(expression, [](const ExpressionPtr& part) {
-    return part->is_identity_cast() ? remove_identity_casts(part->arguments[0]) : nullptr;
-  });
-}
-
 bool is_inlinable(const Expression& value) {
   constexpr std::uint32_t max_repeated_size = 4;
   return value.is_leaf() || (value.is_invariant && value.size <= max_repeated_size);
-}
-
-ExpressionPtr normalize_casts(const ExpressionPtr& expression) {
-  return rewrite_expression(remove_identity_casts(expression), [](const ExpressionPtr& part) {
-    if (part->kind == ExpressionKind::let && is_inlinable(*part->arguments[0])) {
-      return normalize_casts(inline_let_value(part->arguments[1], part->arguments[0]));
-    }
-    if (part->kind != ExpressionKind::cast || part->index == 0) {
-      return ExpressionPtr();
-    }
-    Expression conversion = *part;
-    conversion.index = 0;
-    conversion.arguments[0] = normalize_casts(part->arguments[0]);
-    return ExpressionPtr(std::make_shared<Expression>(std::move(conversion)));
-  });
 }
 
 ExpressionPtr apply_default_settings(const ExpressionPtr& expression) {
@@ -318,18 +283,6 @@ Comparison commute_comparison(Comparison comparison) {
       return Comparison::less_or_equal;
     default:
       return comparison;
-  }
-}
-
-void throw_plan_too_complex(std::string_view exceeded_limit) {
-  throw SqlError(SqlState::statement_too_complex, "statement is too complex")
-      .with_detail(fmt::format("It exceeds the limit of {}.", exceeded_limit));
-}
-
-void check_stack_space() {
-  constexpr std::size_t reserved_stack_size = std::size_t{2} << 20U;
-  if (get_remaining_stack_size() < reserved_stack_size) {
-    throw SqlError(SqlState::statement_too_complex, "stack depth limit exceeded");
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// Typed expressions over slots, as the binder produces and the executor evaluates them.
+// Typed expressions over slots, as planning produces and the executor evaluates them.
 
 #include <cstdint>
 #include <memory>
@@ -10,16 +10,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "sql/analysis/statement_limits.h"
 #include "sql/expression/slot_set.h"
 #include "sql/functions/function.h"
 #include "sql/types/cast.h"
 #include "sql/types/value.h"
 
 namespace quorate::sql {
-
-// Limits on the trees after views and WITH queries are expanded. Exceeding one is error 54001.
-inline constexpr std::uint32_t max_plan_depth = 4000;
-inline constexpr std::uint32_t max_expression_size = 10'000'000;
 
 struct Expression;
 struct PlanNode;
@@ -30,8 +27,6 @@ using PlanNodePtr = std::shared_ptr<PlanNode>;
 enum class SubqueryKind : std::uint8_t { exists, scalar, array, any, all };
 
 struct Subquery {
-  // Of a scalar subquery's only column.
-  std::string column_name;
   SubqueryKind kind = SubqueryKind::scalar;
   PlanNodePtr root;
   ExpressionList outputs;
@@ -56,7 +51,7 @@ enum class ExpressionKind : std::uint8_t {
   slot,       // the slot `index`
   function,
   comparison,  // a function whose definition has a Comparison
-  cast,        // `index` is 1 for one that PostgreSQL lacks, so that it equals no grouping key
+  cast,
   logical_and,
   logical_or,
   logical_not,
@@ -94,10 +89,9 @@ struct Expression {
   ResolvedFunction function;
   Comparison comparison = Comparison::equal;
   Cast cast;
+  // Of a row_constructor.
   RecordShape record_shape;
   std::shared_ptr<Subquery> subquery;
-  // A byte offset in the source text, or -1.
-  int location = -1;
   // Where an execution keeps the value of an invariant expression, or the hash set of any_element.
   std::uint32_t cache_index = no_cache_index;
 
@@ -115,26 +109,18 @@ struct Expression {
   [[nodiscard]] bool is_leaf() const { return kind <= ExpressionKind::slot; }
   [[nodiscard]] bool is_slot() const { return kind == ExpressionKind::slot; }
   [[nodiscard]] bool is_constant() const { return kind == ExpressionKind::constant; }
-  [[nodiscard]] bool is_identity_cast() const {
-    return kind == ExpressionKind::cast && cast.is_identity();
-  }
 };
 
 // Computes the derived fields.
 [[nodiscard]] std::shared_ptr<Expression> make_expression(Expression expression);
 [[nodiscard]] ExpressionPtr make_expression(ExpressionKind kind, Type type,
                                             ExpressionList arguments);
-[[nodiscard]] ExpressionPtr make_constant(Value value, Type type, int location = -1);
+[[nodiscard]] ExpressionPtr make_constant(Value value, Type type);
 [[nodiscard]] ExpressionPtr make_slot_reference(Slot slot, Type type);
 // Changes the type only. Precondition: both types have the same representation.
 [[nodiscard]] ExpressionPtr relabel_expression(const ExpressionPtr& expression, Type type);
-// Replaces each cast that keeps the representation by its relabeled operand.
-[[nodiscard]] ExpressionPtr remove_identity_casts(const ExpressionPtr& expression);
 // Whether `value` is repeated at each use, instead of being evaluated once by a `let`.
 [[nodiscard]] bool is_inlinable(const Expression& value);
-// Returns `expression` as a query without grouping sets binds it.
-[[nodiscard]] ExpressionPtr normalize_casts(const ExpressionPtr& expression);
-
 // For whatever is stored or enforced on behalf of all sessions: index keys and predicates, CHECK
 // constraints and generated columns.
 [[nodiscard]] ExpressionPtr apply_default_settings(const ExpressionPtr& expression);
@@ -184,10 +170,5 @@ void append_conjuncts(ExpressionList& conjuncts, const ExpressionPtr& condition)
   }
   return false;
 }
-
-// Throws 54001.
-[[noreturn]] void throw_plan_too_complex(std::string_view exceeded_limit);
-// Throws 54001 if the stack is nearly exhausted. Call it in recursive functions with large frames.
-void check_stack_space();
 
 }  // namespace quorate::sql

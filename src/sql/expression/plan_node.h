@@ -1,6 +1,6 @@
 #pragma once
 
-// The tree of a plan. The binder builds it in the order of the SQL text; the optimizer rewrites it
+// The tree of a plan. Lowering builds it in the order of the SQL text; the optimizer rewrites it
 // with the same node types, filling in the fields marked "Physical". A node is not modified once it
 // has a parent.
 
@@ -11,9 +11,9 @@
 #include <variant>
 #include <vector>
 
-#include "locking/lock_mode.h"
+#include "sql/analysis/clause_kinds.h"
+#include "sql/analysis/command_kind.h"
 #include "sql/catalog/descriptors.h"
-#include "sql/expression/command_kind.h"
 #include "sql/expression/expression.h"
 #include "sql/types/key_encoding.h"
 
@@ -47,12 +47,6 @@ struct TableReference {
   std::vector<BoundIndex> indexes;
 
   [[nodiscard]] SlotSet get_slots() const;
-};
-
-// FOR UPDATE or one of its relatives.
-struct RowLockClause {
-  LockMode mode = LockMode::row_share;
-  LockWaitPolicy policy = LockWaitPolicy::wait;
 };
 
 struct LockedTable {
@@ -123,12 +117,10 @@ struct ProjectNode {
   bool runs_once = false;
 };
 
-// `right` is physical only; the binder exchanges the sides of a RIGHT JOIN.
-enum class JoinKind : std::uint8_t { inner, left, right, full };
-
 // Physical inner and left joins are nested loops without conditions: the right child applies them,
 // by an index or a LookupNode, to the current row of the left child.
 struct JoinNode {
+  // `right` is physical only; lowering exchanges the sides of a RIGHT JOIN.
   JoinKind kind = JoinKind::inner;
   ExpressionList conditions;
   // Physical, for a right or full join, which hashes its right child: keys that must be equal.
@@ -257,10 +249,6 @@ struct CommonTableScanNode {
   std::shared_ptr<CommonTable> table;
   std::vector<Slot> slots;
 };
-
-enum class FrameUnit : std::uint8_t { rows, range, groups };
-enum class FrameBoundKind : std::uint8_t { unbounded, current_row, preceding, following };
-enum class FrameExclusion : std::uint8_t { none, current_row, group, ties };
 
 struct FrameBound {
   FrameBoundKind kind = FrameBoundKind::unbounded;

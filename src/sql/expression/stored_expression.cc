@@ -1,15 +1,34 @@
 #include "sql/expression/stored_expression.h"
 
-#include "sql/catalog/schema_session.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/expression/evaluator.h"
+#include "sql/expression/expression_lowering.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {
 
-const StoredExpressionBinder& get_binder(const StatementContext& context) {
-  return SchemaSession::from_context(context).get_service().get_expression_binder();
-}
+// Column i of the table is in slot i.
+class RowExpressionLowering final : public ExpressionLowering {
+ public:
+  RowExpressionLowering(const Relation* table, StatementContext& context)
+      : ExpressionLowering(context), table_(table) {}
+
+ private:
+  ExpressionPtr lower_reference(const ResolvedExpression& reference) override {
+    if (reference.kind == ResolvedKind::column) {
+      return make_slot_reference(reference.index, reference.type);
+    }
+    if (reference.kind == ResolvedKind::table_oid) {
+      return make_constant(Value::from_integer(table_->oid), types::oid);
+    }
+    return make_relation_row(*table_, [&](ColumnIndex index) {
+      return make_slot_reference(index, table_->columns[index].type);
+    });
+  }
+
+  const Relation* table_;
+};
 
 }  // namespace
 
@@ -20,20 +39,32 @@ Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationConte
   return evaluate_expression(*root, frame);
 }
 
-StandaloneExpression bind_table_expression(std::string_view expression_text,
+StandaloneExpression lower_standalone_expression(const ResolvedExpression& expression,
+                                                 const Relation* table, StatementContext& context) {
+  const EvaluationScope scope(*context.evaluation);
+  const ExpressionPtr root = RowExpressionLowering(table, context).lower_expression(expression);
+  return {.type = root->type,
+          .volatility = root->volatility,
+          .column_positions = {root->slots.begin(), root->slots.end()},
+          .root = root};
+}
+
+StandaloneExpression bind_table_expression(const StoredDefinition& definition,
                                            StatementContext& context, const Relation& table,
                                            std::optional<Type> target_type) {
-  return get_binder(context).bind_table_expression(expression_text, context, table, target_type);
+  StandaloneExpression expression = lower_standalone_expression(
+      *load_expression(definition, table, target_type, context), &table, context);
+  expression.root = apply_default_settings(expression.root);
+  return expression;
 }
 
-StandaloneExpression bind_column_expression(std::string_view expression_text,
+StandaloneExpression bind_column_expression(const StoredDefinition& definition,
                                             StatementContext& context, const Relation& table,
                                             const Column& column) {
-  return get_binder(context).bind_column_expression(expression_text, context, table, column);
-}
-
-std::string format_stored_regclass(Oid oid) {
-  return fmt::format("'{}'::regclass", oid);
+  return column.generation == ColumnGeneration::stored
+             ? bind_table_expression(definition, context, table, column.type)
+             : lower_standalone_expression(
+                   *load_expression(definition, table, column.type, context), &table, context);
 }
 
 }  // namespace quorate::sql

@@ -16,6 +16,8 @@ namespace quorate::sql {
 struct Column;
 struct Expression;
 struct Relation;
+struct ResolvedExpression;
+struct StoredDefinition;
 
 // Immutable and thread-safe. It has no subqueries, aggregates or parameters, and refers to neither
 // the parse tree nor the table.
@@ -31,26 +33,23 @@ struct StandaloneExpression {
   [[nodiscard]] Value evaluate(std::span<const Value> row, EvaluationContext& context) const;
 };
 
-// Binds the stored text of an index key, an index predicate or a CHECK constraint. Its value
+// `table` is the relation of `table_range`, or null if the expression reads no column.
+[[nodiscard]] StandaloneExpression lower_standalone_expression(const ResolvedExpression& expression,
+                                                               const Relation* table,
+                                                               StatementContext& context);
+
+// Binds an index key, an index predicate or a CHECK constraint to the columns of a row. Its value
 // depends on no setting of the session that evaluates it.
-[[nodiscard]] StandaloneExpression bind_table_expression(std::string_view expression_text,
+[[nodiscard]] StandaloneExpression bind_table_expression(const StoredDefinition& definition,
                                                          StatementContext& context,
                                                          const Relation& table,
                                                          std::optional<Type> target_type);
-// Binds text that computes `column` of a row of `table`. A generated column is bound as by
+
+// Binds a definition that computes `column` of a row of `table`. A generated column is bound as by
 // bind_table_expression(); a default or a type conversion follows the session's settings.
-[[nodiscard]] StandaloneExpression bind_column_expression(std::string_view expression_text,
+[[nodiscard]] StandaloneExpression bind_column_expression(const StoredDefinition& definition,
                                                           StatementContext& context,
                                                           const Relation& table,
                                                           const Column& column);
-
-// The planner's implementation of the two functions above, which they reach through SchemaService.
-struct StoredExpressionBinder {
-  decltype(&sql::bind_table_expression) bind_table_expression;
-  decltype(&sql::bind_column_expression) bind_column_expression;
-};
-
-// How stored text refers to a relation, so that the reference survives a rename.
-[[nodiscard]] std::string format_stored_regclass(Oid oid);
 
 }  // namespace quorate::sql

@@ -130,12 +130,15 @@ class VolatileCallHandler {
 struct ResolvedFunction {
   // Owned by the registry.
   const FunctionDefinition* definition = nullptr;
-  // One per argument, with polymorphic types replaced. The binder converts each argument with an
+  // One per argument, with polymorphic types replaced. Analysis converts each argument with an
   // implicit cast, and infers an untyped parameter's type from it. An argument for "any" keeps its
   // own type, which may be types::unknown.
   std::vector<Type> argument_types;
   Type result_type;
   std::vector<RecordField> output_columns;
+
+  // The overload that resolution chose. `definition` differs from it only if every call must fail.
+  const FunctionDefinition* overload = nullptr;
 
   // Calls a scalar function or operator, applying strictness.
   [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {

@@ -248,7 +248,9 @@ ResolvedFunction instantiate_function(const FunctionDefinition& definition,
   // An argument of a pseudo-type matches its parameter exactly, but binds no type.
   const PolymorphicBinding binding =
       bind_arguments(definition, argument_types).value_or(PolymorphicBinding());
-  ResolvedFunction function{.definition = &definition, .output_columns = definition.output_columns};
+  ResolvedFunction function{.definition = &definition,
+                            .output_columns = definition.output_columns,
+                            .overload = &definition};
   function.argument_types.reserve(argument_types.size());
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
     const Type parameter_type = get_parameter_type(definition, index);

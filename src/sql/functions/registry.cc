@@ -93,6 +93,21 @@ std::span<const FunctionDefinition* const> FunctionRegistry::get_overloads(
   return entry == functions_.end() ? std::span<const FunctionDefinition* const>() : entry->second;
 }
 
+const FunctionDefinition& FunctionRegistry::resolve_signature(
+    std::string_view name, std::span<const Type> parameter_types) const {
+  for (const OverloadMap* overloads : {&operators_, &functions_}) {
+    if (const auto entry = overloads->find(name); entry != overloads->end()) {
+      for (const FunctionDefinition* definition : entry->second) {
+        if (std::ranges::equal(definition->parameter_types, parameter_types)) {
+          return *definition;
+        }
+      }
+    }
+  }
+  throw_sql_error(SqlState::undefined_function, "function {} does not exist",
+                  describe_function(name, parameter_types, nullptr));
+}
+
 ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
                                                     std::span<const Type> argument_types,
                                                     const TypeCatalog* catalog) const {

@@ -13,15 +13,15 @@ namespace quorate::sql {
 
 // Overloads by name, resolved by PostgreSQL's rules. Thread-safe once registration has ended.
 //
-// Another module contributes functions by adding them to the registry that it gives the binder, and
-// reaches its own state through EvaluationContext::get_service():
+// Another module contributes functions by adding them to the registry that it gives to analysis,
+// and reaches its own state through EvaluationContext::get_service():
 //
 //   FunctionRegistry registry = make_builtin_registry();
 //   registry.add_function("nextval", {types::regclass}, types::int8, get_next_value,
 //                         volatile_options);
 //
 // COALESCE, NULLIF, GREATEST, LEAST, CASE, AND, OR, NOT, IS, IN, ANY, ALL, ARRAY[] and ROW() are
-// syntax, which the binder builds from select_common_type(), compare_values() and these operators.
+// syntax, which analysis builds from select_common_type(), compare_values() and these operators.
 class FunctionRegistry {
  public:
   FunctionRegistry() = default;
@@ -58,6 +58,10 @@ class FunctionRegistry {
   [[nodiscard]] ResolvedFunction resolve_operator(std::string_view name,
                                                   std::span<const Type> argument_types,
                                                   const TypeCatalog* catalog = nullptr) const;
+
+  // The function or operator that was registered with exactly these parameters. Throws 42883.
+  [[nodiscard]] const FunctionDefinition& resolve_signature(
+      std::string_view name, std::span<const Type> parameter_types) const;
 
   // Empty if no function has this name.
   [[nodiscard]] std::span<const FunctionDefinition* const> get_overloads(

@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/planner/binder.h"
+#include "sql/analysis/analysis.h"
+#include "sql/parser/nodes.h"
 #include "sql/planner/optimizer.h"
+#include "sql/planner/query_lowering.h"
 
 namespace quorate::sql {
 namespace {
@@ -106,14 +108,22 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   }
   body->command = get_command_kind(*query_node);
 
-  Binder binder(context, options, *body);
-  const BoundQuery query = binder.bind_statement(*query_node);
-  plan->parameter_types = binder.take_parameter_types();
-  plan->has_session_literals = binder.has_session_literals();
-  plan->literal_input_types = binder.take_literal_input_types();
-  body->root = query.root;
-  body->outputs = query.get_expressions();
-  body->assumptions.is_writing = binder.is_writing();
+  AnalyzedStatement analyzed =
+      analyze_statement(*query_node, context,
+                        {.parameter_type_hints = options.parameter_type_hints,
+                         .allows_parameters = options.allows_parameters,
+                         .source_text = options.source_text,
+                         .literal_context = options.literal_context});
+  plan->parameter_types = std::move(analyzed.parameter_types);
+  plan->has_session_literals = analyzed.has_session_literals;
+  plan->literal_input_types = std::move(analyzed.literal_input_types);
+  body->used_schema_oids = std::move(analyzed.used_schema_oids);
+
+  QueryLowering lowering(context, *body, options.source_text);
+  LoweredQuery query = lowering.lower_query(*analyzed.query);
+  body->root = std::move(query.root);
+  body->outputs = std::move(query.columns);
+  body->assumptions.is_writing = lowering.is_writing();
   const bool allows_variants = !options.statement_text.empty() &&
                                options.statement_text.size() <= PlanVariants::max_text_size;
   body->assumptions.are_checked = allows_variants || options.is_variant;
@@ -124,17 +134,14 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
     body->variants = std::make_unique<PlanVariants>(options);
   }
 
-  plan->is_writing = binder.is_writing() && (!body->explain || body->explain->is_analyzing);
+  plan->is_writing = lowering.is_writing() && (!body->explain || body->explain->is_analyzing);
   if (body->explain) {
     plan->columns.push_back({"QUERY PLAN", body->explain->is_json ? types::json : types::text});
   } else {
-    for (const ScopeColumn& column : query.columns) {
-      ResultColumn& result =
-          plan->columns.emplace_back(ResultColumn{column.name, column.expression->type});
-      if (column.relation != nullptr) {
-        result.table_oid = column.relation->oid;
-        result.column_number = static_cast<std::int16_t>(column.column_index + 1);
-      }
+    for (const auto& [name, value, origin] : analyzed.query->get_columns()) {
+      const int column_number = origin.relation_oid != 0 ? origin.column_index + 1 : 0;
+      plan->columns.push_back(
+          {name, value->type, origin.relation_oid, static_cast<std::int16_t>(column_number)});
     }
   }
   plan->returns_rows = plan->command == CommandKind::select || !plan->columns.empty();
@@ -152,8 +159,11 @@ std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan
   return body.variants->find_or_create_plan(parameters, context);
 }
 
-std::span<const RelationDependency> get_plan_dependencies(const Plan& plan) {
-  return plan.body->dependencies;
+std::vector<const Relation*> list_plan_relations(const Plan& plan) {
+  std::vector<const Relation*> relations;
+  std::ranges::transform(plan.body->required_privileges, std::back_inserter(relations),
+                         &RequiredPrivilege::relation);
+  return relations;
 }
 
 }  // namespace quorate::sql

@@ -7,8 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "sql/analysis/command_kind.h"
 #include "sql/context/statement_context.h"
-#include "sql/expression/command_kind.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -27,6 +27,7 @@ struct ResultColumn {
 };
 
 struct PlanBody;
+struct Relation;
 
 // Immutable and shareable between threads. It is valid for any role and session settings, as long
 // as the catalog version and search path equal those it was created with. It does not refer to the
@@ -69,7 +70,7 @@ struct PlanOptions {
   bool infers_only_types = false;
 };
 
-// Binds and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.
+// Analyzes and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.
 [[nodiscard]] std::shared_ptr<const Plan> create_plan(const PgQuery__Node& statement,
                                                       StatementContext& context,
                                                       const PlanOptions& options = {});
@@ -80,17 +81,7 @@ struct PlanOptions {
                                                               std::span<const Value> parameters,
                                                               StatementContext& context);
 
-// The tables, views and sequences that the statement names directly, for a view's dependencies.
-struct RelationDependency {
-  Oid relation_oid = 0;
-  // Zero-based positions of the columns that it reads.
-  std::vector<std::uint16_t> column_positions;
-};
-[[nodiscard]] std::span<const RelationDependency> get_plan_dependencies(const Plan& plan);
-
-class FunctionRegistry;
-
-// Adds the functions that depend on the executor's row order: row_number, lag, percentile_cont, ...
-void register_window_functions(FunctionRegistry& registry);
+// The tables, views and sequences that the statement uses, including those behind its views.
+[[nodiscard]] std::vector<const Relation*> list_plan_relations(const Plan& plan);
 
 }  // namespace quorate::sql

@@ -54,14 +54,9 @@ struct PlanBody {
   // It contains setval(), so it is a write even if its rows never lead to that call.
   bool has_setval_call = false;
   bool has_nextval_call = false;
-  // GROUP BY or DISTINCT may match two subqueries by their syntax.
-  bool has_shared_subquery = false;
-  // A grouping set has only one of two keys that differ just by identity casts.
-  bool has_keys_differing_by_cast = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;
-  std::vector<RelationDependency> dependencies;
   std::optional<ExplainOptions> explain;
   PlanAssumptions assumptions;
   // Null if the plan is used for every execution.

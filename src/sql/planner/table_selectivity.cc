@@ -102,7 +102,8 @@ const ColumnStatistics* TableSelectivity::find_statistics(const Expression& subj
     return column ? &*column : nullptr;
   }
   const IndexKey* key = find_index_expression(subject);
-  const auto entry = statistics_.index_expressions.find(key != nullptr ? key->expression : "");
+  const auto entry =
+      statistics_.index_expressions.find(key != nullptr ? key->expression.bytes : "");
   return entry != statistics_.index_expressions.end() ? &entry->second : nullptr;
 }
 

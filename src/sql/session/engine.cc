@@ -1,6 +1,7 @@
 #include "sql/session/engine.h"
 
 #include "sql/ddl/change_supervisor.h"
+#include "sql/functions/window_functions.h"
 #include "sql/planner/plan.h"
 #include "sql/session/activity_views.h"
 #include "sql/session/engine_state.h"

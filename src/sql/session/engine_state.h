@@ -54,7 +54,7 @@ struct Engine::State {
   NodeMemory memory;
   SessionRegistry sessions{options.get_node_index};
   NodeSchemaService schema_service;
-  UpgradeService upgrade_service{schema_service};
+  UpgradeService upgrade_service{schema_service, functions};
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
   std::unique_ptr<StatementReplayer> replayer;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
 
+#include "sql/analysis/type_names.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/session/statement_runner.h"

@@ -50,18 +50,16 @@ void run_statement(SessionState& session, StatementPointer statement) {
 }
 
 // A partial or expression index is chosen by comparing constants, which a parameter would hide.
-bool reads_only_plain_tables(const Plan& plan, const Catalog& catalog) {
+bool reads_only_plain_tables(const Plan& plan) {
   const auto is_plain_index = [](const Index& index) {
     return index.predicate.empty() && std::ranges::all_of(index.keys, [](const IndexKey& key) {
              return key.column.has_value();
            });
   };
-  return std::ranges::all_of(
-      get_plan_dependencies(plan), [&](const RelationDependency& dependency) {
-        const Relation* relation = catalog.find_relation(dependency.relation_oid);
-        return relation != nullptr && relation->kind != RelationKind::view &&
-               std::ranges::all_of(relation->indexes, is_plain_index);
-      });
+  return std::ranges::all_of(list_plan_relations(plan), [&](const Relation* relation) {
+    return relation->kind != RelationKind::view &&
+           std::ranges::all_of(relation->indexes, is_plain_index);
+  });
 }
 
 // Reporting a cancellation consumes it, so parsing the query instead would let it run.
@@ -86,8 +84,7 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
     }
     session.transaction.open_attempt({.is_for_write = statement->is_writing});
     environment.plan_statement(statement);
-    return reads_only_plain_tables(*statement->plan, environment.get_catalog()) ? statement
-                                                                                : nullptr;
+    return reads_only_plain_tables(*statement->plan) ? statement : nullptr;
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);
     return nullptr;

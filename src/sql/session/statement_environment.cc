@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
-#include "sql/planner/standalone_expression.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/scoped_assignment.h"
 

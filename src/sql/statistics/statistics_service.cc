@@ -32,7 +32,7 @@ std::size_t hash_definition(const Relation& table) {
   }
   for (const Index& index : table.indexes) {
     for (const IndexKey& key : index.keys) {
-      hash = key.column ? hash : absl::HashOf(hash, key.expression, key.type.oid);
+      hash = key.column ? hash : absl::HashOf(hash, key.expression.bytes, key.type.oid);
     }
   }
   return hash;

@@ -52,7 +52,7 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
         continue;
       }
       try {
-        expressions.emplace(key.expression,
+        expressions.emplace(key.expression.bytes,
                             bind_table_expression(key.expression, context, table, std::nullopt));
       } catch (const SqlError& error) {
         // A table stays readable with a definition that an earlier release accepted.

@@ -7,8 +7,9 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/definitions/definition_text.h"
 #include "sql/functions/registry.h"
-#include "sql/planner/definition_text.h"
+#include "sql/system/expression_nodes.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
@@ -65,8 +66,8 @@ class RowListGenerator final : public RowGenerator {
 };
 
 Value get_expression_text(const FunctionCall& call) {
-  return Value::from_string(
-      format_expression(call.get_string(0), get_context(call), get_optional_bool(call, 2)));
+  return format_node_tree(call.get_string(0), get_oid(call, 1), get_context(call),
+                          get_optional_bool(call, 2));
 }
 
 Value get_index_definition(const FunctionCall& call) {
@@ -100,7 +101,17 @@ Value get_constraint_definition(const FunctionCall& call) {
 Value get_view_definition(const FunctionCall& call) {
   const Relation* view = get_catalog(call).find_relation(resolve_oid(call, 0, types::regclass));
   return view != nullptr && view->kind == RelationKind::view
-             ? Value::from_string(format_view_definition(*view, get_context(call)))
+             ? Value::from_string(
+                   format_view_definition(*view, get_context(call), get_optional_bool(call, 1)))
+             : Value();
+}
+
+Value get_rule_definition(const FunctionCall& call) {
+  // The OID of a view's rule follows the view's.
+  const Relation* view = get_catalog(call).find_relation(get_oid(call, 0) - 1);
+  return view != nullptr && view->kind == RelationKind::view
+             ? Value::from_string(
+                   format_view_rule(*view, get_context(call), get_optional_bool(call, 1)))
              : Value();
 }
 
@@ -313,8 +324,8 @@ void register_privilege_functions(FunctionRegistry& registry) {
 void register_absent_feature_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
   for (const char* name :
-       {"pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef", "pg_get_functiondef",
-        "pg_get_function_result", "pg_get_function_arguments", "pg_get_function_identity_arguments",
+       {"pg_get_triggerdef", "pg_get_partkeydef", "pg_get_functiondef", "pg_get_function_result",
+        "pg_get_function_arguments", "pg_get_function_identity_arguments",
         "pg_get_statisticsobjdef_columns"}) {
     registry.add_function(name, {types::oid, types::boolean}, types::text, return_null,
                           stable_with_option);
@@ -352,6 +363,8 @@ void register_catalog_functions(FunctionRegistry& registry) {
   registry.add_function("pg_get_viewdef", {oid, boolean}, text, get_view_definition,
                         stable_with_option);
   registry.add_function("pg_get_viewdef", {text, boolean}, text, get_view_definition,
+                        stable_with_option);
+  registry.add_function("pg_get_ruledef", {oid, boolean}, text, get_rule_definition,
                         stable_with_option);
   registry.add_function("pg_get_serial_sequence", {text, text}, text, get_serial_sequence, stable);
   registry.add_function("pg_get_userbyid", {oid}, name, get_role_name, stable);

@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/privileges.h"
-#include "sql/planner/binder.h"
-#include "sql/planner/bound_definition.h"
-#include "sql/planner/definition_text.h"
+#include "sql/definitions/definition_text.h"
+#include "sql/definitions/stored_definition.h"
+#include "sql/planner/query_lowering.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
@@ -69,8 +69,7 @@ std::vector<bool> list_updatable_columns(SystemScan& scan, const Relation& relat
   if (relation.kind == RelationKind::view) {
     try {
       PlanBody body;
-      return Binder(scan.context, {.allows_parameters = false}, body)
-          .list_updatable_columns(relation);
+      return QueryLowering(scan.context, body, {}).list_updatable_columns(relation);
     } catch (const SqlError& error) {
       // An UPDATE of the view gets these errors too. Any other concerns only this statement.
       if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
@@ -101,7 +100,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     const EnumDescriptor* enumeration = scan.catalog.find_enum(column.type.oid & ~1U);
     const TypeDimensions dimensions = get_type_dimensions(column.type);
     const Value expression = make_nullable_text(
-        format_expression(get_typed_default(relation, column, scan.context), scan.context));
+        format_expression(relation, column.default_expression, column.type, scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
     const char* identity =
         column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";
@@ -202,7 +201,7 @@ void scan_with_not_null_constraints(SystemScan& scan, const Relation& table) {
           scan, table,
           {.name = fmt::format("{}_{}_{}_not_null", table.schema_oid, table.oid, position),
            .kind = ConstraintKind::not_null,
-           .check_expression = column.name + " IS NOT NULL"});
+           .columns = {static_cast<ColumnIndex>(&column - table.columns.data())}});
     }
   }
 }
@@ -256,11 +255,12 @@ void scan_foreign_key(SystemScan& scan, const Relation& table, const Constraint&
 
 void scan_check(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   if (constraint.kind == ConstraintKind::check) {
-    scan.emit_row(
-        {scan.get_schema_name(table), constraint.name,
-         fmt::format("({})", format_expression(constraint.check_expression, scan.context))});
+    scan.emit_row({scan.get_schema_name(table), constraint.name,
+                   fmt::format("({})", format_expression(table, constraint.check_expression,
+                                                         types::boolean, scan.context))});
   } else if (constraint.kind == ConstraintKind::not_null) {
-    scan.emit_row({scan.get_schema_name(table), constraint.name, constraint.check_expression});
+    scan.emit_row({scan.get_schema_name(table), constraint.name,
+                   table.columns[constraint.columns[0]].name + " IS NOT NULL"});
   }
 }
 

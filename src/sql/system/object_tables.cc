@@ -127,8 +127,9 @@ void scan_memberships(SystemScan& scan) {
 // then restores into PostgreSQL.
 void scan_extensions(SystemScan& scan) {
   constexpr Oid uuid_extension_oid = INT32_MAX;
-  const auto needs_extension = [](std::string_view text) {
-    return text.find("uuid_generate_v") != std::string_view::npos;
+  const auto needs_extension = [](const StoredDefinition& definition) {
+    // Both text and trees contain the names of their functions.
+    return definition.bytes.find("uuid_generate_v") != std::string::npos;
   };
   scan.emit_row({quorate_schema_oid, "quorate", "1"});
   for (const auto& [oid, relation] : scan.catalog.get_relations()) {

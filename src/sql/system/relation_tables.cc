@@ -5,8 +5,9 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/privileges.h"
-#include "sql/planner/bound_definition.h"
-#include "sql/planner/definition_text.h"
+#include "sql/definitions/definition_text.h"
+#include "sql/definitions/stored_definition.h"
+#include "sql/system/expression_nodes.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
@@ -119,7 +120,8 @@ void scan_defaults(SystemScan& scan, const Relation& relation) {
   for (const ColumnIndex column : list_all_columns(relation)) {
     if (has_shown_default(relation.columns[column])) {
       scan.emit_row({make_default_oid(relation, column), relation.oid, column + 1,
-                     get_typed_default(relation, relation.columns[column], scan.context)});
+                     make_node_tree(relation.columns[column].default_expression,
+                                    relation.columns[column].type)});
     }
   }
 }
@@ -130,15 +132,11 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
     std::vector<Value> numbers;
     std::vector<Value> collations;
     std::vector<Value> options;
-    std::vector<std::string_view> expressions;
     for (const IndexKey& key : index.keys) {
       numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
       collations.push_back(Value::from_integer(get_type_collation(key.type)));
       options.push_back(
           Value::from_integer((key.order.is_descending ? 1 : 0) + (key.order.nulls_first ? 2 : 0)));
-      if (!key.column) {
-        expressions.push_back(key.expression);
-      }
     }
     scan.emit_row({index.oid, table.oid, index.keys.size(), index.keys.size(), index.is_unique,
                    !index.has_distinct_nulls,
@@ -146,9 +144,8 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
                    Value::from_array(std::move(numbers), 0),
                    Value::from_array(std::move(collations), 0),
                    Value::from_array(std::vector(index.keys.size(), Value::from_integer(0)), 0),
-                   Value::from_array(std::move(options), 0),
-                   make_nullable_text(fmt::format("{}", fmt::join(expressions, ", "))),
-                   make_nullable_text(index.predicate)});
+                   Value::from_array(std::move(options), 0), make_node_tree(index.keys),
+                   make_node_tree(index.predicate, types::boolean)});
   }
 }
 
@@ -177,7 +174,7 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
                    !is_being_added, constraint.kind != ConstraintKind::check,
                    make_column_numbers(constraint.columns),
                    make_column_numbers(constraint.referenced_columns),
-                   make_nullable_text(constraint.check_expression)});
+                   make_node_tree(constraint.check_expression, types::boolean)});
   }
 }
 
@@ -201,21 +198,55 @@ void scan_column_dependencies(SystemScan& scan, const Relation& relation, Column
   }
   const Oid default_oid = make_default_oid(relation, index);
   scan.emit_row({pg_attrdef_oid, default_oid, 0, pg_class_oid, relation.oid, index + 1, 'a'});
-  for (const Oid oid : list_mentioned_relations(column.default_expression)) {
-    scan.emit_row({pg_attrdef_oid, default_oid, 0, pg_class_oid, oid, 0, 'n'});
+}
+
+// The system table that lists an object, and the OID of its row.
+using ObjectAddress = std::pair<Oid, Oid>;
+
+std::optional<ObjectAddress> find_definition_address(const Relation& relation,
+                                                     const DefinitionSite& site) {
+  switch (site.kind) {
+    case DefinitionSite::Kind::view:
+      return ObjectAddress(pg_rewrite_oid, make_view_rule_oid(relation));
+    case DefinitionSite::Kind::constraint:
+      return ObjectAddress(pg_constraint_oid, site.element);
+    case DefinitionSite::Kind::index:
+      return ObjectAddress(pg_class_oid, site.element);
+    case DefinitionSite::Kind::column:
+      if (has_shown_default(relation.columns[site.element])) {
+        return ObjectAddress(pg_attrdef_oid, make_default_oid(relation, site.element));
+      }
+      [[fallthrough]];
+    default:
+      return std::nullopt;
   }
 }
 
-// pg_dump then defines the view after the indexes and keys.
-void scan_view_index_dependencies(SystemScan& scan, const Relation& view) {
-  for (const Oid oid : list_required_oids({&view, view.view_query}, scan.context)) {
-    if (const Relation* table = scan.catalog.find_table_of_index(oid)) {
-      const Constraint* key = table->find_constraint_of_index(oid);
-      scan.emit_row({pg_rewrite_oid, make_view_rule_oid(view), 0,
-                     key != nullptr ? pg_constraint_oid : pg_class_oid,
-                     key != nullptr ? key->oid : oid, 0, 'n'});
-    }
+std::optional<ObjectAddress> find_object_address(const Catalog& catalog, Oid oid) {
+  if (const Relation* table = catalog.find_table_of_index(oid)) {
+    const Constraint* key = table->find_constraint_of_index(oid);
+    return key != nullptr ? ObjectAddress(pg_constraint_oid, key->oid)
+                          : ObjectAddress(pg_class_oid, oid);
   }
+  if (catalog.find_relation(oid) != nullptr) {
+    return ObjectAddress(pg_class_oid, oid);
+  }
+  return catalog.find_enum(oid) != nullptr ? std::optional(ObjectAddress(pg_type_oid, oid))
+                                           : std::nullopt;
+}
+
+// pg_dump then creates each object before the definitions that need it.
+void scan_definition_dependencies(SystemScan& scan, const Relation& relation) {
+  visit_definitions(relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
+    const std::optional<ObjectAddress> dependent = find_definition_address(relation, site);
+    for (const auto& [oid, column] : list_references(relation, definition, site, scan.context)) {
+      if (const auto object = find_object_address(scan.catalog, oid);
+          object && dependent && oid != relation.oid) {
+        scan.emit_row({dependent->first, dependent->second, 0, object->first, object->second,
+                       column ? *column + 1 : 0, 'n'});
+      }
+    }
+  });
 }
 
 void scan_dependencies(SystemScan& scan, const Relation& relation) {
@@ -239,13 +270,7 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
   if (relation.kind == RelationKind::view) {
     scan.emit_row({pg_rewrite_oid, make_view_rule_oid(relation), 0, pg_class_oid, oid, 0, 'i'});
   }
-  for (const ViewDependency& dependency : relation.view_dependencies) {
-    scan.emit_row({pg_rewrite_oid, make_view_rule_oid(relation), 0, pg_class_oid,
-                   dependency.relation_oid, 0, 'n'});
-  }
-  if (relation.kind == RelationKind::view) {
-    scan_view_index_dependencies(scan, relation);
-  }
+  scan_definition_dependencies(scan, relation);
   for (const Index& index : list_named_indexes(relation)) {
     if (const Constraint* constraint = relation.find_constraint_of_index(index.oid)) {
       scan.emit_row({pg_class_oid, index.oid, 0, pg_constraint_oid, constraint->oid, 0, 'i'});
@@ -255,9 +280,6 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
   }
   for (const Constraint& constraint : relation.constraints) {
     scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, oid, 0, 'a'});
-    for (const Oid mentioned_oid : list_mentioned_relations(constraint.check_expression)) {
-      scan.emit_row({pg_constraint_oid, constraint.oid, 0, pg_class_oid, mentioned_oid, 0, 'n'});
-    }
     if (constraint.kind == ConstraintKind::foreign_key) {
       scan.emit_row(
           {pg_constraint_oid, constraint.oid, 0, pg_class_oid, constraint.index_oid, 0, 'n'});

@@ -6,11 +6,11 @@
 #include <fmt/format.h>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/definitions/definition_text.h"
 #include "sql/expression/expression.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/comparison.h"
-#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -25,8 +25,10 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
     }
   };
   const absl::Cleanup allow_folding = [&] { context.evaluation->pin_zone_rules = nullptr; };
-  const auto bind_expression = [&](const std::string& text, std::optional<Type> target_type) {
-    StandaloneExpression expression = bind_table_expression(text, context, table, target_type);
+  const auto bind_expression = [&](const StoredDefinition& definition,
+                                   std::optional<Type> target_type) {
+    StandaloneExpression expression =
+        bind_table_expression(definition, context, table, target_type);
     depends_on_settings_ |= expression.volatility != Volatility::immutable;
     columns_.insert(columns_.end(), expression.column_positions.begin(),
                     expression.column_positions.end());
@@ -111,8 +113,8 @@ std::string IndexEntryEncoder::describe_key(std::span<const Value> row,
   std::vector<std::string> values;
   for (std::size_t key_index = 0; key_index < index_->keys.size(); ++key_index) {
     const IndexKey& key = index_->keys[key_index];
-    names.push_back(key.column ? quote_identifier(table_->columns[*key.column].name)
-                               : key.expression);
+    names.push_back(format_index_key(
+        *table_, key, context.get_service<SchemaSession>().get_context(), /*is_pretty=*/true));
     values.push_back(format_value(evaluate_key(key_index, row, context), key.type, context));
   }
   return fmt::format("({})=({})", fmt::join(names, ", "), fmt::join(values, ", "));

@@ -36,6 +36,10 @@ Relation make_rewritten_table(const Relation& table) {
     new_table.columns.resize(std::max<std::size_t>(table.columns.size(), rewrite->position + 1));
     new_table.columns[rewrite->position] = rewrite->column;
     new_table.columns[rewrite->position].missing_value.reset();
+    for (const auto& [oid, definition] : std::exchange(new_table.rewritten_checks, {})) {
+      std::ranges::find(new_table.constraints, oid, &Constraint::oid)->check_expression =
+          definition;
+    }
     for (Index& index : new_table.indexes) {
       for (IndexKey& key : index.keys) {
         key.type = key.column == rewrite->position ? rewrite->column.type : key.type;

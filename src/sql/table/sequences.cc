@@ -11,7 +11,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
-#include "sql/expression/stored_expression.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
 #include "transaction/locks/transaction_locks.h"
 
@@ -414,8 +414,7 @@ bool is_identity_sequence(const Catalog& catalog, const Relation& sequence) {
     return false;
   }
   const Column& column = table->columns[sequence.sequence->owning_column];
-  return column.is_identity() &&
-         column.default_expression.find(format_stored_regclass(sequence.oid)) != std::string::npos;
+  return column.is_identity() && get_identity_sequence_oid(column) == sequence.oid;
 }
 
 }  // namespace quorate::sql

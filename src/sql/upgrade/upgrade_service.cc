@@ -12,6 +12,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/upgrade/deadline_verification.h"
+#include "sql/upgrade/definition_conversion.h"
 #include "sql/upgrade/index_verification.h"
 #include "sql/upgrade/preparation.h"
 #include "sql/upgrade/step_scanner.h"
@@ -34,6 +35,14 @@ bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) 
   return !stop_token.stop_requested();
 }
 
+std::function<void()> make_interrupt_check(const std::stop_token& stop_token) {
+  return [&stop_token] {
+    if (stop_token.stop_requested()) {
+      throw NotSyncedError();
+    }
+  };
+}
+
 std::vector<std::string> list_unverified_keys(Transaction& transaction) {
   std::vector<std::string> keys;
   // Indexes come first, because writers may be waiting for them.
@@ -48,8 +57,9 @@ std::vector<std::string> list_unverified_keys(Transaction& transaction) {
 
 }  // namespace
 
-UpgradeService::UpgradeService(SchemaService& schema_service)
+UpgradeService::UpgradeService(SchemaService& schema_service, const FunctionRegistry& functions)
     : schema_service_(schema_service),
+      functions_(functions),
       thread_([this](const std::stop_token& stop_token) { verify_inherited_tables(stop_token); }) {}
 
 void UpgradeService::prepare_inherited_tables() {
@@ -91,12 +101,13 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
       if (!is_prepared_) {
         continue;
       }
-      if (commit_verification_step(history, failure_count, stop_token)) {
+      if (convert_definitions(stop_token) ||
+          commit_verification_step(history, failure_count, stop_token)) {
         delay = std::min(SystemClock().get_monotonic_time() - start_time, retry_delay);
         continue;
       }
       // An online rewrite can make an index with duplicates unverified again.
-      delay = idle_delay;
+      delay = are_definitions_converted_ ? idle_delay : retry_delay;
       if (!std::exchange(has_logged_completion, true)) {
         spdlog::info("no table is left to verify after an upgrade");
       }
@@ -111,6 +122,26 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
   }
 }
 
+bool UpgradeService::convert_definitions(const std::stop_token& stop_token) {
+  if (are_definitions_converted_) {
+    return false;
+  }
+  Transaction transaction = schema_service_.get_transaction_manager().begin();
+  if (transaction.get_cluster_version() < ClusterVersion::v4) {
+    return false;
+  }
+  StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
+  standalone.context.transaction = &transaction;
+  standalone.context.functions = &functions_;
+  standalone.session.refresh_catalog();
+  const ConversionProgress progress = commit_conversion_step(standalone.context);
+  if (progress == ConversionProgress::complete) {
+    are_definitions_converted_ = true;
+    spdlog::info("no definition is left to convert after an upgrade");
+  }
+  return progress == ConversionProgress::committed;
+}
+
 bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_t failure_count,
                                               const std::stop_token& stop_token) {
   Transaction transaction = schema_service_.get_transaction_manager().begin();
@@ -118,11 +149,7 @@ bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_
   if (keys.empty()) {
     return false;
   }
-  StandaloneContext standalone(schema_service_, [&stop_token] {
-    if (stop_token.stop_requested()) {
-      throw NotSyncedError();
-    }
-  });
+  StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
   standalone.context.transaction = &transaction;
   standalone.session.refresh_catalog();
   const std::string& key = keys[failure_count % keys.size()];

@@ -11,11 +11,13 @@ namespace quorate::sql {
 
 class CommitHistory;
 
-// Verifies the tables of earlier releases in the background. Every node has one, and any of them
-// may commit the next step. See journal/inherited-tables.md. Thread-safe.
+// Verifies the tables of earlier releases in the background, and converts their definitions. Every
+// node has one, and any of them may commit the next step. See journal/inherited-tables.md.
+// Thread-safe.
 class UpgradeService {
  public:
-  explicit UpgradeService(SchemaService& schema_service);
+  // `functions` are all those that a definition can call.
+  UpgradeService(SchemaService& schema_service, const FunctionRegistry& functions);
 
   // Call before admitting a session; see preparation.h. Returns at once if the catalog does not
   // exist. Throws TransactionError if this node cannot commit.
@@ -27,7 +29,13 @@ class UpgradeService {
   [[nodiscard]] bool commit_verification_step(CommitHistory& history, std::size_t failure_count,
                                               const std::stop_token& stop_token);
 
+  // Returns whether it has committed a step.
+  [[nodiscard]] bool convert_definitions(const std::stop_token& stop_token);
+
   SchemaService& schema_service_;
+  const FunctionRegistry& functions_;
+  // Only the thread uses it.
+  bool are_definitions_converted_ = false;
   std::atomic<bool> is_prepared_ = false;
   // Concurrent steps would only conflict.
   std::atomic<bool> is_preparing_ = false;

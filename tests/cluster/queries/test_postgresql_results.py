@@ -200,10 +200,6 @@ POSTGRESQL_RESULTS = {
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1",
         [(1,)],
     ),
-}
-# Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
-# in journal/bugs.
-KNOWN_DIFFERENCES = {
     "check_of_later_column": (
         "CREATE TABLE t (); ALTER TABLE t ADD x int CHECK (x < y), ADD y int; TABLE t",
         [],
@@ -220,6 +216,29 @@ KNOWN_DIFFERENCES = {
         "CREATE TABLE t (); CREATE VIEW v AS SELECT 1 FROM t; INSERT INTO v DEFAULT VALUES",
         "55000",
     ),
+    "converted_join_column_as_key": (
+        """CREATE TABLE a (n int); CREATE TABLE b (n bigint);
+           SELECT a.n FROM a LEFT JOIN b USING (n) GROUP BY n""",
+        "42803",
+    ),
+    "inner_join_column_without_conversion": (
+        "SELECT n::text FROM (SELECT 1 n) a JOIN (SELECT 1.0 n) b USING (n)",
+        [("1.0",)],
+    ),
+    "jsonb_subscript_of_type_numeric": ("SELECT ('[1,2]'::jsonb)[1.0]", "42804"),
+    "date_beyond_range_of_timestamps": (
+        """SELECT d > timestamp '2020-01-01', d < timestamptz 'infinity', nullif(d, now())::text
+           FROM (VALUES (date '300000-01-01')) t(d)""",
+        [(True, True, "300000-01-01")],
+    ),
+    "nested_aggregate_of_outer_query": (
+        "SELECT (SELECT max(min(n))) FROM (VALUES (1)) t(n)",
+        "42803",
+    ),
+}
+# Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
+# in journal/bugs.
+KNOWN_DIFFERENCES = {
     "like_index_name_after_column_rename": (
         """CREATE TABLE t (a int); CREATE INDEX ON t (a); ALTER TABLE t RENAME a TO b;
            CREATE TABLE u (LIKE t INCLUDING ALL);
@@ -248,10 +267,6 @@ POSTGRESQL_RESULTS |= KNOWN_DIFFERENCES
 
 
 @pytest.mark.known_bug("a rare form differs from PostgreSQL", cases=list(KNOWN_DIFFERENCES))
-@pytest.mark.known_bug(
-    "stored definitions depend on the type that NULLIF has had",
-    cases=["nullif_result_type", "nullif_of_timestamp_and_timestamptz"],
-)
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

@@ -36,7 +36,7 @@ constexpr NestingPattern nesting_patterns[] = {
     {"SELECT ", "abs(", "random()", ")"},
     {"SELECT ", "NOT ", "random() > 2", ""},
     {"SELECT ", "", "random()", "::text"},
-    {"SELECT ", "", "true", " BETWEEN false AND true IS NULL"},
+    {"SELECT ", "true BETWEEN false AND (", "true", ")"},
     {"SELECT ", "CASE WHEN random() > 2 THEN 0 ELSE ", "1", " END"},
     {"SELECT ", "(SELECT ", "1", ")"},
     {"", "SELECT * FROM (", "SELECT 1", ") t"},
@@ -121,8 +121,11 @@ TEST_F(LimitsTest, ExponentialExpansionIsRefusedOrAvoided) {
   EXPECT_THAT(client.run_query(doubling.make_statement(64)).rows,
               ElementsAre("18446744073709551616.0"));
   const NestingPattern between{"SELECT ", "(", "true", " BETWEEN false AND true)"};
-  EXPECT_THAT(client.run_query(between.make_statement(64)).status,
-              testing::AnyOf("SELECT 1", "ERROR 54001"));
+  EXPECT_THAT(client.run_query(between.make_statement(64)).status, "ERROR 54001");
+  const NestingPattern chain{"SELECT ", "", "true", " BETWEEN false AND true IS NULL"};
+  for (const std::size_t depth : {100, 990, 100'000}) {
+    EXPECT_EQ(client.run_query(chain.make_statement(depth)).status, "ERROR 54001");
+  }
 }
 
 TEST_F(LimitsTest, JoinOfManyTablesIsPlanned) {

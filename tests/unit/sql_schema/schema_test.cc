@@ -533,7 +533,7 @@ TEST_F(SchemaTest, ViewDefinitionKeepsItsColumns) {
           "CREATE TABLE a (x int); CREATE TABLE b (y int); CREATE VIEW v AS SELECT * FROM a, b;"
           "ALTER TABLE a ADD z int");
   EXPECT_THAT(client.run_query("SELECT pg_get_viewdef('v')"),
-              HasSubstr("SELECT a.x, b.y FROM public.a, public.b;"));
+              HasSubstr("SELECT a.x,\n    b.y\n   FROM a,\n    b;"));
 }
 
 TEST_F(SchemaTest, PendingReclusteringFollowsOtherSchemaChanges) {

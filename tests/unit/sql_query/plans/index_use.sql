@@ -102,10 +102,10 @@ EXPLAIN (COSTS OFF) UPDATE parcels SET weight = u.weight FROM unnest('{1}'::bigi
 -->         ->  ProjectSet
 -->               ->  Result
 -->         ->  Adaptive Hash Lookup
--->               Hash Cond: (parcels.id) = (u.unnest)
+-->               Hash Cond: (parcels.id) = (u.id)
 -->               ->  Seq Scan on parcels
 -->               ->  Index Scan using parcels_pkey on parcels
--->                     Index Cond: (parcels.id = u.unnest)
+-->                     Index Cond: (parcels.id = u.id)
 EXPLAIN (COSTS OFF) SELECT * FROM parcels WHERE id = 1 AND id IN (SELECT parcel_id FROM events);
 --> Index Scan using parcels_pkey on parcels
 -->   Index Cond: (parcels.id = 1)
@@ -180,12 +180,12 @@ EXPLAIN (COSTS OFF) SELECT * FROM generate_series(1, 9) a, generate_series(1, 9)
 -->         ->  ProjectSet
 -->               ->  Result
 -->         ->  Adaptive Hash Lookup
--->               Hash Cond: (depots.id) = (a.generate_series)
+-->               Hash Cond: (depots.id) = (a.a)
 -->               ->  Seq Scan on depots
 -->               ->  Index Scan using depots_pkey on depots
--->                     Index Cond: (depots.id = a.generate_series)
+-->                     Index Cond: (depots.id = a.a)
 -->   ->  Hash Lookup
--->         Hash Cond: (b.generate_series) = (depots.parent_id)
+-->         Hash Cond: (b.b) = (depots.parent_id)
 -->         ->  ProjectSet
 -->               ->  Result
 EXPLAIN (COSTS OFF) SELECT * FROM depots d LEFT JOIN parcels p ON p.label = d.name WHERE d.region = 'east';

@@ -1,0 +1,55 @@
+#include "sql/analysis/analysis.h"
+
+#include "sql/analysis/query_analyzer.h"
+
+namespace quorate::sql {
+namespace {
+
+class StandaloneAnalyzer final : public ExpressionAnalyzer {
+ public:
+  using ExpressionAnalyzer::ExpressionAnalyzer;
+
+  ResolvedPtr analyze_at_site(const Node& node, const ExpressionSite& site) {
+    const NestedScope scope(names_);
+    scope->rejects_columns = site.table == nullptr;
+    if (site.table != nullptr) {
+      scope->ranges = {table_range};
+      scope->entries.push_back(
+          names_.make_relation_entry(*site.table, site.table->name, table_range));
+    }
+    const ResolvedPtr value = analyze_in_clause(node, {.name = site.clause_name});
+    if (!site.target_type) {
+      return coercer_.resolve_unknown_type(value);
+    }
+    try {
+      return coercer_.coerce_argument(value, *site.target_type, site.clause_name);
+    } catch (SqlError& error) {
+      if (error.sqlstate == SqlState::datatype_mismatch) {
+        error.hint = "You will need to rewrite or cast the expression.";
+      }
+      throw;
+    }
+  }
+
+ private:
+  QueryPtr analyze_subquery_body(const Node& /*select*/) override {
+    throw_sql_error(SqlState::feature_not_supported, "cannot use subquery in {}",
+                    get_scope().clause.name);
+  }
+};
+
+}  // namespace
+
+AnalyzedStatement analyze_statement(const Node& statement, StatementContext& context,
+                                    const AnalysisOptions& options) {
+  return QueryAnalyzer(context, options).analyze_root(statement);
+}
+
+ResolvedPtr analyze_standalone_expression(const Node& expression, const ExpressionSite& site,
+                                          StatementContext& context,
+                                          const AnalysisOptions& options) {
+  const EvaluationScope scope(*context.evaluation);
+  return StandaloneAnalyzer(context, options).analyze_at_site(expression, site);
+}
+
+}  // namespace quorate::sql

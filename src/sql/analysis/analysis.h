@@ -1,0 +1,83 @@
+#pragma once
+
+// Resolves the names, types and overloads of a parse tree. Uses the catalog, functions, evaluation
+// and search path of the context. The results do not refer to the parse tree. Throws SqlError.
+
+#include <optional>
+#include <set>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "sql/analysis/resolved_query.h"
+#include "sql/context/statement_context.h"
+
+struct PgQuery__Node;
+
+namespace quorate::sql {
+
+struct Relation;
+
+// What the names mean in SQL text that the catalog stored before cluster version 4.
+class StoredTextRules {
+ public:
+  virtual ~StoredTextRules() = default;
+  // Whether the relation gained the column after the text was written.
+  [[nodiscard]] virtual bool is_later_column(const Relation& relation,
+                                             std::size_t column_index) const = 0;
+  // Whether an element of a join's alias list belongs to a dropped column.
+  [[nodiscard]] virtual bool is_stale_alias(const PgQuery__Node& alias) const = 0;
+  // The relation that a regclass literal names. Nullopt if the usual rules apply.
+  [[nodiscard]] virtual std::optional<Oid> resolve_relation_literal(
+      std::string_view text) const = 0;
+};
+
+struct AnalysisOptions {
+  // Types that the client declared. Oid 0 and types::unknown mean "infer".
+  std::span<const Type> parameter_type_hints;
+  // Otherwise $1 is error 42P02.
+  bool allows_parameters = false;
+  // The text that the tree was parsed from, for error positions. May be empty.
+  std::string_view source_text;
+  // If set, a literal such as 'now' is read once, in this context, instead of in each execution.
+  const EvaluationContext* literal_context = nullptr;
+  // Chooses the conversions that release 0.3 does: both operands of a comparison of date types get
+  // one type, and a column of an inner join's USING is the left one.
+  bool uses_version_3_types = false;
+  // Set for such text. Its names need no privilege, and its clauses match by
+  // Equivalence::same_value.
+  const StoredTextRules* stored_text_rules = nullptr;
+};
+
+struct AnalyzedStatement {
+  QueryPtr query;
+  // See Plan.
+  std::vector<Type> parameter_types;
+  std::vector<Type> literal_input_types;
+  bool has_session_literals = false;
+  // The schemas of the types and constants that it names. A role needs USAGE on them.
+  std::set<Oid> used_schema_oids;
+};
+
+// `statement` is SELECT, INSERT, UPDATE, DELETE or MERGE.
+[[nodiscard]] AnalyzedStatement analyze_statement(const PgQuery__Node& statement,
+                                                  StatementContext& context,
+                                                  const AnalysisOptions& options);
+
+// Where an expression outside a query appears. It can have no subquery or aggregate.
+struct ExpressionSite {
+  // Its columns are in scope, as `table_range`. Null forbids column references.
+  const Relation* table = nullptr;
+  // The result is converted by an assignment cast, or the error is 42804. Without a target type, an
+  // untyped literal becomes text.
+  std::optional<Type> target_type;
+  // Names the clause in errors: "aggregate functions are not allowed in check constraints".
+  std::string_view clause_name = "this expression";
+};
+
+[[nodiscard]] ResolvedPtr analyze_standalone_expression(const PgQuery__Node& expression,
+                                                        const ExpressionSite& site,
+                                                        StatementContext& context,
+                                                        const AnalysisOptions& options);
+
+}  // namespace quorate::sql

@@ -1,0 +1,323 @@
+#include "sql/analysis/coercer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sql/analysis/statement_limits.h"
+#include "sql/analysis/type_names.h"
+#include "sql/catalog/catalog.h"
+#include "sql/functions/registry.h"
+#include "sql/parser/parser.h"
+#include "sql/types/comparison.h"
+#include "sql/types/scoped_assignment.h"
+#include "sql/types/value_io.h"
+
+namespace quorate::sql {
+namespace {
+
+// True if the literal would have another value in another time zone or at another time.
+bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
+                        const EvaluationContext& context) {
+  if (!is_input_context_dependent(cast.target_type)) {
+    return false;
+  }
+  EvaluationContext other_context;
+  other_context.catalog = context.catalog;
+  other_context.settings.time_zone = TimeZone::from_offset(12'345);
+  other_context.transaction_time = context.transaction_time - std::chrono::hours(4'001);
+  other_context.statement_time = other_context.transaction_time;
+  try {
+    return !are_values_identical(value, cast.apply(text, other_context));
+  } catch (const SqlError&) {
+    return true;
+  }
+}
+
+// PostgreSQL compares these with each other, and with timestamptz, without a cast.
+bool is_local_datetime_type(Type type) {
+  return type.is(types::date) || type.is(types::timestamp);
+}
+
+ResolvedPtr make_cast(const ResolvedPtr& operand, Type type, bool is_explicit) {
+  return make_resolved({.kind = ResolvedKind::cast,
+                        .notation = is_explicit ? Notation::standard : Notation::implicit,
+                        .type = type,
+                        .arguments = {operand},
+                        .index = is_explicit && type.typmod >= 0 ? 1U : 0U});
+}
+
+}  // namespace
+
+Coercer::Coercer(StatementContext& context, const AnalysisOptions& options)
+    : context_(context), options_(options) {
+  for (const Type hint : options.parameter_type_hints) {
+    result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : hint);
+  }
+}
+
+AnalyzedStatement Coercer::finish_statement(QueryPtr query) {
+  for (std::size_t index = 0; index < result_.parameter_types.size(); ++index) {
+    if (result_.parameter_types[index].is(types::unknown)) {
+      throw_sql_error(SqlState::indeterminate_datatype,
+                      "could not determine data type of parameter ${}", index + 1);
+    }
+  }
+  if (!untyped_parameters_.empty()) {
+    const ResolvedPtr parameter = *std::ranges::min_element(
+        untyped_parameters_, {}, [](const ResolvedPtr& element) { return element->location; });
+    throw SqlError(
+        SqlState::ambiguous_parameter,
+        fmt::format("could not determine data type of parameter ${}", parameter->index + 1))
+        .with_position(get_error_position(options_.source_text, parameter->location));
+  }
+  result_.query = std::move(query);
+  return std::move(result_);
+}
+
+ResolvedPtr Coercer::make_parameter(const PgQuery__ParamRef& reference) {
+  if (!options_.allows_parameters || reference.number < 1 ||
+      static_cast<std::size_t>(reference.number) > max_parameter_count) {
+    throw_sql_error(SqlState::undefined_parameter, "there is no parameter ${}", reference.number);
+  }
+  const auto index = static_cast<std::uint32_t>(reference.number - 1);
+  if (index >= result_.parameter_types.size()) {
+    result_.parameter_types.resize(index + 1, types::unknown);
+  }
+  ResolvedPtr parameter = make_resolved({.kind = ResolvedKind::parameter,
+                                         .type = result_.parameter_types[index],
+                                         .index = index,
+                                         .location = reference.location});
+  if (parameter->type.is(types::unknown)) {
+    untyped_parameters_.insert(parameter);
+  }
+  return parameter;
+}
+
+ResolvedPtr Coercer::infer_parameter_type(const ResolvedPtr& parameter, Type type) {
+  const std::uint32_t index = parameter->index;
+  untyped_parameters_.erase(parameter);
+  result_.literal_input_types.resize(result_.parameter_types.size(), types::unknown);
+  result_.literal_input_types[index] = get_literal_input_type(type);
+  Type& inferred_type = result_.parameter_types[index];
+  if (!inferred_type.is(types::unknown) && !inferred_type.is(type)) {
+    throw SqlError(SqlState::ambiguous_parameter,
+                   fmt::format("inconsistent types deduced for parameter ${}", index + 1))
+        .with_detail(
+            fmt::format("{} versus {}", describe_type(inferred_type), describe_type(type)));
+  }
+  inferred_type = type.drop_typmod();
+  return make_resolved({.kind = ResolvedKind::parameter, .type = inferred_type, .index = index});
+}
+
+Type Coercer::resolve_type(const PgQuery__TypeName& type_name) {
+  try {
+    if (options_.stored_text_rules == nullptr) {
+      if (const std::optional<Oid> schema_oid = require_type_usage(type_name, context_)) {
+        result_.used_schema_oids.insert(*schema_oid);
+      }
+    }
+    return resolve_type_name(type_name, context_);
+  } catch (SqlError& error) {
+    set_error_position(error, type_name.location);
+    throw;
+  }
+}
+
+ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
+                                CastContext cast_context) {
+  if (expression->type.is(type) && (type.typmod < 0 || type.typmod == expression->type.typmod)) {
+    return expression;
+  }
+  if (expression->kind == ResolvedKind::collation) {
+    ResolvedPtr operand = try_coerce(expression->arguments[0], type, cast_context);
+    return operand == nullptr || !is_collatable_type(type)
+               ? operand
+               : make_resolved({.kind = ResolvedKind::collation,
+                                .type = operand->type,
+                                .arguments = {operand},
+                                .value = expression->value});
+  }
+  const bool is_untyped = expression->type.is(types::unknown);
+  if (is_untyped && expression->kind == ResolvedKind::parameter) {
+    return try_coerce(infer_parameter_type(expression, type), type, cast_context);
+  }
+  if (is_untyped && expression->is_constant()) {
+    // A value that is too long for its column is an error only if a row receives it.
+    const std::optional<Cast> input =
+        find_cast(types::unknown, get_literal_input_type(type), cast_context);
+    return input ? try_coerce(read_literal(expression, *input), type, cast_context) : nullptr;
+  }
+  if (!find_cast(expression->type, type, cast_context)) {
+    return nullptr;
+  }
+  // As in PostgreSQL, the conversion without the modifier is a node that a grouping key can match.
+  const bool has_two_steps = type.typmod >= 0 && !expression->type.is(type);
+  return make_cast(has_two_steps ? make_cast(expression, type.drop_typmod(), false) : expression,
+                   type, cast_context == CastContext::explicit_cast);
+}
+
+ResolvedPtr Coercer::coerce(const ResolvedPtr& expression, Type type, CastContext cast_context) {
+  if (ResolvedPtr result = try_coerce(expression, type, cast_context)) {
+    return result;
+  }
+  throw_sql_error(SqlState::cannot_coerce, "cannot cast type {} to {}",
+                  describe_type(expression->type), describe_type(type));
+}
+
+ResolvedPtr Coercer::coerce_exactly(const ResolvedPtr& expression, Type type) {
+  ResolvedPtr result = coerce(expression, type, CastContext::explicit_cast);
+  return result->type == type ? result : make_cast(result, type, /*is_explicit=*/true);
+}
+
+Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast) {
+  const StoredTextRules* rules = options_.stored_text_rules;
+  if (rules != nullptr && cast.target_type.is(types::regclass)) {
+    if (const std::optional<Oid> oid =
+            rules->resolve_relation_literal(literal.value.get_string())) {
+      return Value::from_integer(*oid);
+    }
+  }
+  const ScopedAssignment role(context_.role_oid,
+                              rules != nullptr && is_object_name_type(cast.target_type)
+                                  ? administrator_role_oid
+                                  : context_.role_oid);
+  try {
+    return cast.apply(literal.value, *context_.evaluation);
+  } catch (SqlError& error) {
+    set_error_position(error, literal.location);
+    throw;
+  }
+}
+
+ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) {
+  const Type type = cast.target_type;
+  if (literal->value.is_null()) {
+    return make_resolved_constant({}, type);
+  }
+  Value value = parse_literal(*literal, cast);
+  if (is_object_name_type(type)) {
+    if (literal->value.get_string().find('.') != std::string_view::npos) {
+      record_used_schemas(value, type);
+    }
+  } else if (depends_on_session(literal->value, cast, value, *context_.evaluation)) {
+    if (options_.literal_context == nullptr) {
+      result_.has_session_literals = true;
+      return make_resolved(ResolvedKind::cast, type, {literal});
+    }
+    EvaluationContext context = *options_.literal_context;
+    context.catalog = get_type_catalog();
+    value = cast.apply(literal->value, context);
+  }
+  return make_resolved_constant(std::move(value), type);
+}
+
+void Coercer::record_used_schemas(const Value& objects, Type type) {
+  const Catalog& catalog = *context_.catalog;
+  for (const Value& element :
+       is_array_type(type) ? objects.get_elements() : std::span(&objects, 1)) {
+    const Oid oid = element.is_null() ? 0 : static_cast<Oid>(element.get_integer());
+    if (get_scalar_type(type).is(types::regtype)) {
+      if (const EnumDescriptor* enumeration = catalog.find_enum(get_scalar_type({oid}).oid)) {
+        result_.used_schema_oids.insert(enumeration->schema_oid);
+      }
+    } else if (get_scalar_type(type).is(types::regclass)) {
+      const Relation* relation = catalog.find_relation(oid);
+      relation = relation != nullptr ? relation : catalog.find_table_of_index(oid);
+      if (relation != nullptr) {
+        result_.used_schema_oids.insert(relation->schema_oid);
+      }
+    }
+  }
+}
+
+ResolvedPtr Coercer::coerce_argument(const ResolvedPtr& expression, Type type,
+                                     std::string_view construct) {
+  if (ResolvedPtr result = try_coerce(expression, type, CastContext::assignment)) {
+    return result;
+  }
+  throw_sql_error(SqlState::datatype_mismatch, "argument of {} must be type {}, not type {}",
+                  construct, describe_type(type), describe_type(expression->type));
+}
+
+ResolvedPtr Coercer::coerce_to_column(const ResolvedPtr& expression, const Column& column) {
+  if (ResolvedPtr result = try_coerce(expression, column.type, CastContext::assignment)) {
+    return result;
+  }
+  throw SqlError(
+      SqlState::datatype_mismatch,
+      fmt::format("column \"{}\" is of type {} but expression is of type {}", column.name,
+                  describe_type(column.type), describe_type(expression->type)))
+      .with_hint("You will need to rewrite or cast the expression.");
+}
+
+ResolvedPtr Coercer::resolve_unknown_type(const ResolvedPtr& expression) {
+  return expression->type.is(types::unknown) ? coerce(expression, types::text) : expression;
+}
+
+Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view construct) {
+  const Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
+  for (ResolvedPtr& expression : expressions) {
+    expression = coerce(expression, type);
+  }
+  return type;
+}
+
+void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
+  const bool accepts_date_types = function.definition->comparison && !options_.uses_version_3_types;
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (!accepts_date_types || !is_local_datetime_type(arguments[index]->type)) {
+      arguments[index] = coerce(arguments[index], function.argument_types[index].drop_typmod());
+    }
+  }
+}
+
+ResolvedFunction Coercer::resolve_call(std::string_view name, ResolvedList& arguments) {
+  ResolvedFunction function =
+      context_.functions->resolve_function(name, get_types(arguments), get_type_catalog());
+  coerce_arguments(arguments, function);
+  return function;
+}
+
+ResolvedPtr Coercer::make_operator(std::string_view name, ResolvedList arguments) {
+  ResolvedFunction function =
+      context_.functions->resolve_operator(name, get_types(arguments), get_type_catalog());
+  coerce_arguments(arguments, function);
+  return make_resolved_call(ResolvedKind::operator_call, {std::move(function)},
+                            std::move(arguments));
+}
+
+ResolvedPtr Coercer::make_predicate(ResolvedKind kind, std::string_view name,
+                                    ResolvedList arguments) {
+  ResolvedFunction function = resolve_predicate(name, arguments[0]->type, arguments[1]->type);
+  coerce_arguments(arguments, function);
+  return make_resolved_call(kind, {std::move(function)}, std::move(arguments));
+}
+
+ResolvedFunction Coercer::resolve_predicate(std::string_view name, Type left, Type right) const {
+  ResolvedFunction function =
+      context_.functions->resolve_operator(name, std::array{left, right}, get_type_catalog());
+  if (!function.result_type.is(types::boolean)) {
+    throw_sql_error(SqlState::wrong_object_type, "operator {} must yield type boolean, not type {}",
+                    name, describe_type(function.result_type));
+  }
+  return function;
+}
+
+void Coercer::require_comparable_type(Type type, std::string_view operator_kind) const {
+  if (!is_comparable_type(type)) {
+    throw_sql_error(SqlState::undefined_function, "could not identify an {} operator for type {}",
+                    operator_kind, describe_type(type));
+  }
+}
+
+std::string Coercer::describe_type(Type type) const {
+  return format_type(type.drop_typmod(), get_type_catalog());
+}
+
+void Coercer::set_error_position(SqlError& error, int location) const {
+  if (error.position == 0) {
+    error.position = get_error_position(options_.source_text, location);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,248 @@
+#include "sql/analysis/name_resolver.h"
+
+#include <algorithm>
+#include <array>
+
+namespace quorate::sql {
+namespace {
+
+// Null if the item has no such system column.
+ResolvedPtr resolve_system_column(const RangeEntry& entry, std::string_view name) {
+  if (entry.relation == nullptr || entry.relation->kind == RelationKind::view) {
+    return nullptr;
+  }
+  if (name == "tableoid") {
+    return make_resolved(
+        {.kind = ResolvedKind::table_oid, .type = types::oid, .range = entry.range});
+  }
+  constexpr std::array<std::string_view, 5> heap_columns = {"ctid", "xmin", "xmax", "cmin", "cmax"};
+  if (std::ranges::count(heap_columns, name) > 0) {
+    throw_unsupported(fmt::format("system column \"{}\"", name));
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+std::unique_ptr<Scope> NestedScope::make_scope(const NameResolver& names) {
+  auto scope = std::make_unique<Scope>();
+  scope->parent = names.scope_;
+  scope->query->first_range = RangeId{names.next_range_};
+  return scope;
+}
+
+RangeId NameResolver::allocate_range() {
+  return scope_->ranges.emplace_back(RangeId{next_range_++});
+}
+
+RangeEntry NameResolver::make_relation_entry(const Relation& relation, std::string_view alias,
+                                             RangeId range) const {
+  RangeEntry entry{.alias = std::string(alias), .range = range, .relation = &relation};
+  entry.columns.reserve(relation.columns.size());
+  for (ColumnIndex index = 0; const Column& column : relation.columns) {
+    if (column.is_visible() && !is_later_column(relation, index)) {
+      entry.columns.push_back({column.name, column.type, range, index, {relation.oid, index}});
+    }
+    ++index;
+  }
+  return entry;
+}
+
+bool NameResolver::is_later_column(const Relation& relation, std::size_t column_index) const {
+  return stored_text_rules_ != nullptr &&
+         stored_text_rules_->is_later_column(relation, column_index);
+}
+
+void NameResolver::append_entries(std::vector<RangeEntry>& entries,
+                                  std::vector<RangeEntry> new_entries) const {
+  const std::size_t existing_count = entries.size();
+  for (RangeEntry& entry : new_entries) {
+    for (const RangeEntry& existing : std::span(entries).first(existing_count)) {
+      // In stored text, earlier releases added an alias when a column was renamed.
+      const bool are_different_relations =
+          entry.relation != nullptr && existing.relation != nullptr &&
+          entry.relation != existing.relation &&
+          (stored_text_rules_ != nullptr ||
+           (!entry.has_explicit_alias && !existing.has_explicit_alias));
+      if (!entry.alias.empty() && entry.alias == existing.alias && !are_different_relations) {
+        throw_sql_error(SqlState::duplicate_alias, "table name \"{}\" specified more than once",
+                        entry.alias);
+      }
+    }
+    entries.push_back(std::move(entry));
+  }
+}
+
+NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  const std::string_view name = get_string(*parts.back());
+  const auto select_column = [](const ScopeColumn& column) {
+    return NamedValue{.value = column.make_reference(), .origin = column.origin};
+  };
+  if (parts.size() > 1) {
+    const RangeEntry& entry = resolve_entry(parts.first(parts.size() - 1));
+    if (ends_with_star(parts)) {
+      return {.value = make_whole_row(entry)};
+    }
+    if (const ScopeColumn* column = find_named_column(entry.columns, name)) {
+      return select_column(*column);
+    }
+    if (ResolvedPtr value = resolve_system_column(entry, name)) {
+      return {.value = std::move(value)};
+    }
+    throw_sql_error(SqlState::undefined_column, "column {}.{} does not exist", entry.alias, name);
+  }
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (const ScopeColumn* column = scope->find_column(name)) {
+      return select_column(*column);
+    }
+    if (scope->entries.size() == 1 && !scope->hides_entries) {
+      if (ResolvedPtr value = resolve_system_column(scope->entries[0], name)) {
+        return {.value = std::move(value)};
+      }
+    }
+  }
+  if (const RangeEntry* entry = find_row_entry(reference)) {
+    return {.value = make_whole_row(*entry)};
+  }
+  if (scope_->rejects_columns) {
+    throw_sql_error(SqlState::feature_not_supported, "cannot use column reference in {}",
+                    scope_->clause.name);
+  }
+  throw_sql_error(SqlState::undefined_column, "column \"{}\" does not exist", name);
+}
+
+void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers) const {
+  const auto append_entry = [&](const RangeEntry& entry) {
+    std::ranges::transform(entry.columns, std::back_inserter(columns),
+                           &ScopeColumn::make_named_reference);
+  };
+  if (!qualifiers.empty()) {
+    return append_entry(resolve_entry(qualifiers));
+  }
+  if (scope_->entries.empty()) {
+    throw SqlError(SqlState::syntax_error, "SELECT * with no tables specified is not valid");
+  }
+  for (const RangeEntry& entry : scope_->entries) {
+    if (entry.exposes_columns) {
+      append_entry(entry);
+    }
+  }
+}
+
+const RangeEntry* NameResolver::find_row_entry(const PgQuery__ColumnRef& reference) const {
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  if (parts.size() > 1) {
+    return ends_with_star(parts) ? &resolve_entry(parts.first(parts.size() - 1)) : nullptr;
+  }
+  const std::string_view name = get_string(*parts[0]);
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (scope->find_column(name) != nullptr) {
+      return nullptr;
+    }
+  }
+  for (const Scope* scope = scope_; scope != nullptr && !name.empty(); scope = scope->parent) {
+    if (const RangeEntry* entry = scope->find_entry(name)) {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+const RangeEntry* NameResolver::find_record_entry(const Node& record) const {
+  const RangeEntry* entry = record.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+                                ? find_row_entry(*record.column_ref)
+                                : nullptr;
+  return entry != nullptr && !entry->is_scalar_function ? entry : nullptr;
+}
+
+const RangeEntry& NameResolver::resolve_entry(NodeList qualifiers) const {
+  if (qualifiers.size() > 3) {
+    throw SqlError(SqlState::syntax_error, "improper qualified name (too many dotted names)");
+  }
+  if (qualifiers.size() == 3 && get_string(*qualifiers[0]) != database_name) {
+    throw_unsupported("a cross-database reference");
+  }
+  const std::string_view alias = get_string(*qualifiers.back());
+  const Schema* schema = qualifiers.size() > 1
+                             ? catalog_.find_schema(get_string(*qualifiers[qualifiers.size() - 2]))
+                             : nullptr;
+  bool is_out_of_reach = false;
+  const RangeEntry* aliased_entry = nullptr;
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    if (qualifiers.size() == 1) {
+      if (const RangeEntry* entry = scope->find_entry(alias)) {
+        return *entry;
+      }
+    }
+    for (const RangeEntry& entry : scope->entries) {
+      const bool names_relation = entry.relation != nullptr && entry.relation->name == alias;
+      if (names_relation && schema != nullptr && entry.relation->schema_oid == schema->oid &&
+          !scope->hides_entries) {
+        if (!entry.has_explicit_alias) {
+          return entry;
+        }
+        aliased_entry = aliased_entry == nullptr && entry.alias == alias ? &entry : aliased_entry;
+      }
+      is_out_of_reach |= names_relation || entry.alias == alias;
+    }
+  }
+  // Earlier releases added that alias when a column was renamed.
+  if (aliased_entry != nullptr && stored_text_rules_ != nullptr) {
+    return *aliased_entry;
+  }
+  throw_sql_error(SqlState::undefined_table, "{} FROM-clause entry for table \"{}\"",
+                  is_out_of_reach ? "invalid reference to" : "missing", alias);
+}
+
+ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
+  if (entry.is_scalar_function) {
+    return entry.columns[0].make_reference();
+  }
+  ResolvedExpression row{
+      .kind = ResolvedKind::whole_row, .type = types::record, .range = entry.range};
+  if (entry.relation != nullptr) {
+    // Column aliases do not rename the fields of a table's row type.
+    row.relation_oid = entry.relation->oid;
+    row.record_shape = entry.relation->make_row_shape();
+    row_relations_.emplace(row.record_shape, entry.relation);
+  } else {
+    auto shape = std::make_shared<std::vector<RecordField>>();
+    for (const ScopeColumn& column : entry.columns) {
+      shape->push_back({column.name, column.type});
+      row.arguments.push_back(column.make_reference());
+    }
+    row.record_shape = std::move(shape);
+  }
+  return make_resolved(std::move(row));
+}
+
+ResolvedPtr NameResolver::select_field(const ResolvedPtr& record, std::size_t position) const {
+  if (record->kind == ResolvedKind::row_constructor) {
+    return record->arguments[position];
+  }
+  const RecordField& field = (*record->record_shape)[position];
+  ResolvedExpression selection{
+      .kind = ResolvedKind::field_selection, .type = field.type, .arguments = {record}};
+  if (const auto row = row_relations_.find(record->record_shape); row != row_relations_.end()) {
+    selection.relation_oid = row->second->oid;
+    selection.index = *row->second->find_column(field.name);
+  } else {
+    selection.index = static_cast<std::uint32_t>(position);
+    selection.value = Value::from_string(field.name);
+  }
+  return make_resolved(std::move(selection));
+}
+
+void NameResolver::expand_record(std::vector<NamedValue>& columns,
+                                 const ResolvedPtr& record) const {
+  const auto row = row_relations_.find(record->record_shape);
+  for (std::size_t position = 0; const RecordField& field : *record->record_shape) {
+    ResolvedPtr value = select_field(record, position++);
+    if (row == row_relations_.end() || !is_later_column(*row->second, value->index)) {
+      columns.push_back({field.name, std::move(value)});
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/analysis/analysis.h"
+#include "sql/analysis/scope.h"
+#include "sql/catalog/catalog.h"
+#include "sql/types/scoped_assignment.h"
+
+namespace quorate::sql {
+
+// Keeps the scopes of one statement, and finds the columns and FROM items that names mean.
+class NameResolver {
+ public:
+  NameResolver(const Catalog& catalog, const StoredTextRules* stored_text_rules)
+      : catalog_(catalog), stored_text_rules_(stored_text_rules) {}
+
+  // The innermost one. Precondition: a NestedScope exists.
+  [[nodiscard]] Scope& get_scope() const { return *scope_; }
+  [[nodiscard]] bool has_scope() const { return scope_ != nullptr; }
+
+  // Returns a new range of the innermost scope.
+  RangeId allocate_range();
+  [[nodiscard]] RangeEntry make_relation_entry(const Relation& relation, std::string_view alias,
+                                               RangeId range) const;
+  // Throws 42712 for a duplicate alias.
+  void append_entries(std::vector<RangeEntry>& entries, std::vector<RangeEntry> new_entries) const;
+
+  // The result has no name.
+  NamedValue resolve_column(const PgQuery__ColumnRef& reference);
+  // Appends the columns of `*` or `alias.*`.
+  void expand_star(std::vector<NamedValue>& columns, NodeList qualifiers) const;
+  // The item for which `(record).name` means `record.name`, or null.
+  [[nodiscard]] const RangeEntry* find_record_entry(const Node& record) const;
+
+  // Precondition: `record` has a shape with that position.
+  [[nodiscard]] ResolvedPtr select_field(const ResolvedPtr& record, std::size_t position) const;
+  // Appends the columns of `(record).*`.
+  void expand_record(std::vector<NamedValue>& columns, const ResolvedPtr& record) const;
+
+ private:
+  friend class NestedScope;
+
+  // The item whose whole row `reference` means, or null.
+  [[nodiscard]] const RangeEntry* find_row_entry(const PgQuery__ColumnRef& reference) const;
+  [[nodiscard]] const RangeEntry& resolve_entry(NodeList qualifiers) const;
+  [[nodiscard]] bool is_later_column(const Relation& relation, std::size_t column_index) const;
+  ResolvedPtr make_whole_row(const RangeEntry& entry);
+
+  const Catalog& catalog_;
+  const StoredTextRules* stored_text_rules_;
+  Scope* scope_ = nullptr;
+  std::uint32_t next_range_ = 1;
+  // The relation of each whole row of a table or a view.
+  absl::flat_hash_map<RecordShape, const Relation*> row_relations_;
+};
+
+// Makes a new innermost scope until the end of the enclosing block.
+class NestedScope {
+ public:
+  explicit NestedScope(NameResolver& names)
+      : scope_(make_scope(names)), current_(names.scope_, scope_.get()) {}
+
+  Scope* operator->() const { return scope_.get(); }
+
+ private:
+  static std::unique_ptr<Scope> make_scope(const NameResolver& names);
+
+  std::unique_ptr<Scope> scope_;
+  ScopedAssignment<Scope*> current_;
+};
+
+[[nodiscard]] inline bool ends_with_star(NodeList parts) {
+  return parts.back()->node_case == PG_QUERY__NODE__NODE_A_STAR;
+}
+
+}  // namespace quorate::sql

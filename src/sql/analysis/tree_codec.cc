@@ -1,0 +1,306 @@
+#include "sql/analysis/tree_codec.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/codec.h"
+#include "sql/analysis/statement_limits.h"
+#include "sql/catalog/catalog.h"
+#include "sql/functions/overload_resolution.h"
+#include "sql/functions/registry.h"
+#include "sql/types/storage_encoding.h"
+
+namespace quorate::sql {
+namespace {
+
+// A release may renumber the system tables and their columns, so trees store their names.
+bool is_system_relation(Oid oid) {
+  return oid != 0 && oid < first_user_oid;
+}
+
+// The fields of a node that follow its kind, for both directions.
+void transfer_node_fields(auto& archive, ResolvedExpression& node) {
+  archive(node.type);
+  archive.transfer_notation(node.notation);
+  switch (node.kind) {
+    case ResolvedKind::constant:
+    case ResolvedKind::collation:
+      return archive(node.value);
+    case ResolvedKind::column:
+      archive(node.range);
+      return archive.transfer_column(archive.get_relation_oid(node.range), node);
+    case ResolvedKind::table_oid:
+      return archive(node.range);
+    case ResolvedKind::whole_row:
+      archive(node.range);
+      archive.transfer_relation(node.relation_oid);
+      if (node.relation_oid == 0) {
+        archive(node.record_shape);
+      }
+      return;
+    case ResolvedKind::field_selection:
+      archive(node.value);
+      archive.transfer_relation(node.relation_oid);
+      return archive.transfer_column(node.relation_oid, node);
+    case ResolvedKind::subquery:
+      return archive(node.index, node.query);
+    default:
+      return archive(node.index, node.call);
+  }
+}
+
+class RangeRelations {
+ public:
+  void record_item(const FromItem& item) {
+    if (const auto* relation = item.find_source<RelationSource>()) {
+      oids_[item.range] = relation->oid;
+    }
+  }
+  [[nodiscard]] Oid get_relation_oid(RangeId range) const {
+    const auto entry = oids_.find(range);
+    return entry != oids_.end() ? entry->second : 0;
+  }
+
+ private:
+  absl::flat_hash_map<RangeId, Oid> oids_;
+};
+
+class TreeWriter : public RangeRelations {
+ public:
+  TreeWriter(std::string& output, const Catalog& catalog) : encoder_(output), catalog_(&catalog) {}
+  // Writes the canonical form, in which the ranges from `first_range` on are renumbered.
+  TreeWriter(std::string& output, RangeId first_range)
+      : encoder_(output), first_range_(first_range) {}
+
+  void operator()(const auto&... fields) { (write_field(fields), ...); }
+  void transfer_notation(const auto&... fields) {
+    if (!is_canonical()) {
+      (*this)(fields...);
+    }
+  }
+  void transfer_relation(Oid oid) {
+    encoder_(oid);
+    if (is_system_relation(oid) && !is_canonical()) {
+      const Relation& relation = catalog_->get_relation(oid);
+      encoder_(catalog_->get_schema(relation.schema_oid).name, relation.name);
+    }
+  }
+  void transfer_column(Oid relation_oid, const ResolvedExpression& node) {
+    if (is_system_relation(relation_oid) && !is_canonical()) {
+      encoder_(catalog_->get_relation(relation_oid).columns[node.index].name);
+    } else {
+      encoder_(node.index);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_canonical() const { return catalog_ == nullptr; }
+
+  void write_field(const ResolvedExpression& node) {
+    check_stack_space();
+    EvaluationScope::check_limits(0);
+    encoder_(node.kind);
+    transfer_node_fields(*this, const_cast<ResolvedExpression&>(node));
+    if (!is_canonical() ||
+        (node.kind != ResolvedKind::logical_and && node.kind != ResolvedKind::logical_or)) {
+      return write_field(node.arguments);
+    }
+    // The parser reads `(a AND b) AND c` as one node.
+    ResolvedList terms = node.arguments;
+    while (terms[0]->kind == node.kind) {
+      const ResolvedPtr first = terms[0];
+      terms.insert(terms.erase(terms.begin()), first->arguments.begin(), first->arguments.end());
+    }
+    write_field(terms);
+  }
+  void write_field(RangeId range) {
+    if (!is_canonical()) {
+      encoder_(range);
+    } else if (range < first_range_) {
+      encoder_(false, range);
+    } else {
+      encoder_(true, range_numbers_.try_emplace(range, range_numbers_.size()).first->second);
+    }
+  }
+  void write_field(const Value& value) {
+    std::string bytes;
+    append_stored_value(bytes, value);
+    encoder_(bytes);
+  }
+  void write_field(const ResolvedFunction& function) {
+    encoder_(function.overload->name, function.overload->parameter_types, function.argument_types);
+  }
+  void write_field(const RecordField& field) { encoder_(field.name, field.type); }
+  template <typename T>
+  void write_field(const std::vector<T>& elements) {
+    encoder_(elements.size());
+    for (const T& element : elements) {
+      write_field(element);
+    }
+  }
+  template <typename... Alternatives>
+  void write_field(const std::variant<Alternatives...>& variant) {
+    encoder_(variant.index());
+    std::visit(*this, variant);
+  }
+  template <typename T>
+  void write_field(const T& field) {
+    if constexpr (requires { *field; }) {
+      encoder_(static_cast<bool>(field));
+      if (field) {
+        write_field(*field);
+      }
+    } else if constexpr (requires(T& value) { value.serialize(*this); }) {
+      const_cast<T&>(field).serialize(*this);
+    } else {
+      encoder_(field);
+    }
+  }
+
+  Encoder encoder_;
+  const Catalog* catalog_ = nullptr;
+  RangeId first_range_{};
+  absl::flat_hash_map<RangeId, std::size_t> range_numbers_;
+};
+
+class TreeReader : public RangeRelations {
+ public:
+  TreeReader(std::string_view bytes, const StatementContext& context)
+      : decoder_(bytes), context_(context) {}
+
+  template <typename T>
+  std::shared_ptr<const T> read_root() {
+    std::shared_ptr<const T> root = read_shared<T>();
+    decoder_.require_end();
+    return root;
+  }
+
+  void operator()(auto&... fields) { (read_field(fields), ...); }
+  void transfer_notation(auto&... fields) { (*this)(fields...); }
+  void transfer_relation(Oid& oid) {
+    decoder_(oid);
+    if (is_system_relation(oid)) {
+      QualifiedName name;
+      decoder_(name.schema, name.name);
+      oid = context_.catalog->resolve_relation(name, {}).oid;
+    }
+  }
+  void transfer_column(Oid relation_oid, ResolvedExpression& node) {
+    if (!is_system_relation(relation_oid)) {
+      return decoder_(node.index);
+    }
+    std::string_view name;
+    decoder_(name);
+    const Relation& relation = context_.catalog->get_relation(relation_oid);
+    const std::optional<ColumnIndex> column = relation.find_column(name);
+    if (!column || !relation.columns[*column].type.is(node.type)) {
+      throw_sql_error(SqlState::undefined_column, "column {}.{} of type {} does not exist",
+                      relation.name, name, format_type(node.type));
+    }
+    node.index = *column;
+  }
+
+ private:
+  template <typename T>
+  std::shared_ptr<const T> read_shared() {
+    check_stack_space();
+    T value{};
+    read_field(value);
+    if constexpr (std::is_same_v<T, ResolvedExpression>) {
+      return make_resolved(std::move(value));
+    } else {
+      return std::make_shared<const T>(std::move(value));
+    }
+  }
+
+  void read_field(ResolvedExpression& node) {
+    decoder_(node.kind);
+    transfer_node_fields(*this, node);
+    read_field(node.arguments);
+  }
+  void read_field(Value& value) {
+    std::string_view bytes;
+    decoder_(bytes);
+    value = read_stored_value(bytes);
+  }
+  void read_field(ResolvedFunction& function) {
+    std::string_view name;
+    std::vector<Type> parameter_types;
+    std::vector<Type> argument_types;
+    decoder_(name, parameter_types, argument_types);
+    function = instantiate_function(context_.functions->resolve_signature(name, parameter_types),
+                                    argument_types);
+  }
+  void read_field(RecordField& field) { decoder_(field.name, field.type); }
+  template <typename T>
+  void read_field(std::shared_ptr<const T>& pointer) {
+    if (decoder_.read_varint() != 0) {
+      pointer = read_shared<T>();
+    }
+  }
+  template <typename T>
+  void read_field(std::optional<T>& optional) {
+    if (decoder_.read_varint() != 0) {
+      read_field(optional.emplace());
+    }
+  }
+  template <typename T>
+  void read_field(std::vector<T>& elements) {
+    for (std::uint64_t count = decoder_.read_varint(); count > 0; --count) {
+      read_field(elements.emplace_back());
+    }
+  }
+  template <typename... Alternatives>
+  void read_field(std::variant<Alternatives...>& variant) {
+    static const std::variant<Alternatives...> empty_alternatives[] = {Alternatives{}...};
+    const std::uint64_t index = decoder_.read_varint();
+    if (index >= sizeof...(Alternatives)) {
+      throw DecodeError(fmt::format("unknown kind {} of FROM item", index));
+    }
+    variant = empty_alternatives[index];
+    std::visit(*this, variant);
+  }
+  template <typename T>
+  void read_field(T& field) {
+    if constexpr (requires { field.serialize(*this); }) {
+      field.serialize(*this);
+    } else {
+      decoder_(field);
+    }
+  }
+
+  Decoder decoder_;
+  const StatementContext& context_;
+};
+
+}  // namespace
+
+void append_encoded_tree(std::string& output, const ResolvedExpression& root,
+                         const Catalog& catalog) {
+  TreeWriter(output, catalog)(root);
+}
+
+void append_encoded_tree(std::string& output, const ResolvedQuery& root, const Catalog& catalog) {
+  TreeWriter(output, catalog)(root);
+}
+
+ResolvedPtr decode_expression_tree(std::string_view bytes, const StatementContext& context) {
+  return TreeReader(bytes, context).read_root<ResolvedExpression>();
+}
+
+QueryPtr decode_query_tree(std::string_view bytes, const StatementContext& context) {
+  return TreeReader(bytes, context).read_root<ResolvedQuery>();
+}
+
+std::string encode_canonical_tree(const ResolvedExpression& root) {
+  std::string output;
+  TreeWriter(output, RangeId{UINT32_MAX})(root);
+  return output;
+}
+
+std::string encode_canonical_tree(const ResolvedQuery& root) {
+  std::string output;
+  TreeWriter(output, root.first_range)(root);
+  return output;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,89 @@
+#include "sql/analysis/type_names.h"
+
+#include "sql/catalog/privileges.h"
+#include "sql/parser/nodes.h"
+
+namespace quorate::sql {
+namespace {
+
+std::optional<Type> find_named_type(QualifiedName name, const StatementContext& context) {
+  if (name.schema.empty() || name.schema == "pg_catalog") {
+    if (const std::optional<Type> type = find_builtin_type(name.name)) {
+      return type;
+    }
+  }
+  if (const EnumDescriptor* enumeration = context.catalog->find_enum(name, context.search_path)) {
+    return Type{enumeration->oid};
+  }
+  if (name.name.starts_with('_')) {
+    if (const EnumDescriptor* enumeration =
+            context.catalog->find_enum({name.schema, name.name.substr(1)}, context.search_path)) {
+      return get_array_type(Type{enumeration->oid});
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContext& context) {
+  if (type_name.setof != 0 || type_name.pct_type != 0) {
+    throw_unsupported("SETOF or %TYPE in a type name");
+  }
+  const NodeList parts = QUORATE_NODES(type_name, names);
+  const QualifiedName name{parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "",
+                           get_string(*parts.back())};
+  std::optional<Type> type = find_named_type(name, context);
+  if (!type) {
+    if (!name.schema.empty()) {
+      std::ignore = context.catalog->resolve_schema(name.schema);
+    }
+    if (context.catalog->find_relation(name, context.search_path) != nullptr) {
+      throw_unsupported(fmt::format("using the row type of \"{}\"", name.name));
+    }
+    throw_sql_error(SqlState::undefined_object, "type \"{}{}\" does not exist", name.to_string(),
+                    type_name.n_array_bounds > 0 ? "[]" : "");
+  }
+  std::vector<std::int32_t> modifiers;
+  for (const Node* node : QUORATE_NODES(type_name, typmods)) {
+    if (node->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        node->a_const->val_case != PG_QUERY__A__CONST__VAL_IVAL) {
+      throw SqlError(SqlState::syntax_error,
+                     "type modifiers must be simple constants or identifiers");
+    }
+    modifiers.push_back(node->a_const->ival->ival);
+  }
+  type = apply_type_modifiers(*type, modifiers);
+  return type_name.n_array_bounds > 0 ? get_array_type(*type) : *type;
+}
+
+std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
+                                      const StatementContext& context) {
+  const NodeList parts = QUORATE_NODES(type_name, names);
+  const std::string_view schema_name = parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "";
+  // The grammar qualifies many built-in types.
+  if (schema_name.empty() || schema_name == "pg_catalog") {
+    return std::nullopt;
+  }
+  const Schema& schema = context.catalog->resolve_schema(schema_name);
+  require_privilege(*context.catalog, context.role_oid, schema, Privilege::usage);
+  return schema.oid;
+}
+
+Type get_scalar_type(Type type) {
+  return is_array_type(type) ? get_element_type(type) : type;
+}
+
+bool is_object_name_type(Type type) {
+  const Type scalar_type = get_scalar_type(type);
+  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype) ||
+         scalar_type.is(types::regnamespace) || scalar_type.is(types::regrole);
+}
+
+void require_default_collation(std::string_view name) {
+  if (name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic") {
+    throw_unsupported(fmt::format("collation \"{}\"", name));
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "sql/context/statement_context.h"
+
+struct PgQuery__TypeName;
+
+namespace quorate::sql {
+
+// Resolves a built-in or enum type with its modifiers and array bounds. Throws 42704 or 0A000.
+// The caller handles serial types.
+[[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& type_name,
+                                     const StatementContext& context);
+// For a name that a client has written: requires USAGE on the schema that it names, if any.
+// Returns the OID of that schema.
+std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
+                                      const StatementContext& context);
+
+// The element type of an array, or `type` itself.
+[[nodiscard]] Type get_scalar_type(Type type);
+// True if a literal of `type` is the name of a catalog object, or an array of such names.
+[[nodiscard]] bool is_object_name_type(Type type);
+
+// Throws 0A000 unless the collation orders by bytes.
+void require_default_collation(std::string_view name);
+
+}  // namespace quorate::sql

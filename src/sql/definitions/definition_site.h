@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/catalog/descriptors.h"
+
+namespace quorate::sql {
+
+// Where a relation stores a definition.
+struct DefinitionSite {
+  enum class Kind : std::uint8_t { view, column, column_rewrite, constraint, index };
+
+  Oid relation_oid = 0;
+  Kind kind = Kind::view;
+  // A ColumnIndex, or the OID of a constraint or an index.
+  Oid element = 0;
+  // The type that an expression is assigned to.
+  std::optional<Type> target_type;
+
+  friend bool operator==(const DefinitionSite&, const DefinitionSite&) = default;
+};
+
+// Both visit the definitions that are not empty.
+void visit_definitions(
+    const Relation& relation,
+    absl::FunctionRef<void(const StoredDefinition&, const DefinitionSite&)> visitor);
+void edit_definitions(Relation& relation,
+                      absl::FunctionRef<void(StoredDefinition&, const DefinitionSite&)> visitor);
+
+[[nodiscard]] bool has_text_definition(const Relation& relation);
+
+// For messages, as in `constraint "positive" of table "parcels"`.
+[[nodiscard]] std::string describe_definition(const Relation& relation,
+                                              const StoredDefinition& definition);
+
+}  // namespace quorate::sql

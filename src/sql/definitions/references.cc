@@ -1,0 +1,112 @@
+#include "sql/definitions/references.h"
+
+#include <map>
+#include <set>
+
+#include "sql/analysis/tree_traversal.h"
+#include "sql/analysis/type_names.h"
+
+namespace quorate::sql {
+namespace {
+
+class ReferenceCollector final : public TreeVisitor {
+ public:
+  // `table` is null for a query.
+  explicit ReferenceCollector(const Relation* table) : table_(table) {
+    if (table != nullptr) {
+      relation_oids_[table_range] = table->oid;
+    }
+  }
+
+  std::vector<ObjectReference> collect_from(const auto& root) {
+    walk_tree(root, *this);
+    return {references_.begin(), references_.end()};
+  }
+
+  bool visit_expression(const ResolvedExpression& node, std::size_t /*depth*/) override {
+    if (node.kind == ResolvedKind::column) {
+      if (const auto relation = relation_oids_.find(node.range); relation != relation_oids_.end()) {
+        add_column(relation->second, node.index);
+      }
+    } else if (node.kind == ResolvedKind::field_selection && node.relation_oid != 0) {
+      add_column(node.relation_oid, node.index);
+    } else if (node.kind == ResolvedKind::whole_row && table_ != nullptr) {
+      for (std::size_t index = 0; index < table_->columns.size(); ++index) {
+        if (table_->columns[index].is_visible()) {
+          add_column(table_->oid, index);
+        }
+      }
+    } else if (node.is_constant() && is_object_name_type(node.type) && !node.value.is_null()) {
+      add_named_objects(node);
+    } else {
+      add_type(node.type);
+    }
+    return true;
+  }
+
+  void visit_item(const FromItem& item) override {
+    if (const auto* relation = item.find_source<RelationSource>()) {
+      relation_oids_[item.range] = relation->oid;
+      references_.insert({relation->oid});
+    } else if (const auto* records = item.find_source<JsonRecordSource>()) {
+      for (const RecordField& column : records->columns) {
+        add_type(column.type);
+      }
+    }
+  }
+
+  void visit_query(const ResolvedQuery& query) override {
+    for (const Oid index_oid : query.grouping_index_oids) {
+      references_.insert({index_oid});
+    }
+  }
+
+ private:
+  void add_column(Oid relation_oid, std::size_t index) {
+    references_.insert({relation_oid, static_cast<ColumnIndex>(index)});
+  }
+  void add_type(Type type) {
+    if (type.oid >= first_user_oid) {
+      references_.insert({get_scalar_type(type).oid});
+    }
+  }
+  void add_named_objects(const ResolvedExpression& constant) {
+    for (const Value& value : is_array_type(constant.type) ? constant.value.get_elements()
+                                                           : std::span(&constant.value, 1)) {
+      const Oid oid = value.is_null() ? 0 : static_cast<Oid>(value.get_integer());
+      if (get_scalar_type(constant.type).is(types::regtype)) {
+        add_type({oid});
+      } else if (oid != 0) {
+        references_.insert({oid});
+      }
+    }
+  }
+
+  const Relation* table_;
+  std::map<RangeId, Oid> relation_oids_;
+  std::set<ObjectReference> references_;
+};
+
+}  // namespace
+
+std::vector<ObjectReference> collect_references(const ResolvedQuery& query) {
+  return ReferenceCollector(nullptr).collect_from(query);
+}
+
+std::vector<ObjectReference> collect_references(const ResolvedExpression& expression,
+                                                const Relation& table) {
+  return ReferenceCollector(&table).collect_from(expression);
+}
+
+std::vector<ColumnIndex> list_read_columns(const ResolvedExpression& expression,
+                                           const Relation& table) {
+  std::vector<ColumnIndex> columns;
+  for (const ObjectReference& reference : collect_references(expression, table)) {
+    if (reference.column) {
+      columns.push_back(*reference.column);
+    }
+  }
+  return columns;
+}
+
+}  // namespace quorate::sql

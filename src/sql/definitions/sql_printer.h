@@ -1,0 +1,36 @@
+#pragma once
+
+// Prints resolved trees as SQL, with the current names of context.catalog and in the layout of
+// PostgreSQL 15, which clients parse.
+
+#include <span>
+#include <string>
+
+#include "sql/analysis/resolved_query.h"
+#include "sql/catalog/descriptors.h"
+#include "sql/context/statement_context.h"
+
+namespace quorate::sql {
+
+enum class SqlStyle : std::uint8_t {
+  // These two follow the session's search path and settings.
+  parenthesized,
+  pretty,
+  // Means the same in every session.
+  portable,
+  // Portable text as release 0.3 stores it: without implicit casts, and with OIDs for regclass.
+  version_3,
+};
+
+// `table` is the relation of `table_range`.
+[[nodiscard]] std::string print_expression(const ResolvedExpression& expression,
+                                           const Relation& table, StatementContext& context,
+                                           SqlStyle style);
+// The leading result columns get the names of `columns`.
+[[nodiscard]] std::string print_query(const ResolvedQuery& query, std::span<const Column> columns,
+                                      StatementContext& context, SqlStyle style);
+
+// Whether the text has the form `name(...)`, or is a keyword such as CURRENT_DATE.
+[[nodiscard]] bool is_printed_as_call(const ResolvedExpression& expression);
+
+}  // namespace quorate::sql

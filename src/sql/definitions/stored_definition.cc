@@ -1,0 +1,177 @@
+#include "sql/definitions/stored_definition.h"
+
+#include "common/codec.h"
+#include "sql/analysis/tree_codec.h"
+#include "sql/definitions/version_3_text.h"
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::uint32_t tree_format_version = 1;
+
+// Text that had no meaning when it was to become a tree.
+struct InvalidText {
+  std::string text;
+  SqlError error;
+
+  void serialize(auto& archive) { archive(text, error.sqlstate, error.message, error.hint); }
+};
+
+struct DefinitionHeader {
+  std::vector<ObjectReference> references;
+  // Otherwise a tree follows.
+  std::optional<InvalidText> invalid_text;
+  // Set by decode_header().
+  std::string_view tree;
+};
+
+StoredDefinition encode_header(const DefinitionHeader& header) {
+  return {encode(std::uint8_t{0}, tree_format_version, header.references, header.invalid_text)};
+}
+
+DefinitionHeader decode_header(const StoredDefinition& definition) {
+  Decoder decoder(std::string_view(definition.bytes).substr(1));
+  if (const std::uint64_t version = decoder.read_varint(); version != tree_format_version) {
+    throw DecodeError(fmt::format("a definition has the unknown format version {}", version));
+  }
+  DefinitionHeader header;
+  decoder(header.references, header.invalid_text);
+  header.tree = decoder.get_remaining();
+  return header;
+}
+
+std::string_view get_encoded_tree(const StoredDefinition& definition) {
+  DefinitionHeader header = decode_header(definition);
+  if (header.invalid_text) {
+    throw std::move(header.invalid_text->error);
+  }
+  return header.tree;
+}
+
+[[noreturn]] void throw_named_error(SqlError error, const Relation& relation,
+                                    const StoredDefinition& definition) {
+  if (is_definition_error(error)) {
+    error.message = fmt::format("an earlier release left the definition of {} invalid: {}",
+                                describe_definition(relation, definition), error.message);
+    error.hint = "Create it again.";
+    error.position = 0;
+  }
+  throw std::move(error);
+}
+
+}  // namespace
+
+bool stores_definitions_as_text(const StatementContext& context) {
+  return context.transaction->get_cluster_version() < ClusterVersion::v4;
+}
+
+AnalysisOptions make_definition_options(const StatementContext& context,
+                                        std::string_view source_text) {
+  return {.source_text = source_text,
+          .literal_context = context.evaluation,
+          .uses_version_3_types = stores_definitions_as_text(context)};
+}
+
+StoredDefinition store_expression(const ResolvedExpression& expression, const Relation& table,
+                                  StatementContext& context) {
+  if (stores_definitions_as_text(context)) {
+    return {write_expression_text(expression, table, context)};
+  }
+  StoredDefinition definition = encode_header({collect_references(expression, table)});
+  append_encoded_tree(definition.bytes, expression, *context.catalog);
+  return definition;
+}
+
+void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context) {
+  if (stores_definitions_as_text(context)) {
+    return write_view_text(view, query, context);
+  }
+  view.view_text_dependencies.clear();
+  view.view_query = encode_header({collect_references(query)});
+  append_encoded_tree(view.view_query.bytes, query, *context.catalog);
+}
+
+ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
+                            std::optional<Type> target_type, StatementContext& context) {
+  if (!definition.is_text()) {
+    return decode_expression_tree(get_encoded_tree(definition), context);
+  }
+  try {
+    return resolve_expression_text(definition.bytes, table, target_type, context);
+  } catch (const SqlError& error) {
+    throw_named_error(error, table, definition);
+  }
+}
+
+QueryPtr load_view_query(const Relation& view, StatementContext& context) {
+  if (!view.view_query.is_text()) {
+    return decode_query_tree(get_encoded_tree(view.view_query), context);
+  }
+  try {
+    return resolve_view_text(view, context);
+  } catch (const SqlError& error) {
+    throw_named_error(error, view, view.view_query);
+  }
+}
+
+bool is_definition_error(const SqlError& error) {
+  const std::string error_class(format_sqlstate(error.sqlstate), 0, 2);
+  return error_class == "42" || error_class == "22" || error_class == "3F" || error_class == "0A";
+}
+
+LoadedDefinition load_definition(const Relation& relation, const StoredDefinition& definition,
+                                 const DefinitionSite& site, StatementContext& context) {
+  try {
+    if (site.kind == DefinitionSite::Kind::view) {
+      return {.query = load_view_query(relation, context)};
+    }
+    return {.expression = load_expression(definition, relation, site.target_type, context)};
+  } catch (const SqlError& error) {
+    if (!is_definition_error(error)) {
+      throw;
+    }
+    return {.error = error};
+  }
+}
+
+void replace_text_definition(Relation& relation, StoredDefinition& text,
+                             const LoadedDefinition& loaded, StatementContext& context) {
+  if (loaded.query != nullptr) {
+    store_view_query(relation, *loaded.query, context);
+  } else if (loaded.expression != nullptr) {
+    text = store_expression(*loaded.expression, relation, context);
+  } else {
+    text = encode_header({list_unresolved_references(text.bytes, relation.view_text_dependencies),
+                          InvalidText{text.bytes, *loaded.error}});
+  }
+}
+
+std::vector<ObjectReference> list_references(const Relation& relation,
+                                             const StoredDefinition& definition,
+                                             const DefinitionSite& site,
+                                             StatementContext& context) {
+  if (!definition.is_text()) {
+    return decode_header(definition).references;
+  }
+  const LoadedDefinition loaded = load_definition(relation, definition, site, context);
+  return loaded.query != nullptr ? collect_references(*loaded.query)
+         : loaded.expression != nullptr
+             ? collect_references(*loaded.expression, relation)
+             : list_unresolved_references(definition.bytes, relation.view_text_dependencies);
+}
+
+Oid get_identity_sequence_oid(const Column& column) {
+  const StoredDefinition& definition = column.default_expression;
+  return (definition.is_text() ? list_unresolved_references(definition.bytes, {})
+                               : decode_header(definition).references)
+      .at(0)
+      .oid;
+}
+
+std::string get_invalid_text(const StoredDefinition& definition) {
+  return definition.is_text() ? definition.bytes
+                              : decode_header(definition).invalid_text.value_or(InvalidText()).text;
+}
+
+}  // namespace quorate::sql

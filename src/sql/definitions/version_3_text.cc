@@ -1,0 +1,207 @@
+#include "sql/definitions/version_3_text.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include <re2/re2.h>
+
+#include "sql/analysis/analysis.h"
+#include "sql/analysis/tree_codec.h"
+#include "sql/catalog/catalog.h"
+#include "sql/definitions/join_alias_repair.h"
+#include "sql/definitions/sql_printer.h"
+#include "sql/definitions/stored_definition.h"
+#include "sql/parser/parser.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+class Version3Rules final : public StoredTextRules {
+ public:
+  // `owner` is the view or the table that has the text.
+  Version3Rules(const Relation& owner, const Catalog& catalog, NodeList stale_aliases = {})
+      : owner_(owner), catalog_(catalog), stale_aliases_(stale_aliases) {}
+
+  [[nodiscard]] AnalysisOptions make_options() const {
+    return {.uses_version_3_types = true, .stored_text_rules = this};
+  }
+
+  [[nodiscard]] bool is_later_column(const Relation& relation,
+                                     std::size_t column_index) const override {
+    if (relation.kind == RelationKind::virtual_table) {
+      return is_later_system_column(relation, relation.columns[column_index].name);
+    }
+    const ViewDependency* dependency = find_dependency(relation.oid);
+    return dependency != nullptr && column_index >= dependency->column_count;
+  }
+
+  [[nodiscard]] bool is_stale_alias(const Node& alias) const override {
+    return std::ranges::count(stale_aliases_, &alias) > 0;
+  }
+
+  // Release 0.1 stored some regclass constants without their schema. No search path tells which
+  // relation their author meant.
+  [[nodiscard]] std::optional<Oid> resolve_relation_literal(std::string_view text) const override {
+    if (text == "-" || std::ranges::all_of(text, is_digit)) {
+      return std::nullopt;
+    }
+    const std::vector<std::string> parts = split_identifiers(text);
+    if (parts.size() != 1 || catalog_.find_class_oid(pg_catalog_schema_oid, parts[0]) != 0) {
+      return std::nullopt;
+    }
+    std::vector<Oid> oids;
+    for (const auto& [schema_oid, schema] : catalog_.get_schemas()) {
+      if (const Oid oid = catalog_.find_class_oid(schema_oid, parts[0]); oid != 0) {
+        oids.push_back(oid);
+      }
+    }
+    if (oids.empty()) {
+      return std::nullopt;
+    }
+    if (oids.size() > 1) {
+      // A view depends on the relation that its constant named.
+      std::erase_if(oids, [&](Oid oid) { return find_dependency(oid) == nullptr; });
+    }
+    if (oids.size() != 1) {
+      throw_sql_error(SqlState::ambiguous_alias,
+                      "it names relation \"{}\", which several schemas have", parts[0]);
+    }
+    return oids[0];
+  }
+
+ private:
+  [[nodiscard]] const ViewDependency* find_dependency(Oid relation_oid) const {
+    const std::vector<ViewDependency>& dependencies = owner_.view_text_dependencies;
+    const auto found = std::ranges::find(dependencies, relation_oid, &ViewDependency::relation_oid);
+    return found != dependencies.end() ? &*found : nullptr;
+  }
+
+  // Release 0.1 numbered most system tables differently, so a dependency identifies one only
+  // together with its column count. The tables of sessions have gained columns before their end.
+  [[nodiscard]] bool is_later_system_column(const Relation& table, std::string_view name) const {
+    constexpr std::array<std::string_view, 3> added_names = {"state_change", "wait_event_type",
+                                                             "wait_event"};
+    const ViewDependency* dependency = find_dependency(table.name == "pg_stat_activity" ? 12003
+                                                       : table.name == "sessions"       ? 12004
+                                                                                        : 0);
+    return dependency != nullptr && std::ranges::count(added_names, name) > 0 &&
+           dependency->column_count == table.columns.size() - added_names.size();
+  }
+
+  const Relation& owner_;
+  const Catalog& catalog_;
+  NodeList stale_aliases_;
+};
+
+// Removes the outer queries that only give a view's columns their names.
+const Node* unwrap_view_query(const Node* query) {
+  const PgQuery__SelectStmt& select = *query->select_stmt;
+  if (select.n_from_clause != 1 ||
+      select.from_clause[0]->node_case != PG_QUERY__NODE__NODE_RANGE_SUBSELECT ||
+      select.with_clause != nullptr || select.where_clause != nullptr ||
+      select.having_clause != nullptr || select.limit_count != nullptr ||
+      select.limit_offset != nullptr ||
+      select.n_distinct_clause + select.n_group_clause + select.n_sort_clause > 0) {
+    return query;
+  }
+  const PgQuery__RangeSubselect& source = *select.from_clause[0]->range_subselect;
+  const auto selects_column = [](const Node* target, const Node* name) {
+    const Node& value = *target->res_target->val;
+    return value.node_case == PG_QUERY__NODE__NODE_COLUMN_REF && value.column_ref->n_fields == 1 &&
+           get_string(*value.column_ref->fields[0]) == get_string(*name);
+  };
+  const bool is_wrapper =
+      source.alias != nullptr && std::string_view(source.alias->aliasname) == "source" &&
+      std::ranges::equal(QUORATE_NODES(select, target_list), QUORATE_NODES(*source.alias, colnames),
+                         selects_column);
+  return is_wrapper ? unwrap_view_query(source.subquery) : query;
+}
+
+// `resolve_text` returns a pointer to a tree.
+void require_same_tree(const auto& tree, const auto& resolve_text, const Relation& owner,
+                       std::string_view text) {
+  std::string problem = "has another meaning";
+  try {
+    if (encode_canonical_tree(*resolve_text()) == encode_canonical_tree(tree)) {
+      return;
+    }
+  } catch (const SqlError& error) {
+    if (!is_definition_error(error)) {
+      throw;
+    }
+    problem = "is invalid: " + error.message;
+  }
+  throw SqlError(SqlState::object_not_in_prerequisite_state,
+                 fmt::format("{} \"{}\" cannot have this definition until every node is upgraded",
+                             owner.get_kind_name(), owner.name))
+      .with_detail(fmt::format("Release 0.3 needs it as text, but {} {}.", text, problem));
+}
+
+}  // namespace
+
+ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table,
+                                    std::optional<Type> target_type, StatementContext& context) {
+  const Version3Rules rules(table, *context.catalog);
+  return analyze_standalone_expression(*parse_expression(text).node,
+                                       {&table, target_type, "stored expressions"}, context,
+                                       rules.make_options());
+}
+
+QueryPtr resolve_view_text(const Relation& view, StatementContext& context) {
+  const ParsedStatement parsed = parse_statements(view.view_query.bytes).at(0);
+  const Node& select = *unwrap_view_query(parsed.node);
+  QueryPtr query = repair_join_aliases(view, select, context, [&](NodeList stale_aliases) {
+    const Version3Rules rules(view, *context.catalog, stale_aliases);
+    return analyze_statement(select, context, rules.make_options()).query;
+  });
+  if (query->column_count < view.columns.size()) {
+    throw_sql_error(SqlState::invalid_object_definition, "it returns {} columns instead of {}",
+                    query->column_count, view.columns.size());
+  }
+  return query;
+}
+
+std::string write_expression_text(const ResolvedExpression& expression, const Relation& table,
+                                  StatementContext& context) {
+  std::string text = print_expression(expression, table, context, SqlStyle::version_3);
+  require_same_tree(
+      expression, [&] { return resolve_expression_text(text, table, expression.type, context); },
+      table, text);
+  return text;
+}
+
+void write_view_text(Relation& view, const ResolvedQuery& query, StatementContext& context) {
+  view.view_query = {print_query(query, view.columns, context, SqlStyle::version_3)};
+  std::vector<ViewDependency>& dependencies = view.view_text_dependencies = {};
+  // A relation precedes its columns.
+  for (const auto& [oid, column] : collect_references(query)) {
+    if (column) {
+      dependencies.back().read_columns.push_back(*column);
+    } else if (const Relation* relation = context.catalog->find_relation(oid)) {
+      dependencies.push_back({oid, static_cast<ColumnIndex>(relation->columns.size())});
+    }
+  }
+  require_same_tree(
+      query, [&] { return resolve_view_text(view, context); }, view, view.view_query.bytes);
+}
+
+std::vector<ObjectReference> list_unresolved_references(
+    std::string_view text, std::span<const ViewDependency> dependencies) {
+  static const RE2 regclass_pattern(R"('(\d+)'::regclass)");
+  std::set<ObjectReference> references;
+  re2::StringPiece remaining(text.data(), text.size());
+  for (Oid oid = 0; RE2::FindAndConsume(&remaining, regclass_pattern, &oid);) {
+    references.insert({oid});
+  }
+  for (const ViewDependency& dependency : dependencies) {
+    references.insert({dependency.relation_oid});
+    for (const ColumnIndex column : dependency.read_columns) {
+      references.insert({dependency.relation_oid, column});
+    }
+  }
+  return {references.begin(), references.end()};
+}
+
+}  // namespace quorate::sql

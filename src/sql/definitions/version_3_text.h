@@ -1,0 +1,32 @@
+#pragma once
+
+// Definitions as SQL text. Release 0.3 reads and writes nothing else, so they are needed until the
+// cluster has reached version 4 and converted them. Relations and enums are schema-qualified in the
+// text, and regclass constants are OIDs.
+
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "sql/context/statement_context.h"
+#include "sql/definitions/references.h"
+
+namespace quorate::sql {
+
+// Both give the text the meaning that release 0.3 does, or throw SqlError.
+[[nodiscard]] ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table,
+                                                  std::optional<Type> target_type,
+                                                  StatementContext& context);
+// Throws 42P17 if the text may name other columns than its author did.
+[[nodiscard]] QueryPtr resolve_view_text(const Relation& view, StatementContext& context);
+
+// Both throw 55000 unless the text resolves to the same tree again.
+[[nodiscard]] std::string write_expression_text(const ResolvedExpression& expression,
+                                                const Relation& table, StatementContext& context);
+void write_view_text(Relation& view, const ResolvedQuery& query, StatementContext& context);
+
+// The objects of `dependencies` and of the text's regclass constants, in ascending order.
+[[nodiscard]] std::vector<ObjectReference> list_unresolved_references(
+    std::string_view text, std::span<const ViewDependency> dependencies);
+
+}  // namespace quorate::sql

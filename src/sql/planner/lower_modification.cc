@@ -1,0 +1,201 @@
+// INSERT, UPDATE, DELETE and MERGE.
+
+#include <algorithm>
+
+#include "sql/planner/predicates.h"
+#include "sql/planner/query_lowering.h"
+#include "sql/table/row_codec.h"
+#include "sql/table/write_plan.h"
+
+namespace quorate::sql {
+
+LoweredQuery QueryLowering::lower_modification(const Modification& modification) {
+  is_writing_ = true;
+  ModifyTarget target =
+      lower_target(*modification.target, modification.alias, modification.command);
+  ranges_[modification.old_range] = target.old_row;
+  ranges_[modification.new_range] = target.new_row;
+  PlanNodePtr input;
+  if (modification.command == CommandKind::insert) {
+    input = lower_insert(modification, target);
+  } else if (modification.command == CommandKind::merge) {
+    input = lower_merge(modification, target);
+  } else {
+    input = lower_from_clause(make_node(FilterNode{target.view_conditions},
+                                        {make_node(ScanNode{.table = target.table})}));
+    if (level_->query.where != nullptr) {
+      input = make_node(FilterNode{lower_conjuncts(level_->query.where)}, {input});
+    }
+    target.node.actions.push_back(lower_action(modification.actions[0], target));
+  }
+  LoweredQuery query{make_node(std::move(target.node), {std::move(input)})};
+  for (const NamedValue& column : level_->query.targets) {
+    query.columns.push_back(lower_expression(*column.value));
+  }
+  return query;
+}
+
+PlanNodePtr QueryLowering::lower_insert(const Modification& modification, ModifyTarget& target) {
+  const ResolvedAction& action = modification.actions[0];
+  const Relation& table = *target.node.table;
+  require_target_privilege(target, Privilege::insert);
+  const std::vector<ColumnIndex> columns = list_insert_columns(action, target);
+  const LoweredQuery source = action.sources.empty() ? LoweredQuery{make_node(SingleRowNode{})}
+                                                     : lower_query(*action.sources[0]);
+  std::vector<ExpressionList> rows;
+  rows.reserve(action.rows.size());
+  for (const ResolvedList& row : action.rows) {
+    const ScopedAssignment placeholders(placeholders_, source.columns);
+    rows.push_back(lower_insert_row(row, table, columns, action.overriding));
+  }
+  LoweredQuery input = rows.size() > 1
+                           ? make_values(std::move(rows))
+                           : LoweredQuery{add_set_function_nodes(source.root), std::move(rows[0])};
+  // The select list is evaluated in its own order, before any column default.
+  ProjectNode projection;
+  for (ExpressionPtr& value : input.columns) {
+    if (!action.sources.empty() && (value->is_volatile() || contains_subquery(*value))) {
+      value = assign_to_new_slot(value, projection.assignments, "?column?");
+    }
+  }
+  target.node.actions.push_back(make_insert_action(table, columns, input.columns));
+
+  if (const std::optional<ConflictClause>& conflict = modification.conflict) {
+    target.node.conflict_arbiters = infer_arbiters(*conflict, target);
+    target.node.conflict_action = ModifyAction{.command = CommandKind::select};
+    if (conflict->action.command == CommandKind::update) {
+      (ranges_[modification.excluded_range] = target.new_row).is_target = false;
+      target.node.conflict_action = lower_action(conflict->action, target);
+      target.node.conflict_action->condition = lower_clause(conflict->action.condition);
+      target.node.conflict_view_conditions = target.view_conditions;
+    }
+  }
+  return projection.assignments.empty() ? input.root
+                                        : make_node(std::move(projection), {input.root});
+}
+
+PlanNodePtr QueryLowering::lower_merge(const Modification& modification, ModifyTarget& target) {
+  const PlanNodePtr source = lower_from_clause();
+  JoinNode join{.conditions = lower_conjuncts(level_->query.where)};
+  for (const ResolvedAction& action : modification.actions) {
+    ExpressionList conditions = {
+        make_expression(action.is_matched ? ExpressionKind::is_not_null : ExpressionKind::is_null,
+                        types::boolean, {target.table->indexes[0].keys[0]})};
+    if (action.condition != nullptr) {
+      conditions.push_back(lower_clause(action.condition));
+    }
+    if (action.command == CommandKind::insert) {
+      join.kind = JoinKind::left;
+    }
+    target.node.actions.push_back(lower_action(action, target));
+    target.node.actions.back().condition =
+        make_junction(ExpressionKind::logical_and, std::move(conditions));
+  }
+  return make_node(std::move(join), {source, make_node(ScanNode{.table = target.table})});
+}
+
+// The caller sets the condition. An insert has one row of values.
+ModifyAction QueryLowering::lower_action(const ResolvedAction& action, const ModifyTarget& target) {
+  if (action.command == CommandKind::update) {
+    require_target_privilege(target, Privilege::update);
+    return lower_update_action(action, target);
+  }
+  if (action.command == CommandKind::insert) {
+    require_target_privilege(target, Privilege::insert);
+    const Relation& table = *target.node.table;
+    const std::vector<ColumnIndex> columns = list_insert_columns(action, target);
+    return make_insert_action(table, columns,
+                              lower_insert_row(action.rows[0], table, columns, action.overriding));
+  }
+  require_target_privilege(
+      target, action.command == CommandKind::remove ? Privilege::delete_rows : Privilege::select);
+  return {.command = action.command};
+}
+
+QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation,
+                                                        std::string_view alias,
+                                                        CommandKind command) {
+  require_modifiable_relation(relation);
+  if (relation.kind == RelationKind::view) {
+    return lower_target_view(relation, command);
+  }
+  ModifyTarget target{
+      .node = {.command = command,
+               .table = &relation,
+               .write_plan = create_write_plan(relation, ModificationCause::statement, context_)},
+      .old_row = make_table_range(relation, alias, /*needs_indexes=*/true),
+      .new_row = make_table_range(relation, alias, /*needs_indexes=*/false),
+      .relations = {{&relation, get_reading_role()}}};
+  target.table = target.old_row.table;
+  target.old_row.is_target = target.new_row.is_target = true;
+  target.node.old_row_slot = target.table->first_slot;
+  target.node.new_row_slot = target.new_row.table->first_slot;
+  for (const ColumnIndex index : list_all_columns(relation)) {
+    target.table_columns.emplace_back(index);
+  }
+  return target;
+}
+
+std::vector<bool> QueryLowering::list_updatable_columns(const Relation& view) {
+  std::vector<bool> flags;
+  std::ranges::transform(lower_target_view(view, CommandKind::update).table_columns,
+                         std::back_inserter(flags),
+                         [](std::optional<ColumnIndex> column) { return column.has_value(); });
+  return flags;
+}
+
+QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& view,
+                                                             CommandKind command) {
+  const Oid writer_oid = get_reading_role();
+  const OpenView open_view(*this, view);
+  const ResolvedQuery& query = open_view.get_query();
+  const auto throw_not_updatable = [&](std::string detail) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state,
+                   fmt::format("cannot write to view \"{}\"", view.name))
+        .with_detail(std::move(detail));
+  };
+  const auto* source =
+      query.from.size() == 1 ? query.from[0].find_source<RelationSource>() : nullptr;
+  if (source == nullptr || !query.common_tables.empty() ||
+      query.distinctness != Distinctness::all || query.is_grouped() || query.is_limited() ||
+      query.has_window_calls || query.has_set_calls) {
+    throw_not_updatable(
+        "Only a view of one table or view, without grouping, window functions, set-returning "
+        "functions, DISTINCT, LIMIT or WITH, is automatically updatable.");
+  }
+  const FromItem& item = query.from[0];
+  const NestedLevel level(*this, query);
+  ModifyTarget target =
+      lower_target(context_.catalog->get_relation(source->oid), get_alias(item), command);
+  target.relations.emplace_back(&view, writer_oid);
+
+  std::vector<std::optional<ColumnIndex>> table_columns;
+  for (const NamedValue& column : query.get_columns().first(view.columns.size())) {
+    table_columns.push_back(column.value->kind == ResolvedKind::column
+                                ? target.table_columns[column.value->index]
+                                : std::nullopt);
+  }
+  if (command != CommandKind::remove &&
+      table_columns == std::vector<std::optional<ColumnIndex>>(table_columns.size())) {
+    throw_not_updatable("None of its columns is a column of its table.");
+  }
+  target.table_columns = std::move(table_columns);
+  // The old row is last, because the view's condition reads it too.
+  for (LoweredRange* row : {&target.new_row, &target.old_row}) {
+    ranges_[item.range] = std::exchange(*row, {.relation = &view, .is_target = true});
+    for (const NamedValue& column : query.get_columns()) {
+      row->columns.push_back(lower_expression(*column.value));
+    }
+    convert_view_columns(row->columns, view);
+  }
+  std::ranges::copy(lower_conjuncts(query.where), std::back_inserter(target.view_conditions));
+  return target;
+}
+
+void QueryLowering::require_target_privilege(const ModifyTarget& target, Privilege privilege) {
+  for (const auto& [relation, role_oid] : target.relations) {
+    require_privilege(*relation, privilege, role_oid);
+  }
+}
+
+}  // namespace quorate::sql

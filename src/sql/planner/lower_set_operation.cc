@@ -1,0 +1,131 @@
+// Set operations and WITH queries.
+
+#include <algorithm>
+
+#include "sql/planner/query_lowering.h"
+
+namespace quorate::sql {
+namespace {
+
+// The inputs of an unmodified UNION ALL become inputs of the enclosing one, so that a long chain is
+// one node.
+void add_append_input(SetOperationNode& node, std::vector<PlanNodePtr>& children,
+                      const LoweredQuery& query) {
+  const auto* nested = query.root->find_details<SetOperationNode>();
+  if (node.kind == SetOperationKind::append && nested != nullptr && nested->kind == node.kind &&
+      std::ranges::equal(query.columns, nested->slots, [](const ExpressionPtr& column, Slot slot) {
+        return column->is_slot() && column->index == slot;
+      })) {
+    node.inputs.insert(node.inputs.end(), nested->inputs.begin(), nested->inputs.end());
+    children.insert(children.end(), query.root->children.begin(), query.root->children.end());
+    return;
+  }
+  node.inputs.push_back(query.columns);
+  children.push_back(query.root);
+}
+
+}  // namespace
+
+LoweredQuery QueryLowering::lower_set_operation(const ResolvedQuery& query) {
+  const SetOperation& operation = *query.set_operation;
+  const bool is_union = operation.set_operator == SetOperator::set_union;
+  SetOperationNode node;
+  if (!is_union) {
+    node.kind = operation.set_operator == SetOperator::intersect ? SetOperationKind::intersect
+                                                                 : SetOperationKind::except;
+    node.keeps_duplicates = operation.keeps_duplicates;
+  }
+  std::vector<PlanNodePtr> children;
+  add_append_input(node, children, lower_set_input(query, *operation.left));
+  add_append_input(node, children, lower_set_input(query, *operation.right));
+  LoweredQuery result{.columns = allocate_result_slots(query, node)};
+  result.root = make_node(std::move(node), std::move(children));
+  if (is_union && !operation.keeps_duplicates) {
+    result.root = add_distinct(result.root, result.columns);
+  }
+  return result;
+}
+
+LoweredQuery QueryLowering::lower_set_input(const ResolvedQuery& query,
+                                            const ResolvedQuery& input) {
+  LoweredQuery result = lower_query(input, {.is_rescanned = level_->rescans_input});
+  for (std::size_t index = 0; index < result.columns.size(); ++index) {
+    result.columns[index] =
+        make_conversion(result.columns[index], query.targets[index].value->type);
+  }
+  return result;
+}
+
+ExpressionList QueryLowering::allocate_result_slots(const ResolvedQuery& query,
+                                                    SetOperationNode& node) {
+  ExpressionList columns;
+  for (const NamedValue& column : query.get_columns()) {
+    node.slots.push_back(allocate_slot(column.name));
+    columns.push_back(make_slot_reference(node.slots.back(), column.value->type));
+  }
+  return columns;
+}
+
+void QueryLowering::lower_common_tables() {
+  for (const CommonTableDefinition& definition : level_->query.common_tables) {
+    const bool was_writing = std::exchange(is_writing_, false);
+    const LoweredQuery query = definition.is_recursive ? lower_recursive_query(definition)
+                                                       : lower_query(*definition.query);
+    auto table = std::make_shared<CommonTable>(
+        CommonTable{.name = definition.name,
+                    .root = query.root,
+                    .outputs = query.columns,
+                    .is_writing = definition.query->modification != nullptr,
+                    .index = static_cast<std::uint32_t>(body_.common_tables.size())});
+    table->free_slots = collect_slots(table->outputs).get_difference(query.root->produced_slots);
+    table->free_slots.insert_all(query.root->free_slots);
+    table->is_inlinable = !is_writing_ && !definition.is_recursive && !query.root->is_volatile &&
+                          std::ranges::none_of(table->outputs, &Expression::is_volatile) &&
+                          definition.materialization != Materialization::always;
+    is_writing_ |= was_writing;
+    body_.common_tables.push_back(table);
+    ranges_[definition.id] = {.common_table = std::move(table)};
+  }
+}
+
+LoweredQuery QueryLowering::lower_recursive_query(const CommonTableDefinition& definition) {
+  const ResolvedQuery& query = *definition.query;
+  const SetOperation& operation = *query.set_operation;
+  const NestedLevel level(*this, query);
+  lower_common_tables();
+  const LoweredQuery initial = lower_set_input(query, *operation.left);
+  const WorkTableScanNode work_table{.name = definition.name,
+                                     .iteration_slot = allocate_slot(),
+                                     .work_table_index = body_.work_table_count++};
+  const ScopedAssignment open_table(ranges_[definition.id], {.work_table = &work_table});
+  const LoweredQuery recursive = lower_set_input(query, *operation.right);
+
+  SetOperationNode node{.kind = SetOperationKind::recursive_union,
+                        .keeps_duplicates = operation.keeps_duplicates,
+                        .inputs = {initial.columns, recursive.columns},
+                        .iteration_slot = work_table.iteration_slot,
+                        .work_table_index = work_table.work_table_index};
+  LoweredQuery result{.columns = allocate_result_slots(query, node)};
+  result.root = make_node(std::move(node), {initial.root, recursive.root});
+  return result;
+}
+
+PlanNodePtr QueryLowering::lower_common_table_scan(const FromItem& item,
+                                                   const CommonTableSource& source) {
+  std::vector<Slot> slots;
+  for (const Type type : source.column_types) {
+    slots.push_back(
+        allocate_slot(fmt::format("{}.{}", item.alias, item.column_names[slots.size()])));
+    ranges_[item.range].columns.push_back(make_slot_reference(slots.back(), type));
+  }
+  const LoweredRange& definition = ranges_[source.table];
+  if (definition.work_table != nullptr) {
+    WorkTableScanNode scan = *definition.work_table;
+    scan.slots = std::move(slots);
+    return make_node(std::move(scan));
+  }
+  ++definition.common_table->reference_count;
+  return make_node(CommonTableScanNode{definition.common_table, std::move(slots)});
+}
+
+}  // namespace quorate::sql

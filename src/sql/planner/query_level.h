@@ -1,0 +1,93 @@
+#pragma once
+
+// The state of lowering one level of a query.
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "sql/analysis/grouping.h"
+#include "sql/expression/plan_node.h"
+
+namespace quorate::sql {
+
+// The columns are expressions over the slots of `root`; the consumer evaluates them.
+struct LoweredQuery {
+  PlanNodePtr root;
+  ExpressionList columns;
+};
+
+// Where the plan has the columns of a range.
+struct LoweredRange {
+  // Set for tables and views.
+  const Relation* relation = nullptr;
+  // Either of these two holds the columns.
+  std::shared_ptr<const TableReference> table;
+  ExpressionList columns;
+  // On the nullable side of an outer join: false for the row of NULLs.
+  ExpressionPtr presence_test;
+  // The target of a modification needs the SELECT privilege only if it is read.
+  bool is_target = false;
+  // For the identifier of a WITH query: the table, or the work table within its recursive term.
+  std::shared_ptr<CommonTable> common_table;
+  const WorkTableScanNode* work_table = nullptr;
+
+  [[nodiscard]] ExpressionPtr get_column(std::size_t index) const {
+    return table != nullptr ? make_slot_reference(table->first_slot + static_cast<Slot>(index),
+                                                  relation->columns[index].type)
+                            : columns[index];
+  }
+};
+
+struct PendingSetFunction {
+  SetFunctionCall call;
+  // One more than the level of the calls in its arguments.
+  std::size_t level = 0;
+
+  [[nodiscard]] bool is_read_by(const SlotSet& slots) const {
+    return std::ranges::any_of(slots, [&](Slot slot) {
+      return slot >= call.first_slot && slot < call.first_slot + call.column_count;
+    });
+  }
+};
+
+struct GroupedLevel {
+  Grouping grouping;
+  AggregateNode node;
+  // For each key: its value above the grouping, and whether that is the same for all rows.
+  ExpressionList key_references;
+  std::vector<bool> is_constant_key;
+
+  // The reference to the key that is the target column, or null.
+  [[nodiscard]] ExpressionPtr find_target_key(std::size_t target_index) const;
+};
+
+struct LevelOptions {
+  // FOR UPDATE of an outer query applies to every table of this one.
+  std::optional<RowLockClause> inherited_lock;
+  // PostgreSQL executes the query anew for each row that it is correlated with, where it would turn
+  // others into a join.
+  bool is_rescanned = false;
+};
+
+struct QueryLevel {
+  // Null for the statement and for the query of a view.
+  QueryLevel* parent = nullptr;
+  const ResolvedQuery& query;
+  std::optional<RowLockClause> inherited_lock;
+  // The query is rescanned (LevelOptions), and no JOIN could keep the rows of the current item.
+  bool rescans_input = false;
+
+  std::unique_ptr<GroupedLevel> grouped;
+  // The current expression is evaluated above the grouping.
+  bool replaces_keys = false;
+  std::vector<WindowNode> windows;
+  // From positions in ResolvedQuery::windows to those in `windows`.
+  std::map<std::size_t, std::size_t> window_positions;
+  std::vector<PendingSetFunction> set_functions;
+  std::vector<LockedTable> locked_tables;
+  // The WHERE or ON that is being lowered.
+  const ResolvedExpression* join_condition = nullptr;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,166 @@
+#include "sql/planner/query_lowering.h"
+
+#include <algorithm>
+
+#include "sql/definitions/stored_definition.h"
+#include "sql/expression/constant_folding.h"
+
+namespace quorate::sql {
+
+void throw_view_recursion(const Relation& view) {
+  throw_sql_error(SqlState::invalid_object_definition,
+                  "infinite recursion detected in rules for relation \"{}\"", view.name);
+}
+
+QueryLowering::NestedLevel::NestedLevel(QueryLowering& lowering, const ResolvedQuery& query,
+                                        LevelOptions options)
+    : level_{lowering.level_, query, options.inherited_lock}, current_(lowering.level_, &level_) {
+  const auto is_join = [](const FromItem& item) {
+    return item.find_source<JoinSource>() != nullptr;
+  };
+  level_.rescans_input =
+      options.is_rescanned && (query.from.size() == 1 || std::ranges::none_of(query.from, is_join));
+}
+
+QueryLowering::OpenView::OpenView(QueryLowering& lowering, const Relation& view)
+    : lowering_(lowering),
+      query_(load_view_query(view, lowering.context_)),
+      ranges_(lowering.ranges_, {}),
+      level_(lowering.level_, nullptr) {
+  check_stack_space();
+  if (std::ranges::count(lowering.open_views_, &view) > 0) {
+    throw_view_recursion(view);
+  }
+  lowering.open_views_.push_back(&view);
+}
+
+LoweredQuery QueryLowering::lower_query(const ResolvedQuery& query, LevelOptions options) {
+  check_stack_space();
+  const NestedLevel level(*this, query, options);
+  lower_common_tables();
+  return query.modification != nullptr ? lower_modification(*query.modification)
+                                       : lower_select(query);
+}
+
+ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference) {
+  switch (reference.kind) {
+    case ResolvedKind::aggregate_call:
+    case ResolvedKind::grouping_call:
+      return lower_aggregate(reference);
+    case ResolvedKind::window_call:
+      return lower_window_call(reference);
+    case ResolvedKind::set_call:
+      return lower_set_call(reference);
+    case ResolvedKind::subquery:
+      return lower_subquery(reference);
+    default:
+      return lower_range_read(reference);
+  }
+}
+
+ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& reference) {
+  const LoweredRange& range = ranges_[reference.range];
+  if (range.is_target) {
+    require_privilege(*range.relation, Privilege::select, get_reading_role());
+  }
+  if (reference.kind == ResolvedKind::column) {
+    return relabel_expression(range.get_column(reference.index), reference.type);
+  }
+  ExpressionPtr value =
+      reference.kind == ResolvedKind::table_oid
+          ? make_constant(Value::from_integer(range.relation->oid), types::oid)
+      : reference.relation_oid != 0
+          ? make_relation_row(*range.relation,
+                              [&](ColumnIndex index) { return range.get_column(index); })
+          : make_row(lower_expressions(reference.arguments), reference.record_shape);
+  if (range.presence_test == nullptr) {
+    return value;
+  }
+  return finish_expression(ExpressionKind::case_when, reference.type,
+                           {range.presence_test, value, make_constant({}, reference.type)});
+}
+
+ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expression) {
+  if (level_ != nullptr && level_->replaces_keys) {
+    if (ExpressionPtr reference = find_key_reference(expression)) {
+      return reference;
+    }
+  }
+  return expression.notation == Notation::row_list && !forbids_subqueries_ && !level_->replaces_keys
+             ? try_lower_row_list(expression)
+             : nullptr;
+}
+
+void QueryLowering::register_operation(Expression& operation) {
+  if (operation.kind == ExpressionKind::function) {
+    body_.has_setval_call |= operation.function.definition->name == "setval";
+    body_.has_nextval_call |= operation.function.definition->name == "nextval";
+  }
+  // An invariant value, or the hash set of an invariant array, is computed once per execution.
+  if (operation.is_invariant ||
+      (operation.kind == ExpressionKind::any_element && operation.arguments[1]->is_invariant)) {
+    operation.cache_index = body_.cache_count++;
+  }
+}
+
+ExpressionPtr QueryLowering::lower_clause(const ResolvedPtr& expression) {
+  if (expression == nullptr) {
+    return nullptr;
+  }
+  ExpressionPtr result = lower_expression(*expression);
+  record_constant_parts(result);
+  return result;
+}
+
+ExpressionList QueryLowering::lower_conjuncts(const ResolvedPtr& condition) {
+  ExpressionList conjuncts;
+  if (condition != nullptr) {
+    const ScopedAssignment join_condition(level_->join_condition, condition.get());
+    append_conjuncts(conjuncts, lower_clause(condition));
+  }
+  return conjuncts;
+}
+
+void QueryLowering::record_constant_parts(const ExpressionPtr& expression) {
+  // PostgreSQL discards unused subqueries and their unused outputs without evaluating them.
+  if (level_->parent == nullptr && open_views_.empty()) {
+    collect_constant_parts(expression, body_.constant_parts);
+  }
+}
+
+ExpressionPtr QueryLowering::lower_stored_expression(const StoredDefinition& definition,
+                                                     const Relation& table,
+                                                     std::optional<Type> target_type,
+                                                     const LoweredRange& row) {
+  const ScopedAssignment forbidden(forbids_subqueries_, true);
+  ranges_[table_range] = {.relation = &table, .table = row.table};
+  return lower_expression(*load_expression(definition, table, target_type, context_));
+}
+
+Slot QueryLowering::allocate_slot(std::string name) {
+  if (body_.slot_names.size() == max_slot_count) {
+    throw_plan_too_complex(fmt::format("{} columns", max_slot_count));
+  }
+  body_.slot_names.push_back(std::move(name));
+  return static_cast<Slot>(body_.slot_names.size() - 1);
+}
+
+ExpressionPtr QueryLowering::assign_to_new_slot(const ExpressionPtr& expression,
+                                                std::vector<Assignment>& assignments,
+                                                std::string name) {
+  assignments.push_back({allocate_slot(std::move(name)), expression});
+  return make_slot_reference(assignments.back().slot, expression->type);
+}
+
+Oid QueryLowering::get_reading_role() const {
+  return open_views_.empty() ? 0 : open_views_.back()->access.owner;
+}
+
+void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid) {
+  const RequiredPrivilege requirement{&relation, privilege, role_oid};
+  if (std::ranges::count(body_.required_privileges, requirement) == 0) {
+    body_.required_privileges.push_back(requirement);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,199 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "sql/analysis/resolved_modification.h"
+#include "sql/expression/expression_lowering.h"
+#include "sql/planner/plan_body.h"
+#include "sql/planner/query_level.h"
+#include "sql/types/scoped_assignment.h"
+
+namespace quorate::sql {
+
+// Builds the unoptimized plan of one resolved statement, and expands its views and defaults. The
+// methods are grouped by the file that defines them. All throw SqlError, after which the object is
+// unusable.
+class QueryLowering final : public ExpressionLowering {
+ public:
+  // Allocates slots and records subqueries and privileges in `body`. `source_text` may be empty.
+  QueryLowering(StatementContext& context, PlanBody& body, std::string_view source_text)
+      : ExpressionLowering(context), body_(body), source_text_(source_text) {}
+
+  LoweredQuery lower_query(const ResolvedQuery& query, LevelOptions options = {});
+  // Whether UPDATE can assign each column of the view. Throws 55000 if it can write no row.
+  std::vector<bool> list_updatable_columns(const Relation& view);
+  [[nodiscard]] bool is_writing() const { return is_writing_; }
+
+ private:
+  using RangeTable = absl::node_hash_map<RangeId, LoweredRange>;
+
+  // Makes a new innermost level until the end of the enclosing block.
+  class NestedLevel {
+   public:
+    NestedLevel(QueryLowering& lowering, const ResolvedQuery& query, LevelOptions options = {});
+
+   private:
+    QueryLevel level_;
+    ScopedAssignment<QueryLevel*> current_;
+  };
+
+  // Until the end of the enclosing block, ranges and privileges are those of the view's query.
+  class OpenView {
+   public:
+    OpenView(QueryLowering& lowering, const Relation& view);
+    OpenView(const OpenView&) = delete;
+    OpenView& operator=(const OpenView&) = delete;
+    ~OpenView() { lowering_.open_views_.pop_back(); }
+
+    [[nodiscard]] const ResolvedQuery& get_query() const { return *query_; }
+
+   private:
+    QueryLowering& lowering_;
+    QueryPtr query_;
+    ScopedAssignment<RangeTable> ranges_;
+    ScopedAssignment<QueryLevel*> level_;
+  };
+
+  // A table, or an automatically updatable view of it.
+  struct ModifyTarget {
+    ModifyNode node;
+    // That of the old row.
+    std::shared_ptr<const TableReference> table;
+    LoweredRange old_row;
+    LoweredRange new_row;
+    // The table's column for each column of the rows; nullopt for a computed column of a view.
+    std::vector<std::optional<ColumnIndex>> table_columns;
+    ExpressionList view_conditions;
+    // The views and the table, each with the role whose privileges it needs.
+    std::vector<std::pair<const Relation*, Oid>> relations;
+
+    [[nodiscard]] ColumnIndex get_table_column(ColumnIndex column) const;
+  };
+
+  // query_lowering.cc
+  ExpressionPtr lower_reference(const ResolvedExpression& reference) override;
+  ExpressionPtr find_substitute(const ResolvedExpression& expression) override;
+  void register_operation(Expression& operation) override;
+  ExpressionPtr lower_range_read(const ResolvedExpression& reference);
+  // For the whole expression of a clause. Returns null for null.
+  ExpressionPtr lower_clause(const ResolvedPtr& expression);
+  // For WHERE and ON.
+  ExpressionList lower_conjuncts(const ResolvedPtr& condition);
+  void record_constant_parts(const ExpressionPtr& expression);
+  // `row` may be empty if the definition reads no column.
+  ExpressionPtr lower_stored_expression(const StoredDefinition& definition, const Relation& table,
+                                        std::optional<Type> target_type, const LoweredRange& row);
+  Slot allocate_slot(std::string name = {});
+  ExpressionPtr assign_to_new_slot(const ExpressionPtr& expression,
+                                   std::vector<Assignment>& assignments, std::string name = {});
+  // The owner of the innermost open view, or zero for the current role.
+  [[nodiscard]] Oid get_reading_role() const;
+  void require_privilege(const Relation& relation, Privilege privilege, Oid role_oid);
+
+  // lower_select.cc
+  LoweredQuery lower_select(const ResolvedQuery& query);
+  LoweredQuery make_values(std::vector<ExpressionList> rows);
+  PlanNodePtr add_ordering(PlanNodePtr input, ExpressionList& targets);
+  PlanNodePtr add_distinct(PlanNodePtr input, std::span<ExpressionPtr> columns);
+  PlanNodePtr add_lock(PlanNodePtr input);
+  PlanNodePtr add_limit(PlanNodePtr input, const ExpressionList& targets);
+  ExpressionPtr lower_set_call(const ResolvedExpression& call);
+  // For the pending calls of the level.
+  PlanNodePtr add_set_function_nodes(PlanNodePtr input);
+
+  // lower_grouping.cc
+  // Lowers the keys. From then on, expressions are evaluated above the grouping.
+  PlanNodePtr begin_grouping(PlanNodePtr input);
+  ExpressionPtr find_key_reference(const ResolvedExpression& expression);
+  PlanNodePtr add_aggregation(PlanNodePtr input, const ExpressionList& targets);
+  // Returns a reference to the key's slot.
+  ExpressionPtr add_group_key(AggregateNode& aggregate, const ExpressionPtr& expression,
+                              const PlanNode& input);
+  ExpressionPtr lower_aggregate(const ResolvedExpression& call);
+  std::vector<SortKey> lower_sort_keys(const std::vector<ResolvedSortKey>& keys);
+
+  // lower_window.cc
+  ExpressionPtr lower_window_call(const ResolvedExpression& call);
+  FrameBound lower_frame_bound(const ResolvedFrameBound& bound, FrameUnit unit,
+                               const WindowNode& window);
+  PlanNodePtr add_window_nodes(PlanNodePtr input);
+
+  // lower_subquery.cc
+  ExpressionPtr lower_subquery(const ResolvedExpression& subquery);
+  // One expression per column of the query's only row.
+  ExpressionList lower_row_subquery(const ResolvedQuery& query);
+  // Returns null unless the rows of the IN list can become a hashed subquery.
+  ExpressionPtr try_lower_row_list(const ResolvedExpression& junction);
+  ExpressionPtr make_subquery(Subquery subquery, Type type, ExpressionList operands = {});
+  // Compares the left operands of `comparisons` with the rows of `query`.
+  ExpressionPtr make_quantified_subquery(const ResolvedList& comparisons, LoweredQuery query,
+                                         bool is_any);
+
+  // lower_from.cc
+  // Joins the items of the level to `input`, which may be null.
+  PlanNodePtr lower_from_clause(PlanNodePtr input = nullptr);
+  PlanNodePtr lower_from_item(const FromItem& item);
+  [[nodiscard]] std::optional<RowLockClause> find_lock_clause(RangeId range) const;
+  [[nodiscard]] std::string_view get_alias(const FromItem& item) const;
+  PlanNodePtr lower_relation(const FromItem& item, const Relation& relation);
+  LoweredRange make_table_range(const Relation& relation, std::string_view alias,
+                                bool needs_indexes);
+  BoundIndex lower_index(const Index& index, const LoweredRange& row);
+  void convert_view_columns(ExpressionList& columns, const Relation& view);
+  // `get_name` returns the name of a column.
+  PlanNodePtr define_derived_table(const FromItem& item, LoweredQuery query, bool is_lateral,
+                                   absl::FunctionRef<std::string_view(std::size_t)> get_name);
+  PlanNodePtr lower_from_function(const FromItem& item, const FunctionSource& source);
+  LoweredQuery lower_json_records(const JsonRecordSource& source);
+  PlanNodePtr lower_join(const JoinSource& join);
+  PlanNodePtr mark_nullable_side(const FromItem& side, PlanNodePtr node);
+
+  // lower_set_operation.cc
+  LoweredQuery lower_set_operation(const ResolvedQuery& query);
+  // Converts the columns of `input` to the result types of `query`.
+  LoweredQuery lower_set_input(const ResolvedQuery& query, const ResolvedQuery& input);
+  ExpressionList allocate_result_slots(const ResolvedQuery& query, SetOperationNode& node);
+  void lower_common_tables();
+  LoweredQuery lower_recursive_query(const CommonTableDefinition& definition);
+  PlanNodePtr lower_common_table_scan(const FromItem& item, const CommonTableSource& source);
+
+  // lower_modification.cc
+  LoweredQuery lower_modification(const Modification& modification);
+  PlanNodePtr lower_insert(const Modification& modification, ModifyTarget& target);
+  PlanNodePtr lower_merge(const Modification& modification, ModifyTarget& target);
+  ModifyAction lower_action(const ResolvedAction& action, const ModifyTarget& target);
+  ModifyTarget lower_target(const Relation& relation, std::string_view alias, CommandKind command);
+  ModifyTarget lower_target_view(const Relation& view, CommandKind command);
+  void require_target_privilege(const ModifyTarget& target, Privilege privilege);
+
+  // lower_assignment.cc
+  ExpressionPtr lower_default_value(const Relation& table, ColumnIndex column_index);
+  static std::vector<ColumnIndex> list_insert_columns(const ResolvedAction& action,
+                                                      const ModifyTarget& target);
+  // Replaces DEFAULT. `columns` are those of the table.
+  ExpressionList lower_insert_row(const ResolvedList& row, const Relation& table,
+                                  const std::vector<ColumnIndex>& columns, Overriding overriding);
+  ModifyAction make_insert_action(const Relation& table, const std::vector<ColumnIndex>& columns,
+                                  const ExpressionList& values);
+  ModifyAction lower_update_action(const ResolvedAction& action, const ModifyTarget& target);
+  void lower_assignment(const ColumnAssignment& assignment, const ModifyTarget& target,
+                        ExpressionList& values);
+  std::vector<const Index*> infer_arbiters(const ConflictClause& clause,
+                                           const ModifyTarget& target);
+
+  PlanBody& body_;
+  std::string_view source_text_;
+  // Those of the statement, or of the innermost open view.
+  RangeTable ranges_;
+  QueryLevel* level_ = nullptr;
+  std::vector<const Relation*> open_views_;
+  absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
+  bool is_writing_ = false;
+  // The current expression may have to equal one of an index, which no subquery does.
+  bool forbids_subqueries_ = false;
+};
+
+[[noreturn]] void throw_view_recursion(const Relation& view);
+
+}  // namespace quorate::sql
