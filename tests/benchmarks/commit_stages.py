@@ -1,5 +1,8 @@
 #!/usr/bin/python3
-"""Adds the scenario `stages` to measure.py: where commits wait, at --rate and during a failover."""
+"""Adds two scenarios to measure.py, which show where commits wait at --rate.
+
+`stages` reports the means, and then a failover. `slow-seconds` reports each node in single seconds.
+"""
 
 import statistics
 import time
@@ -72,6 +75,35 @@ def measure_stages(options):
         )
 
 
+def measure_slow_seconds(options):
+    with measure.create_cluster(options) as cluster:
+        load = measure.start_quorate_load(options, cluster)
+        start_time = time.monotonic()
+        samples, written_byte_counts = [], []
+        for second in range(options.duration):
+            time.sleep(max(start_time + second - time.monotonic(), 0))
+            samples.append([node.get_metrics() for node in cluster.nodes])
+            written_byte_counts.append(count_written_bytes(cluster))
+        report = measure.collect_report(load)
+        p99_ms = [round(each["p99_ms"] or 0) for each in report["seconds"]]
+        seconds = sorted(range(options.duration - 1), key=p99_ms.__getitem__, reverse=True)
+        for second in [*seconds[:4], seconds[len(seconds) // 2]]:
+            written_byte_count = written_byte_counts[second + 1] - written_byte_counts[second]
+            stages = map(compute_stage_milliseconds, samples[second], samples[second + 1])
+            measure.record_result(
+                options,
+                f"second {second}",
+                p99_ms=p99_ms[second],
+                written_mb=round(written_byte_count / 1e6),
+                **{
+                    f"{stage}_ms": "/".join(str(round(value)) for value in node_values)
+                    for stage, node_values in zip(STAGES, zip(*stages, strict=True), strict=True)
+                },
+            )
+        measure.record_result(options, "peak", report, second_p99_ms=p99_ms)
+
+
 if __name__ == "__main__":
     measure.SCENARIOS["stages"] = measure_stages
+    measure.SCENARIOS["slow-seconds"] = measure_slow_seconds
     measure.main()
