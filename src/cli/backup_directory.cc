@@ -5,8 +5,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <xxhash.h>
 
-#include "server/data_directory.h"
 #include "server/errors.h"
+#include "server/small_files.h"
 #include "storage/tables/migration.h"
 #include "storage/tables/table_engine.h"
 

@@ -201,14 +201,18 @@ class CommandLine {
                      "Restore nothing after this time, such as 2027-01-07T18:30:00Z")
         ->excludes(sequence_number);
 
-    require_node(
-        add_command(&app_, "recover",
-                    "Continue from one stopped node after losing a majority; may lose data",
-                    [this](const auto& configuration) {
-                      force_recovery(configuration, arguments_.node_name, arguments_.confirmation);
-                    }))
-        ->add_option("--confirm", arguments_.confirmation,
-                     "The cluster's name, instead of the prompt");
+    CLI::App* recover = add_command(
+        &app_, "recover", "Continue from one stopped node after losing a majority; may lose data",
+        [this](const auto& configuration) {
+          force_recovery(configuration, arguments_.node_name, arguments_.directory,
+                         arguments_.confirmation);
+        });
+    recover
+        ->add_option("--log", arguments_.directory,
+                     "A quarantined log, or another node's, with later entries")
+        ->check(CLI::ExistingDirectory);
+    require_node(recover)->add_option("--confirm", arguments_.confirmation,
+                                      "The cluster's name, instead of the prompt");
   }
 
   void define_dev_commands() {

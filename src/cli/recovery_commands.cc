@@ -50,7 +50,8 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   const SequenceNumber last =
       state.base_position == base.position ? state.last_position.sequence_number : first;
   ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
-  if (const auto damage = backup.find_log_damage(); damage && !target.sequence_number) {
+  if (const auto damage = backup.find_log_damage();
+      damage && !target.sequence_number && !target.time) {
     throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
                          *damage, last);
   }
@@ -99,7 +100,8 @@ void start_new_cluster(const Configuration& configuration, const NodeConfigurati
   fmt::print(
       "Node {} holds the data through sequence number {} ({}) as cluster {}, with the new "
       "cluster_id {}.\n"
-      "Start it, and start every other configured node with an empty data directory.\n",
+      "Start it, and start every other configured node with an empty data directory, and an empty "
+      "log_directory if it has one.\n",
       node.name, state.position.sequence_number, format_time(state.timestamp),
       configuration.cluster_name, cluster_id);
 }
@@ -147,8 +149,9 @@ void restore_backup(const Configuration& configuration, const std::string& node_
 
   DataDirectory data_directory(configuration, node);
   if (data_directory.has_stores() && !data_directory.has_flag(DirectoryFlag::recovery_incomplete)) {
-    throw OperationError("data_directory={} is not empty; move it away first",
-                         node.data_directory.string());
+    throw OperationError(
+        "data_directory={}{} is not empty; move it away first", node.data_directory.string(),
+        node.log_directory.empty() ? "" : " or log_directory=" + node.log_directory.string());
   }
   data_directory.set_flag(DirectoryFlag::recovery_incomplete);
   // An unfinished forced recovery may hold the last copy, unlike an unfinished restore.
@@ -205,6 +208,7 @@ void resume_row_expiry(const Configuration& configuration) {
 }
 
 void force_recovery(const Configuration& configuration, const std::string& node_name,
+                    const std::filesystem::path& log_path,
                     const std::optional<std::string>& confirmation) {
   const NodeConfiguration& node = configuration.get_node(node_name);
   require_no_primary_component(configuration);
@@ -217,7 +221,15 @@ void force_recovery(const Configuration& configuration, const std::string& node_
                          node.data_directory.string());
   }
   const NodeResources resources = compute_offline_resources(configuration, node);
-  const RecoverableState state = data_directory.inspect_stores(resources);
+  RecoverableState state = data_directory.inspect_stores(resources);
+  if (log_path.empty()) {
+    for (const std::filesystem::path& path : data_directory.list_quarantined_logs()) {
+      fmt::print("A quarantined log may hold later commits; --log={} recovers them.\n",
+                 path.string());
+    }
+  } else {
+    state = data_directory.add_recovery_log(log_path, state);
+  }
   const LogPosition position = state.position;
   if (!position.sequence_number) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());

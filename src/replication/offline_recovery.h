@@ -26,6 +26,9 @@ absl::Status replay_batches(std::span<const Batch> batches, Storage& storage);
 Batch remove_later_entries(const Batch& batch, SequenceNumber last_sequence_number);
 
 struct RecoverableState {
+  // The storage's position and time before the replay.
+  LogPosition applied_position;
+  WallTime applied_timestamp;
   // Where replay_log() leaves the storage.
   LogPosition position;
   // The last view through `position`.
@@ -38,9 +41,16 @@ struct RecoverableState {
 absl::StatusOr<RecoverableState> find_recoverable_state(const Log& log,
                                                         const StorageState& applied);
 
+// `state`, which find_recoverable_state() returned for `log`, after the entries of later_log.
+// FailedPrecondition unless later_log continues the same history beyond it.
+absl::StatusOr<RecoverableState> extend_recoverable_state(const Log& log, const Log& later_log,
+                                                          const RecoverableState& state);
+
 // Applies the entries of `log` that the storage lacks, whether or not they were stable, up to the
 // first unreadable one.
 absl::Status replay_log(const Log& log, Storage& storage);
+// The same for logs that extend_recoverable_state() has accepted.
+absl::Status replay_logs(const Log& log, const Log& later_log, Storage& storage);
 
 // Makes the storage's applied state the first state of a new cluster with the given nodes, and
 // empties the log. The old cluster's nodes cannot join it. It starts by itself once this node and

@@ -206,6 +206,13 @@ void read_host_names(TableReader& reader, std::vector<std::string>& host_names) 
   }
 }
 
+// True if neither is empty, and one is or contains the other.
+bool are_nested(const std::filesystem::path& first, const std::filesystem::path& second) {
+  const auto [first_end, second_end] = std::ranges::mismatch(first, second);
+  return !first.empty() && !second.empty() &&
+         (first_end == first.end() || second_end == second.end());
+}
+
 // `earlier_nodes` ends with `node` itself.
 void check_conflicts(const TableReader& reader, const std::vector<NodeConfiguration>& earlier_nodes,
                      const NodeConfiguration& node) {
@@ -223,7 +230,13 @@ void check_conflicts(const TableReader& reader, const std::vector<NodeConfigurat
     if (!is_same_host(node, other)) {
       continue;
     }
-    if (&other != &node && other.data_directory == node.data_directory) {
+    if (are_nested(node.log_directory, other.data_directory) ||
+        (&other != &node && are_nested(node.log_directory, other.log_directory))) {
+      reader.reject_value("log_directory",
+                          fmt::format("overlaps a directory of node {}", other.name));
+    }
+    if (&other != &node && (other.data_directory == node.data_directory ||
+                            are_nested(other.log_directory, node.data_directory))) {
       reader.reject_value("data_directory", fmt::format("already used by node {}", other.name));
     }
     if (&other != &node && !node.runtime_directory.empty() &&
@@ -251,6 +264,7 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   reader.read_address("sql_address", node.sql_address);
   reader.read_address("http_address", node.http_address);
   reader.read_path("data_directory", node.data_directory);
+  reader.read_path("log_directory", node.log_directory);
   reader.read_path("runtime_directory", node.runtime_directory);
   read_host_names(reader, node.host_names);
   read_settings(reader, node.settings);

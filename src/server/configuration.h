@@ -43,6 +43,8 @@ struct NodeConfiguration {
   HostAndPort sql_address;
   HostAndPort http_address;
   std::filesystem::path data_directory;
+  // Empty selects data_directory.
+  std::filesystem::path log_directory;
   // Empty selects the default, which depends on the host and the user.
   std::filesystem::path runtime_directory;
   // Further names for the node's certificate.
@@ -50,6 +52,10 @@ struct NodeConfiguration {
   NodeSettings settings;
 
   [[nodiscard]] NodeDescriptor to_descriptor() const;
+  // The directory with the log's segments.
+  [[nodiscard]] std::filesystem::path get_log_path() const {
+    return (log_directory.empty() ? data_directory : log_directory) / "log";
+  }
 };
 
 // Paths are absolute.

@@ -1,11 +1,11 @@
 #include "server/data_directory.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "common/read_error.h"
 #include "server/allocator.h"
 #include "server/errors.h"
+#include "server/small_files.h"
 #include "sql/table/row_codec.h"
 #include "storage/checkpoint_files.h"
 #include "storage/disk_storage.h"
@@ -15,6 +15,7 @@ namespace {
 
 constexpr const char* identity_file_name = "identity";
 constexpr const char* temporary_directory_name = "temporary";
+constexpr const char* recovery_hint = ", or run `quorate recover` to keep what is readable";
 constexpr int directory_format = 4;
 
 const char* get_flag_file_name(DirectoryFlag flag) {
@@ -30,6 +31,13 @@ absl::Status make_refusal(std::string_view damage, std::string_view alternative 
       damage, alternative));
 }
 
+// Beside `path`, so that renames and hard links stay within one file system.
+std::filesystem::path make_quarantine_path(const std::filesystem::path& path) {
+  return path.parent_path() / fmt::format("quarantine-{}-{}",
+                                          SystemClock().get_wall_time().time_since_epoch().count(),
+                                          path.filename().string());
+}
+
 std::size_t get_table_prefix_size(std::string_view key) {
   std::string_view remainder = key;
   sql::read_storage_prefix(remainder);
@@ -38,20 +46,11 @@ std::size_t get_table_prefix_size(std::string_view key) {
 
 }  // namespace
 
-void write_file_atomically(FileSystem& files, const std::string& name, std::string_view contents) {
-  const std::string temporary_name = name + ".new";
-  const auto file = require_value(files.open_file(temporary_name, OpenMode::create_if_missing));
-  require_ok(file->resize(0));
-  require_ok(file->write_bytes(0, contents));
-  require_ok(file->sync());
-  require_ok(files.rename_file(temporary_name, name));
-  require_ok(files.sync_directory());
-}
-
 DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfiguration& node)
     : path_(node.data_directory),
       owner_(fmt::format("cluster_name={} node={}", configuration.cluster_name, node.name)),
-      root_files_(require_value(open_posix_file_system(path_))) {
+      root_files_(require_value(open_posix_file_system(path_))),
+      log_location_(node, *root_files_) {
   if (!std::filesystem::exists(path_ / identity_file_name)) {
     // Every start empties it.
     if (!has_stores() && std::filesystem::exists(path_ / temporary_directory_name) &&
@@ -59,38 +58,48 @@ DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfi
       throw OperationError("{} belongs to another program; check data_directory",
                            root_files_->get_path(temporary_directory_name));
     }
-    write_identity();
   }
-  const std::string identity = read_identity();
-  if (identity != format_identity(directory_format) && identity != format_identity(1) &&
-      identity != format_identity(2) && identity != format_identity(3)) {
-    throw OperationError("{} holds {:?}, expected {:?}; check data_directory",
-                         root_files_->get_path(identity_file_name), identity,
-                         format_identity(directory_format));
+  check_identity(*root_files_);
+  if (!node.log_directory.empty()) {
+    log_root_files_ = require_value(open_posix_file_system(node.log_directory));
+    check_identity(*log_root_files_);
   }
+  log_location_.check_pairing();
+}
+
+void DataDirectory::check_identity(FileSystem& files) const {
+  if (!std::filesystem::exists(files.get_path(identity_file_name))) {
+    write_identity(files);
+  }
+  const std::string identity = read_line(files, identity_file_name);
+  for (int format = 1; format <= directory_format; ++format) {
+    if (identity == format_identity(format)) {
+      return;
+    }
+  }
+  throw OperationError("{} holds {:?}, expected {:?}; check {}", files.get_path(identity_file_name),
+                       identity, format_identity(directory_format),
+                       &files == root_files_.get() ? "data_directory" : "log_directory");
 }
 
 std::string DataDirectory::format_identity(int format) const {
   return fmt::format("format={} {}", format, owner_);
 }
 
-std::string DataDirectory::read_identity() const {
-  const auto file = require_value(root_files_->open_file(identity_file_name, OpenMode::existing));
-  std::string identity = require_value(file->read(0, 1024));
-  absl::StripAsciiWhitespace(&identity);
-  return identity;
-}
-
-void DataDirectory::write_identity() {
-  write_file_atomically(*root_files_, identity_file_name, format_identity(directory_format) + "\n");
+void DataDirectory::write_identity(FileSystem& files) const {
+  write_file_atomically(files, identity_file_name, format_identity(directory_format) + "\n");
 }
 
 void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy policy,
                                 std::function<void()> handle_damage) {
+  if (policy == DamagePolicy::refuse && !log_location_.has_log() &&
+      std::filesystem::exists(path_ / "storage")) {
+    require_ok(make_refusal(
+        fmt::format("{} is missing or empty", log_location_.get_path().string()), recovery_hint));
+  }
   const auto prepare_repair = [this, policy](const LogRepair& repair) {
-    return policy == DamagePolicy::refuse
-               ? make_refusal(repair.damage, ", or run `quorate recover` to keep what is readable")
-               : quarantine_log_files(repair);
+    return policy == DamagePolicy::refuse ? make_refusal(repair.damage, recovery_hint)
+                                          : quarantine_log_files(repair);
   };
   open_log({.prepare_repair = prepare_repair});
   DiskStorageOptions options = make_storage_options(resources);
@@ -125,6 +134,31 @@ RecoverableState DataDirectory::inspect_stores(const NodeResources& resources) {
   return require_value(state);
 }
 
+RecoverableState DataDirectory::add_recovery_log(const std::filesystem::path& path,
+                                                 const RecoverableState& state) {
+  recovery_log_files_ = require_value(open_posix_file_system(path, AccessMode::read_only));
+  recovery_log_ =
+      require_value(Log::open(*recovery_log_files_, {.access_mode = AccessMode::read_only}));
+  const absl::StatusOr<RecoverableState> extended =
+      extend_recoverable_state(*log_, *recovery_log_, state);
+  if (!extended.ok()) {
+    throw OperationError("--log={}: {}", path.string(), get_message(extended.status()));
+  }
+  return *extended;
+}
+
+std::vector<std::filesystem::path> DataDirectory::list_quarantined_logs() const {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(log_location_.get_path().parent_path())) {
+    if (const std::string name = entry.path().filename();
+        name.starts_with("quarantine-") && name.ends_with("-log")) {
+      paths.push_back(entry);
+    }
+  }
+  return paths;
+}
+
 void DataDirectory::replay_stores(const NodeResources& resources, const RecoverableState& state) {
   DiskStorageOptions options = make_storage_options(resources);
   if (has_unrecoverable_flush_) {
@@ -138,7 +172,8 @@ void DataDirectory::replay_stores(const NodeResources& resources, const Recovera
   open_storage(std::move(options), DamagePolicy::refuse);
   storage_->stop_waiting_for_disk_space();
   set_flag(DirectoryFlag::recovery_incomplete);
-  require_ok(replay_log(*log_, *storage_));
+  require_ok(recovery_log_ ? replay_logs(*log_, *recovery_log_, *storage_)
+                           : replay_log(*log_, *storage_));
   if (const LogPosition position = storage_->get_applied_state().position;
       position != state.position) {
     throw OperationError("the log was readable through position {}, but now through {}",
@@ -146,7 +181,7 @@ void DataDirectory::replay_stores(const NodeResources& resources, const Recovera
   }
   require_ok(storage_->flush());
   if (!state.damage.empty()) {
-    quarantine_subdirectory("log");
+    quarantine_directory(log_location_.get_path());
   }
   open_log(
       {.prepare_repair = [this](const LogRepair& repair) { return quarantine_log_files(repair); }});
@@ -155,7 +190,10 @@ void DataDirectory::replay_stores(const NodeResources& resources, const Recovera
 void DataDirectory::open_log(const LogOptions& options) {
   log_.reset();
   log_files_.reset();
-  log_files_ = require_value(open_posix_file_system(path_ / "log"));
+  if (options.access_mode == AccessMode::read_write) {
+    log_location_.record_pairing();
+  }
+  log_files_ = require_value(open_posix_file_system(log_location_.get_path()));
   log_ = require_value(Log::open(*log_files_, options));
 }
 
@@ -190,45 +228,41 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
     }
     spdlog::error("storage is damaged and will be rebuilt: error={:?}",
                   get_message(storage.status()));
-    quarantine_subdirectory("storage");
+    quarantine_storage();
     storage = open_disk_storage(options);
   }
   storage_ = require_value(std::move(storage));
   // Opening has converted the storage, which an earlier release would take for damage.
   if (needs_conversion()) {
-    write_identity();
+    write_identity(*root_files_);
   }
 }
 
 bool DataDirectory::needs_conversion() const {
-  return read_identity() != format_identity(directory_format);
+  return read_line(*root_files_, identity_file_name) != format_identity(directory_format);
 }
 
 bool DataDirectory::has_stores() const {
-  return std::filesystem::exists(path_ / "log") || std::filesystem::exists(path_ / "storage");
+  return std::filesystem::exists(log_location_.get_path()) ||
+         std::filesystem::exists(path_ / "storage");
 }
 
 // The log goes first: without it, the node takes a new incarnation whatever the storage holds.
 void DataDirectory::quarantine_stores() {
-  quarantine_subdirectory("log");
-  quarantine_subdirectory("storage");
+  quarantine_directory(log_location_.get_path());
+  quarantine_storage();
 }
 
 void DataDirectory::remove_stores() {
-  std::filesystem::remove_all(path_ / "log");
+  std::filesystem::remove_all(log_location_.get_path());
   std::filesystem::remove_all(path_ / "storage");
-}
-
-std::filesystem::path DataDirectory::make_quarantine_path(std::string_view name) const {
-  return path_ / fmt::format("quarantine-{}-{}",
-                             SystemClock().get_wall_time().time_since_epoch().count(), name);
 }
 
 absl::Status DataDirectory::quarantine_log_files(const LogRepair& repair) {
   if (has_flag(DirectoryFlag::discarded)) {
     return absl::OkStatus();
   }
-  const std::filesystem::path destination = make_quarantine_path("log");
+  const std::filesystem::path destination = make_quarantine_path(log_location_.get_path());
   absl::Status status;
   try {
     std::filesystem::create_directory(destination);
@@ -248,13 +282,14 @@ absl::Status DataDirectory::quarantine_log_files(const LogRepair& repair) {
   spdlog::warn("kept log files in quarantine: directory={} damage={:?}", destination.string(),
                repair.damage);
   status.Update(sync_path(destination));
-  status.Update(root_files_->sync_directory());
+  status.Update(sync_path(destination.parent_path()));
   return status;
 }
 
 // The database is still open, so a merge may remove a file meanwhile.
 void DataDirectory::quarantine_database_files(const std::filesystem::path& directory) const {
-  const std::filesystem::path destination = make_quarantine_path("storage") / directory.filename();
+  const std::filesystem::path destination =
+      make_quarantine_path(path_ / "storage") / directory.filename();
   std::error_code error;
   std::filesystem::create_directories(destination, error);
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
@@ -268,13 +303,13 @@ void DataDirectory::quarantine_database_files(const std::filesystem::path& direc
 }
 
 // Nothing is deleted: if the other nodes are lost too, this may be the last copy.
-void DataDirectory::quarantine_subdirectory(std::string_view name) {
-  if (!std::filesystem::exists(path_ / name)) {
+void DataDirectory::quarantine_directory(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) {
     return;
   }
-  const std::filesystem::path destination = make_quarantine_path(name);
-  std::filesystem::rename(path_ / name, destination);
-  require_ok(root_files_->sync_directory());
+  const std::filesystem::path destination = make_quarantine_path(path);
+  std::filesystem::rename(path, destination);
+  require_ok(sync_path(path.parent_path()));
   spdlog::warn("moved data to quarantine: directory={}", destination.string());
 }
 

@@ -4,9 +4,11 @@
 #include <functional>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "log/log.h"
 #include "replication/offline_recovery.h"
+#include "server/log_location.h"
 #include "server/resources.h"
 #include "storage/storage.h"
 #include "storage/storage_options.h"
@@ -35,8 +37,8 @@ enum class DamagePolicy : std::uint8_t {
   rebuild,
 };
 
-// A node's locked data directory; docs/formats/data-directory.md has the layout. Methods throw
-// OperationError.
+// A node's locked data_directory and log_directory; docs/formats/data-directory.md has the layout.
+// Methods throw OperationError.
 class DataDirectory {
  public:
   // Creates the directory if it is missing. Fails if another process uses it, or if it belongs to
@@ -48,6 +50,10 @@ class DataDirectory {
                    std::function<void()> handle_damage = nullptr);
   // Instead of open_stores(), for a forced recovery. The first changes no file.
   RecoverableState inspect_stores(const NodeResources& resources);
+  // After inspect_stores(): continues its result with the entries of another log of the cluster.
+  RecoverableState add_recovery_log(const std::filesystem::path& path,
+                                    const RecoverableState& state);
+  [[nodiscard]] std::vector<std::filesystem::path> list_quarantined_logs() const;
   // Applies the log through state.position, and opens both stores for writing. A damaged log moves
   // to quarantine. Sets recovery_incomplete.
   void replay_stores(const NodeResources& resources, const RecoverableState& state);
@@ -62,7 +68,7 @@ class DataDirectory {
   // Deletes them instead.
   void remove_stores();
   // As quarantine_stores(), but the log stays.
-  void quarantine_storage() { quarantine_subdirectory("storage"); }
+  void quarantine_storage() { quarantine_directory(path_ / "storage"); }
   // Returns an empty directory for spill files.
   std::filesystem::path reset_temporary_directory();
 
@@ -73,27 +79,29 @@ class DataDirectory {
 
  private:
   [[nodiscard]] std::string format_identity(int format) const;
-  [[nodiscard]] std::string read_identity() const;
-  void write_identity();
+  void write_identity(FileSystem& files) const;
+  // Writes the identity if it is missing.
+  void check_identity(FileSystem& files) const;
   void open_log(const LogOptions& options);
   [[nodiscard]] DiskStorageOptions make_storage_options(const NodeResources& resources) const;
   void open_storage(DiskStorageOptions options, DamagePolicy policy);
-  [[nodiscard]] std::filesystem::path make_quarantine_path(std::string_view name) const;
   absl::Status quarantine_log_files(const LogRepair& repair);
   void quarantine_database_files(const std::filesystem::path& directory) const;
-  void quarantine_subdirectory(std::string_view name);
+  static void quarantine_directory(const std::filesystem::path& path);
 
   std::filesystem::path path_;
   std::string owner_;
   std::unique_ptr<FileSystem> root_files_;
+  // Null without a log_directory.
+  std::unique_ptr<FileSystem> log_root_files_;
+  LogLocation log_location_;
   std::unique_ptr<FileSystem> log_files_;
   std::unique_ptr<Log> log_;
+  std::unique_ptr<FileSystem> recovery_log_files_;
+  std::unique_ptr<Log> recovery_log_;
   std::unique_ptr<Storage> storage_;
   // Found by inspect_stores(): an interrupted flush wrote rows that the damaged log has lost.
   bool has_unrecoverable_flush_ = false;
 };
-
-// Atomically and durably creates or replaces a small file.
-void write_file_atomically(FileSystem& files, const std::string& name, std::string_view contents);
 
 }  // namespace quorate

@@ -12,7 +12,7 @@ constexpr Duration probe_timeout = std::chrono::seconds(5);
 
 // Nullopt if the directory has no log, or one that has not been part of a running cluster.
 std::optional<ClusterVersion> read_stored_cluster_version(const NodeConfiguration& node) {
-  const std::filesystem::path log_directory = node.data_directory / "log";
+  const std::filesystem::path log_directory = node.get_log_path();
   if (!std::filesystem::exists(log_directory)) {
     return std::nullopt;
   }

@@ -1,12 +1,13 @@
-"""A node that loses its storage during an upgrade keeps its vote and its log."""
+"""A node that loses its storage during an upgrade loses no entry of its log."""
 
 import shutil
+import signal
 
 import pytest
-from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
+from node_operations import get_data_directory, run_command, signal_until_exit, start_node, wait_for_state, wait_until_synced
 from outcomes import poll_until
-from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
-from sql_workloads import load_keyed_rows
+from release_upgrades import PREVIOUS_RELEASE, start_release, start_stopped_nodes, upgrade_nodes
+from sql_workloads import load_keyed_rows, select_ids
 
 
 @pytest.mark.parametrize("upgraded_nodes", [[0, 1], [1]], ids=["upgraded", "before_first_start"])
@@ -26,3 +27,30 @@ def test_upgraded_node_without_storage_keeps_incarnation(start_cluster, upgraded
 
     assert wait_until_synced(cluster, [0], 60), cluster.get_states()
     assert cluster.get_status(0)["incarnation"] == expected_incarnation
+
+
+def test_recover_reads_the_log_that_a_node_without_storage_quarantined(start_cluster):
+    """Release 2 records no view in its log. Node 1 is lost for good, and node 2 missed the row."""
+    cluster = start_release(start_cluster, 2, memory_budget_mib=256, log_retention_size="1MiB")
+    load_keyed_rows(cluster, 70)
+    cluster.run_dev("down")
+    start_stopped_nodes(cluster, 2)
+    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 30)
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
+    signal_until_exit(cluster, 2)
+    assert wait_until_synced(cluster, [0, 1])
+    cluster.open_connection(0).execute("INSERT INTO t VALUES (1)")
+    for node, name in ((0, "storage"), (1, "")):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+        shutil.rmtree(get_data_directory(cluster, node) / name)
+    start_node(cluster, 0)
+    assert wait_for_state(cluster, 0, "uninitialized")
+    signal_until_exit(cluster, 0)
+    kept_directory = get_data_directory(cluster, 0).rename(cluster.directory / "kept")
+    (log_path,) = kept_directory.glob("quarantine-*-log")
+
+    name = cluster.nodes[2]["name"]
+    run_command(cluster, "recover", "--node", name, "--log", log_path, "--confirm", "dev")
+
+    cluster.run_dev("up")
+    assert [select_ids(cluster, node) for node in range(3)] == [[1]] * 3

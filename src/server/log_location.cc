@@ -1,0 +1,81 @@
+#include "server/log_location.h"
+
+#include <absl/strings/str_split.h>
+
+#include "common/random.h"
+#include "server/errors.h"
+#include "server/small_files.h"
+
+namespace quorate {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* pairing_file_name = "log-location";
+constexpr const char* id_file_name = "id";
+
+bool has_files(const fs::path& directory) {
+  return fs::exists(directory) && !fs::is_empty(directory);
+}
+
+}  // namespace
+
+LogLocation::LogLocation(const NodeConfiguration& node, FileSystem& data_files)
+    : data_directory_(node.data_directory), path_(node.get_log_path()), data_files_(data_files) {}
+
+bool LogLocation::has_log() const {
+  return has_files(path_);
+}
+
+std::optional<LogLocation::Pairing> LogLocation::read_pairing() const {
+  const std::string line = read_line(data_files_, pairing_file_name);
+  const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
+  return line.empty() ? std::nullopt : std::optional(Pairing{fields.first, fields.second});
+}
+
+void LogLocation::check_pairing() const {
+  const std::optional<Pairing> pairing = read_pairing();
+  const fs::path previous_path = pairing ? pairing->path : data_directory_ / "log";
+  if (has_files(previous_path) && !(has_log() && fs::equivalent(previous_path, path_))) {
+    throw OperationError(
+        "log_directory has changed, but the log is still in {0}. Undo the change, or move the log: "
+        "mv --no-target-directory {0} {1} && sync",
+        previous_path.string(), path_.string());
+  }
+  if (pairing && has_log() && fs::exists(data_directory_ / "storage") &&
+      read_line(*require_value(open_posix_file_system(path_)), id_file_name) != pairing->log_id) {
+    throw OperationError(
+        "{} is not the log that data_directory={} last used. Check log_directory and the mounts, "
+        "or move that log away to continue without it",
+        path_.string(), data_directory_.string());
+  }
+}
+
+void LogLocation::remove_pairing() {
+  if (read_pairing()) {
+    require_ok(data_files_.remove_file(pairing_file_name));
+    require_ok(data_files_.sync_directory());
+  }
+}
+
+void LogLocation::record_pairing() {
+  if (path_.parent_path() == data_directory_) {
+    remove_pairing();
+    return;
+  }
+  const auto log_files = require_value(open_posix_file_system(path_));
+  std::string log_id = read_line(*log_files, id_file_name);
+  if (log_id.empty()) {
+    // Otherwise an interruption would leave two different identifiers.
+    remove_pairing();
+    log_id = fmt::to_string(generate_random_id());
+    write_file_atomically(*log_files, id_file_name, log_id + "\n");
+  }
+  if (const auto pairing = read_pairing();
+      !pairing || pairing->log_id != log_id || pairing->path != path_) {
+    write_file_atomically(data_files_, pairing_file_name,
+                          fmt::format("{} {}\n", log_id, path_.string()));
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "common/file_system.h"
+#include "server/configuration.h"
+
+namespace quorate {
+
+// Ties a log in log_directory to its data directory, because either disk can be unmounted, replaced
+// or exchanged alone (docs/formats/data-directory.md). Methods throw OperationError.
+class LogLocation {
+ public:
+  // `data_files` is the node's data directory.
+  LogLocation(const NodeConfiguration& node, FileSystem& data_files);
+
+  // Of the directory with the segments.
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] bool has_log() const;
+  // Throws if the log is still where the previous configuration had it, or is not the storage's.
+  void check_pairing() const;
+  // Makes the log, which it creates if it is missing, the data directory's.
+  void record_pairing();
+
+ private:
+  struct Pairing {
+    std::string log_id;
+    std::filesystem::path path;
+  };
+
+  [[nodiscard]] std::optional<Pairing> read_pairing() const;
+  void remove_pairing();
+
+  std::filesystem::path data_directory_;
+  std::filesystem::path path_;
+  FileSystem& data_files_;
+};
+
+}  // namespace quorate
