@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "group/durable_state.h"
+#include "log/segment.h"
 #include "replication/recovery.h"
+#include "violation.h"
 
 namespace quorate::simulation {
 
@@ -14,6 +16,7 @@ using namespace std::chrono_literals;
 struct LogContents {
   DurableState durable_state;
   LogState log_state;
+  LogCondition condition;
 };
 
 LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
@@ -21,7 +24,8 @@ LogContents inspect_log(const SimulatedFileSystem::Contents& files) {
   directory.restore_contents(files);
   const auto log = Log::open(directory).value();
   const std::string& metadata = log->get_recovery().metadata;
-  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata), log->get_state()};
+  return {metadata.empty() ? DurableState{} : decode<DurableState>(metadata), log->get_state(),
+          log->get_recovery().condition};
 }
 
 }  // namespace
@@ -250,7 +254,8 @@ void FaultInjector::damage_storage(SimulatedNode& node) {
 void FaultInjector::lose_storage(SimulatedNode& node) {
   crash_node(node, false);
   Disk& disk = node.get_disk();
-  const auto [state, log_state] = inspect_log(disk.log_directory->copy_durable_contents());
+  const auto [state, log_state, condition] =
+      inspect_log(disk.log_directory->copy_durable_contents());
   const auto can_donate = [&](std::size_t index) {
     return nodes_[index]->get_disk().storage->get_flushed_position() >= log_state.base_position;
   };
@@ -332,7 +337,8 @@ void FaultInjector::damage_log(SimulatedNode& node) {
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   SimulatedFileSystem::Contents files = directory.copy_contents();
   node.expect_disk_errors();
-  operator_.record_faulty_incarnation(inspect_log(files).durable_state.incarnation);
+  const LogContents original = inspect_log(files);
+  operator_.record_faulty_incarnation(original.durable_state.incarnation);
   // A running node's damage is in a closed segment, which it does not write.
   const std::uint64_t choice = node.is_running() ? 9 : random.draw_below(10);
   if (choice == 0) {
@@ -352,7 +358,11 @@ void FaultInjector::damage_log(SimulatedNode& node) {
   }
   auto& [name, contents] = choice < 6 ? *files.rbegin() : random.draw_element(files);
   // Damage to the last write resembles a torn tail.
-  const std::size_t end_offset = contents.find_last_not_of('\0') + 1;
+  const std::size_t end_offset =
+      log_format::find_segment_tail(*directory.open_file(name, OpenMode::existing).value(),
+                                    log_format::parse_segment_name(name).value(), name)
+          .value()
+          .end_offset;
   const std::size_t offset = end_offset > 0 && random.draw_percent(40)
                                  ? end_offset - 1
                                  : random.draw_below(contents.size());
@@ -361,6 +371,12 @@ void FaultInjector::damage_log(SimulatedNode& node) {
                name, offset, is_truncated);
   contents[offset] ^= 0x10;
   directory.overwrite_file(name, is_truncated ? contents.substr(0, offset) : contents);
+  const LogContents damaged = inspect_log(directory.copy_contents());
+  QUORATE_EXPECT(damaged.condition == LogCondition::damaged ||
+                     (damaged.durable_state == original.durable_state &&
+                      damaged.log_state.last_position == original.log_state.last_position),
+                 "P1", "n{} would take the damage at offset {} of {} for a torn tail",
+                 node.get_index(), offset, name);
 }
 
 void FaultInjector::cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric,

@@ -73,7 +73,8 @@ def test_vote_depends_only_on_the_log_disk(start_cluster, tmp_path, get_director
     cluster.run_dev("up")
     cluster.execute_setup("INSERT INTO t VALUES (2)")
     incarnation = cluster.get_status(0)["incarnation"]
-    signal_until_exit(cluster, 0)
+    # A clean stop would flush row 2 to the storage.
+    signal_until_exit(cluster, 0, signal.SIGKILL)
     if is_rolled_back:
         roll_back_in_place(directory, tmp_path / "snapshot")
     else:

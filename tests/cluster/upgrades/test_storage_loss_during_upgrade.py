@@ -4,7 +4,14 @@ import shutil
 import signal
 
 import pytest
-from node_operations import get_data_directory, run_command, signal_until_exit, start_node, wait_for_state, wait_until_synced
+from node_operations import (
+    get_data_directory,
+    run_command,
+    signal_until_exit,
+    start_node,
+    wait_for_state,
+    wait_until_synced,
+)
 from outcomes import poll_until
 from release_upgrades import PREVIOUS_RELEASE, start_release, start_stopped_nodes, upgrade_nodes
 from sql_workloads import load_keyed_rows, select_ids
