@@ -4,6 +4,8 @@
 
 Every commit waits for one log sync on a quorum. The same files must hold an hour of changes for catch-up (about 100 GB at peak), open in constant time, and tell a torn tail from lost synced data: a node that has lost what it acknowledged must not vote.
 
+The sync marker and the checksum mask below were later replaced by [sectors and frames](one-sync-log.md).
+
 ## Torn tail or damage
 
 | Option | Verdict |

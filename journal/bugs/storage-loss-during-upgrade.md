@@ -22,3 +22,7 @@ Commit 97f134b kept an intact log without a recorded view: a voter needs none, a
 ## A second attempt, undone
 
 Commit d6cd0e0 kept that log only once a peer had confirmed its cluster: each of the two nodes had to have recorded the other's incarnation with entries. Otherwise the node quarantined the log. It passed the test suites. But in a simulator that was patched to drop the recorded view, 10 of 396 seeds of `storage-loss` stopped committing. No safety property failed, and the cause was not established. A mistake in that code could fork a cluster, so it was undone.
+
+## Reading the quarantined log instead
+
+A log of 0.3.0 has the view, so only an upgrade from 0.1.0 or 0.2.0 still costs the vote. That is right, because nothing proves the log's cluster. The commits need not be lost with the vote: `quorate recover --log` continues a survivor's data with that log. Equal positions prove nothing, as the first attempt showed, so the two must share a batch byte for byte, or the storage's last timestamp. The other log takes over at its first entry rather than at the survivor's last, which may belong to a deposed epoch.

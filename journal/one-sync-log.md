@@ -1,0 +1,40 @@
+# One sync per log write
+
+## Problem
+
+Two fixes for lost data had put three serial syncs on a commit: the batches, [a marker](bugs/damaged-last-log-write.md), and usually [the stable position](bugs/rollback-after-power-loss.md). A promise cost two, and a truncation five with its copy. On one shared disk, the write p99 at 60,000 a second was 57 to 721 ms in six runs, against 51 to 95 ms for 0.2.0.
+
+The marker existed because a torn write and a damaged one both fail a batch's checksum.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leave the marker unsynced, and rely on the restart rule | Covers one disk only, and not after `quorate node confirm` |
+| Ask the peers about an invalid last write | After a full power loss every tail may be torn, so nobody could answer |
+| A second copy of each write's header | It must follow the write, so two serial syncs remain |
+| **A checksum in every sector, over sectors that were already valid** | Local and exact, under the atomic sectors that the log already assumed. 2.3% of the space |
+
+Within that format:
+
+| Question | Choice | Why |
+|---|---|---|
+| Pad a frame to 4 KiB or to a sector | Sector | Half a page for each of about 1,500 writes a second would shorten the retention by a fifth. The page's earlier sectors are rewritten with equal bytes, as before |
+| Checksum | XXH64 | Already linked; Debian's Abseil has no CRC32C |
+| A file that must grow | Blank sectors ride in an earlier sync; a frame that still does not fit writes its first sector last, with a second sync | After a power loss, new blocks read as zeros, exactly like damage. Formatting them first would write bulk loads twice |
+| A truncation | A note in the frame, and a new extent | A new segment costs four syncs on the failover path |
+| A promise | In the frame, with a version | One copy suffices now that damage to it is recognized |
+| After a restart | Blank the torn frame, and continue the segment | A new segment at each start would leave many small files |
+| The `stable` file | Kept, unsynced, beside the position in each frame | It is exact after a crash of the process, and a cluster below version 4 still syncs it |
+
+Only the sector after the last frame decides between a tail and damage. A first design treated every invalid sector of the file as damage, which would have cost a vote for a flipped bit in unused space.
+
+## What failed
+
+- The scan closed only a segment's last extent, so entries before a truncation were unreadable after a restart. The crash test found it at its seventh seed.
+- Six of 10,000 simulated executions never caught up. Their 1,200-byte segments now held one write each, and a read ended with its segment, so a joiner got one batch per round trip. Reads now continue into the next extent.
+- With the restart rule, no safety property of the simulator fails when one node takes damage for a torn tail. The simulator now checks that verdict directly after each damage.
+
+## Costs
+
+A copy of an archive that is made while it grows can end within a frame. The old marker was read first and hid that. `restore` now needs `--time` or `--sequence-number` for such a copy, because it cannot be told from an interrupted one.
