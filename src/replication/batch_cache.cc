@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -24,6 +26,10 @@ void BatchCache::record_write(const LogWrite& write) {
     batches_.pop_front();
   }
   for (const Batch& batch : write.batches) {
+    QUORATE_ASSERT(batches_.empty() || get_first_sequence_number(batch) ==
+                                           batches_.back().get_last_position().sequence_number + 1,
+                   "first_sequence_number={} does not continue the cached position {}",
+                   get_first_sequence_number(batch), batches_.back().get_last_position());
     byte_count_ += batch.get_bytes().size();
     batches_.push_back(batch);
   }

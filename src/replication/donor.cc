@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/assert.h"
 #include "replication/message_codec.h"
 #include "transport/compression.h"
 
@@ -79,6 +80,9 @@ bool Donor::should_compress_for(NodeId joiner) const {
 }
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
+  QUORATE_ASSERT(batches.empty() || is_verified_in(request.epoch),
+                 "the log is donated from sequence_number={}, but is not verified in epoch={}",
+                 request.first_sequence_number, request.epoch);
   parts_.counters.donated_byte_count += batches.size();
   const std::uint32_t message_version = parts_.network.get_message_version(joiner);
   if (!batches.empty() && message_version >= fetch_notice_message_version) {
@@ -200,6 +204,9 @@ void Donor::handle_request(NodeId joiner, const ManifestRequest& request,
       [&storage = parts_.storage] { return storage.create_checkpoint(); },
       [this, joiner](absl::StatusOr<std::shared_ptr<Checkpoint>> checkpoint) {
         Pin& pin = pins_.at(joiner);
+        QUORATE_ASSERT(pin.is_creating_checkpoint && !pin.checkpoint,
+                       "two checkpoints were created for joiner={}",
+                       parts_.group.get_node_name(joiner));
         pin.is_creating_checkpoint = false;
         record_checkpoint_request(pin);
         if (!checkpoint.ok()) {

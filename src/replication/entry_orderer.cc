@@ -47,6 +47,10 @@ EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& gro
 std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
                                 MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
+  QUORATE_ASSERT(
+      is_active_ && group.get_promised_epoch() == epoch_,
+      "entries certified in epoch={} cannot be ordered in promised_epoch={}: is_active={}", epoch_,
+      group.get_promised_epoch(), is_active_);
   const auto advance_timestamp = [&] {
     const ClusterTime time = group.estimate_cluster_time();
     if (release_key_.empty()) {
@@ -224,6 +228,9 @@ bool EntryOrderer::has_unflushed_entries() const {
 
 void EntryOrderer::discard_applied_commits(SequenceNumber applied_sequence_number) {
   const std::scoped_lock lock(mutex_);
+  QUORATE_ASSERT(applied_sequence_number <= last_sequence_number_,
+                 "applied_sequence_number={} exceeds last_sequence_number={} of epoch={}",
+                 applied_sequence_number, last_sequence_number_, epoch_);
   while (!commits_.empty() && commits_.front().sequence_number <= applied_sequence_number) {
     discarded_sequence_number_ = commits_.front().sequence_number;
     commits_.pop_front();

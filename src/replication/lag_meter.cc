@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -30,6 +32,9 @@ void LagMeter::record_progress(SequenceNumber stable_sequence_number, MonotonicT
     last.time = quorum_time;
   } else if (quorum_time - last.time >=
              compute_lag(own_applied_sequence_number, quorum_time) / sample_spacing_divisor) {
+    QUORATE_ASSERT(stable_sequence_number > last.stable_sequence_number,
+                   "stable_sequence_number={} does not follow the last sample's {}",
+                   stable_sequence_number, last.stable_sequence_number);
     samples_.push_back({stable_sequence_number, quorum_time});
   }
 }

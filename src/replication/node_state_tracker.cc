@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -62,6 +64,10 @@ NodeState NodeStateTracker::compute_state() {
 
 void NodeStateTracker::update_state() {
   const NodeState state = compute_state();
+  QUORATE_ASSERT(state != NodeState::synced || parts_.applier.get_sequence_number() <=
+                                                   parts_.group.get_stable_sequence_number(),
+                 "a synced node has applied_sequence_number={} beyond stable_sequence_number={}",
+                 parts_.applier.get_sequence_number(), parts_.group.get_stable_sequence_number());
   const ReplicaOptions& options = parts_.options;
   const MonotonicTime synced_deadline =
       parts_.lag_meter.find_up_to_date_time(parts_.applier.get_sequence_number()) + options.max_lag;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace quorate {
 
 void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
@@ -26,6 +28,7 @@ void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
 
 std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
+  check_counters();
   if (pending_.empty() || applied_epoch_ != group_.get_promised_epoch() ||
       !group_.has_live_sequencer()) {
     return std::nullopt;
@@ -74,6 +77,8 @@ std::optional<MonotonicTime> Origin::complete_submissions(
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     if (const std::uint64_t counter = outcomes[index].first; counter >= first_counter_) {
       std::swap(completed[index], pending_.at(counter - first_counter_));
+      QUORATE_ASSERT(completed[index].callback != nullptr,
+                     "the log has two outcomes for submission counter={}", counter);
       outstanding_byte_count_ -= completed[index].submission.get_size();
       // The sequencer accepts in order, so it has all earlier submissions. Should a late gap report
       // still move send_counter_ back, the sequencer drops the emptied ones as duplicates.
@@ -96,8 +101,20 @@ std::optional<MonotonicTime> Origin::complete_submissions(
              : std::nullopt;
 }
 
+void Origin::check_counters() const {
+  QUORATE_ASSERT(
+      first_counter_ <= send_counter_ && send_counter_ <= unsent_counter_ &&
+          unsent_counter_ <= get_end_counter(),
+      "first_counter={}, send_counter={}, unsent_counter={} and end_counter={} do not ascend",
+      first_counter_, send_counter_, unsent_counter_, get_end_counter());
+  QUORATE_ASSERT(first_counter_ < unsent_counter_ || outstanding_byte_count_ == 0,
+                 "outstanding_byte_count={} without an outstanding submission",
+                 outstanding_byte_count_);
+}
+
 std::deque<LocalSubmission> Origin::take_pending() {
   const std::scoped_lock lock(mutex_);
+  check_counters();
   first_counter_ = send_counter_ = unsent_counter_ = get_end_counter();
   outstanding_byte_count_ = 0;
   return std::exchange(pending_, {});

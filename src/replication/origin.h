@@ -51,6 +51,8 @@ class Origin {
  private:
   [[nodiscard]] std::uint64_t get_end_counter() const { return first_counter_ + pending_.size(); }
   [[nodiscard]] std::deque<LocalSubmission> take_pending();
+  // On the protocol thread. Precondition: mutex_ is held.
+  void check_counters() const;
 
   const ReplicaOptions& options_;
   const GroupMember& group_;

@@ -1,5 +1,7 @@
 #include "replication/snapshot_receiver.h"
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -63,6 +65,9 @@ void SnapshotReceiver::send_due_requests() {
   }
   request_chunks();
   if (staged_offset_ == total_size_) {
+    QUORATE_ASSERT(manifest_.state.position.sequence_number > after_sequence_number_,
+                   "the checkpoint at position={} is not after sequence_number={}",
+                   manifest_.state.position, after_sequence_number_);
     phase_ = Phase::installing;
     applier_.install_checkpoint(manifest_.state.position,
                                 [self = shared_from_this()](absl::Status status) {
@@ -72,6 +77,9 @@ void SnapshotReceiver::send_due_requests() {
 }
 
 void SnapshotReceiver::request_chunks() {
+  QUORATE_ASSERT(staged_offset_ <= received_offset_ && received_offset_ <= requested_offset_,
+                 "staged_offset={}, received_offset={} and requested_offset={} do not ascend",
+                 staged_offset_, received_offset_, requested_offset_);
   const std::uint64_t end_offset = std::min(total_size_, staged_offset_ + window_size_);
   while (!probe_offset_ && requested_offset_ < total_size_ && !progress_.is_rate_limited()) {
     const std::uint64_t size = std::min(request_size_, total_size_ - requested_offset_);
