@@ -75,6 +75,25 @@ class RetryBackoff {
   MonotonicTime end_time_;
 };
 
+// Decides that an alternative is lastingly faster. Time in which it is not counts against it, but
+// does not restart the wait, so that an intermittent fault is detected too.
+class GainCounter {
+ public:
+  // An uninterrupted gain becomes lasting after `duration`.
+  void update(bool is_faster, Duration duration, MonotonicTime now) {
+    // A starved process updates it less often, but one pause must not decide.
+    const double step =
+        std::min(to_seconds(now - update_time_.value_or(now)) / to_seconds(duration), 0.25);
+    update_time_ = now;
+    progress_ = std::clamp(progress_ + (is_faster ? step : -step), 0.0, 1.0);
+  }
+  [[nodiscard]] bool is_lasting() const { return progress_ >= 1; }
+
+ private:
+  std::optional<MonotonicTime> update_time_;
+  double progress_ = 0;
+};
+
 // Measures for how long a condition has held without interruption.
 class ConditionTimer {
  public:

@@ -122,9 +122,11 @@ std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime c
   }
   record_stable_prefix();
   const bool is_sync_needed = is_state_dirty_ || !pending_write_.is_empty();
-  if (outstanding_write_ || (!is_sync_needed && !has_deferrable_changes_)) {
+  if (outstanding_write_ ||
+      (!is_sync_needed && !has_deferrable_changes_ && !is_confirmation_requested_)) {
     return std::nullopt;
   }
+  is_confirmation_requested_ = false;
   if (is_sync_needed) {
     last_sync_time_ = current_time;
   }
@@ -132,23 +134,33 @@ std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime c
     pending_write_.state = state_;
     pending_write_.is_state_deferrable = !std::exchange(is_state_dirty_, false);
   }
-  outstanding_write_ = {.start_time = current_time,
-                        .synced = {.incarnation = state_.incarnation,
-                                   .promised_epoch = state_.promised_epoch,
-                                   .promised_boot = promised_boot_,
-                                   .last_sequence_number = log_.get_last_position().sequence_number,
-                                   .view_sequence_number = state_.stable_view.sequence_number},
-                        .is_verified = is_verified,
-                        .byte_count = unwritten_byte_count_};
+  outstanding_write_ = {
+      .start_time = current_time,
+      .sync_start_time = is_sync_needed ? std::optional(current_time) : std::nullopt,
+      .synced = {.incarnation = state_.incarnation,
+                 .promised_epoch = state_.promised_epoch,
+                 .promised_boot = promised_boot_,
+                 .last_sequence_number = log_.get_last_position().sequence_number,
+                 .view_sequence_number = state_.stable_view.sequence_number},
+      .is_verified = is_verified,
+      .byte_count = unwritten_byte_count_};
   return std::exchange(pending_write_, {});
 }
 
-bool DiskQueue::confirm_write() {
+bool DiskQueue::confirm_write(MonotonicTime current_time) {
   QUORATE_ASSERT(outstanding_write_.has_value(), "no log write is outstanding");
   const OutstandingWrite write = *std::exchange(outstanding_write_, std::nullopt);
   unwritten_byte_count_ -= write.byte_count;
   synced_ = write.synced;
+  if (write.sync_start_time) {
+    sync_filter_.record_sample(current_time - *write.sync_start_time);
+  }
   return write.is_verified;
+}
+
+Duration DiskQueue::measure_sync_duration() {
+  sync_filter_.finish_interval();
+  return sync_filter_.get_delay().value_or(Duration::zero());
 }
 
 bool DiskQueue::is_stalled(Duration timeout, MonotonicTime current_time) const {

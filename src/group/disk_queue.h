@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <optional>
 
+#include "common/delays.h"
 #include "group/durable_state.h"
 #include "group/log_index.h"
 
@@ -31,9 +32,9 @@ class DiskQueue {
   void replace_incarnation(Incarnation incarnation);
   void clear_restored_flag();
   void store_peer_record(NodeId node, const PeerRecord& record);
-  // Writes the state again, although it may be unchanged.
-  void request_write() { is_state_dirty_ = true; }
-  // The same, unless a write that waits for the disk has started since `time`.
+  // The next start_write() returns a write even without changes. An empty one needs no sync.
+  void request_confirmation() { is_confirmation_requested_ = true; }
+  // Writes the state again, unless a write that waits for the disk has started since `time`.
   void request_write_if_idle_since(MonotonicTime time) {
     is_state_dirty_ |= last_sync_time_ < time;
   }
@@ -55,7 +56,9 @@ class DiskQueue {
     }
   }
   // Returns true if the log that the outstanding write made durable was verified.
-  [[nodiscard]] bool confirm_write();
+  [[nodiscard]] bool confirm_write(MonotonicTime current_time);
+  // Call it once per delay_interval. Returns the recent duration of the writes that need a sync.
+  [[nodiscard]] Duration measure_sync_duration();
 
   [[nodiscard]] const DurableState& get_state() const { return state_; }
   [[nodiscard]] const LogIndex& get_log() const { return log_; }
@@ -72,6 +75,8 @@ class DiskQueue {
  private:
   struct OutstandingWrite {
     MonotonicTime start_time;
+    // Of the whole write. Empty if it needs no sync.
+    std::optional<MonotonicTime> sync_start_time;
     // What becomes true when the write is confirmed.
     SyncedState synced;
     bool is_verified = false;
@@ -86,6 +91,8 @@ class DiskQueue {
   SequenceNumber stable_sequence_number_;
   bool is_state_dirty_ = false;
   bool has_deferrable_changes_ = false;
+  bool is_confirmation_requested_ = false;
+  DelayFilter sync_filter_;
   MonotonicTime last_sync_time_;
   LogWrite pending_write_;
   std::optional<OutstandingWrite> outstanding_write_;

@@ -60,8 +60,20 @@ void Election::record_promise() {
   eligible_time_.reset();
   attempt_count_ = std::min(attempt_count_ + 1, max_backoff_factor);
   const Duration timeout = context_.options.election_timeout * attempt_count_;
-  deadline_ =
-      context_.current_time + timeout + Duration(context_.random() % (timeout.count() / 2 + 1));
+  attempt_timeout_ = timeout + Duration(context_.random() % (timeout.count() / 2 + 1));
+  deadline_ = context_.current_time + attempt_timeout_;
+}
+
+void Election::extend_deadline_for_syncs() {
+  const auto is_syncing_promise = [&](const ViewNode& node) {
+    const auto observation = context_.nodes.observe_node(node.id);
+    const MemberStatus* status = observation ? observation->status : nullptr;
+    return status != nullptr && status->promised_epoch == context_.get_promised_epoch() &&
+           status->durable_promised_epoch < status->promised_epoch && !status->is_disk_stalled;
+  };
+  if (std::ranges::any_of(get_view().nodes, is_syncing_promise)) {
+    deadline_ = std::max(deadline_, context_.current_time + attempt_timeout_);
+  }
 }
 
 void Election::record_sequencer_status(const MemberStatus& status) {
@@ -120,12 +132,12 @@ bool Election::has_better_candidate() const {
 }
 
 // A peer promises only a candidate whose log is at least as long as its own, so this node will
-// promise that candidate too, once its heartbeat arrives.
+// promise that candidate too, once its heartbeat arrives. It follows a sequencer whatever its log.
 bool Election::has_peer_promised_later_epoch() const {
   return std::ranges::any_of(context_.nodes.get_peers(), [&](const auto& entry) {
     const MemberStatus& status = entry.second.get_status();
     return entry.second.is_reachable() && status.promised_epoch > context_.get_promised_epoch() &&
-           status.last_position >= context_.get_last_position();
+           (status.has_sequencer || status.last_position >= context_.get_last_position());
   });
 }
 

@@ -35,6 +35,9 @@ class Election {
   [[nodiscard]] bool should_promise(const MemberStatus& peer_status) const;
   // Sets the deadline of the promised epoch's election, with a randomized back-off.
   void record_promise();
+  // Restarts that timeout while a working disk is writing a promise of the epoch. A new attempt
+  // would only queue another write behind it.
+  void extend_deadline_for_syncs();
   void record_sequencer_status(const MemberStatus& status);
   void reset_backoff() { attempt_count_ = 0; }
 
@@ -71,6 +74,7 @@ class Election {
   bool has_reported_missing_voters_ = false;
   // A restarted node supports only candidates that hold what it found the cluster had committed.
   std::optional<SequenceNumber> vote_floor_;
+  Duration attempt_timeout_{0};
   MonotonicTime deadline_;
   unsigned attempt_count_ = 0;
   std::optional<MonotonicTime> eligible_time_;

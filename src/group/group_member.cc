@@ -102,18 +102,24 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
     peer->second.handle_acknowledgement(*acknowledgement);
     log_.update_stability();
     confirmation_.update_confirmation();
-  } else {
+  } else if (sender != sequencer_ || !is_election_requested()) {
+    // A log that grew during an election would outrank the candidate's.
     log_.handle_live_batch(std::get<LiveBatch>(message));
   }
 }
 
 void GroupMember::confirm_log_write() {
   const Epoch previous_epoch = context_.disk.get_synced_state().promised_epoch;
-  log_.handle_confirmed_write(context_.disk.confirm_write());
+  log_.handle_confirmed_write(context_.disk.confirm_write(context_.current_time));
   confirmation_.update_confirmation();
   if (context_.disk.get_synced_state().promised_epoch != previous_epoch) {
     evaluate_role();
   }
+}
+
+void GroupMember::set_network_delays(NodeDelays delays) {
+  delays.sync_duration = context_.disk.measure_sync_duration();
+  handover_.set_measured_delays(std::move(delays));
 }
 
 GroupEffects GroupMember::take_effects() {
@@ -143,7 +149,7 @@ void GroupMember::handle_installed_snapshot(LogPosition position, View view) {
 }
 
 bool GroupMember::is_fetch_needed() const {
-  return role_ == Role::follower && has_live_sequencer() &&
+  return role_ == Role::follower && has_live_sequencer() && !is_election_requested() &&
          log_.is_fetch_needed(get_peers().at(sequencer_).get_status());
 }
 
@@ -415,12 +421,13 @@ void GroupMember::update_own_status() {
       .stable_sequence_number = get_stable_sequence_number(),
       .acknowledged_position = log_.get_acknowledged_position(),
       .is_disk_stalled = is_disk_stalled(),
-      .distance = context_.nodes.compute_distance(election_.get_view()),
+      .distance = compute_distance(context_.nodes, election_.get_view()),
       .service = service_status_,
       .successor = handover_.get_successor(),
       .supported_cluster_version = latest_cluster_version,
       .is_confirmed = is_confirmed(),
       .file_nodes = is_confirmed() ? std::vector<NodeId>() : file_nodes_,
+      .requests_election = handover_.is_election_requested(),
   };
   // A voter that is catching up acknowledges nothing new. Reported positions are exact only while
   // the stable one stands still.
@@ -443,7 +450,8 @@ void GroupMember::update_own_status() {
   const auto get_urgent_fields = [](const MemberStatus& status) {
     return std::tie(status.role, status.promised_epoch, status.durable_promised_epoch,
                     status.has_sequencer, status.is_starting, status.is_verified, status.has_quorum,
-                    status.successor, status.service.is_leaving, status.is_confirmed);
+                    status.successor, status.service.is_leaving, status.requests_election,
+                    status.is_confirmed);
   };
   if (get_urgent_fields(previous) != get_urgent_fields(own_status)) {
     context_.request_heartbeat();
@@ -472,12 +480,29 @@ void GroupMember::send_heartbeats() {
                    .epoch_end = log_.find_epoch_end_for(peer),
                    .stream_start = membership_.get_stream_start(node),
                    .epoch_history = select_epoch_history_for(peer),
-                   .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4}});
+                   .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4,
+                   .delays = node == sequencer_ ? context_.nodes.get_delays(context_.identity.node)
+                                                : NodeDelays()}});
   }
+}
+
+bool GroupMember::is_election_requested() const {
+  const auto peer = get_peers().find(sequencer_);
+  if (peer == get_peers().end() || !peer->second.get_status().requests_election) {
+    return false;
+  }
+  const ViewNode* own_node = context_.get_latest_view().find_node(context_.identity.node);
+  const ViewNode* sequencer = context_.get_latest_view().find_node(sequencer_);
+  return context_.get_last_position() < peer->second.get_status().last_position ||
+         (own_node != nullptr && sequencer != nullptr &&
+          own_node->descriptor.site != sequencer->descriptor.site);
 }
 
 void GroupMember::evaluate_role() {
   update_own_status();
+  if (!sequencer_) {
+    election_.extend_deadline_for_syncs();
+  }
   switch (role_) {
     case Role::follower:
       evaluate_follower();

@@ -50,6 +50,8 @@ class GroupMember {
   void set_sequencer_silent(bool is_silent) {
     silent_sequencer_ = is_silent ? sequencer_ : NodeId{};
   }
+  // Call it once per delay_interval, with what the network has measured.
+  void set_network_delays(NodeDelays delays);
   void set_service_status(const ServiceStatus& status) { service_status_ = status; }
   // Whether the sequencer has long been unable to order, because every quorum has a peer that does
   // not apply its entries. The primary component then does not count as working.
@@ -147,6 +149,9 @@ class GroupMember {
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
   }
+  [[nodiscard]] Duration estimate_round_trip(NodeId peer) const {
+    return context_.nodes.estimate_round_trip(peer);
+  }
   [[nodiscard]] std::string get_node_name(NodeId node) const {
     return context_.nodes.get_node_name(node);
   }
@@ -162,8 +167,10 @@ class GroupMember {
   void update_own_status();
   void send_heartbeats();
 
+  // See MemberStatus::requests_election.
+  [[nodiscard]] bool is_election_requested() const;
   [[nodiscard]] bool is_election_needed() const {
-    return !has_live_sequencer() || sequencer_ == silent_sequencer_;
+    return !has_live_sequencer() || sequencer_ == silent_sequencer_ || is_election_requested();
   }
   void evaluate_role();
   void evaluate_follower();

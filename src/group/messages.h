@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/cluster_version.h"
+#include "common/delays.h"
 #include "common/identifiers.h"
 #include "common/shared_bytes.h"
 #include "common/tagged_fields.h"
@@ -92,7 +93,7 @@ struct MemberStatus {
   LogPosition acknowledged_position;
 
   bool is_disk_stalled = false;
-  // The sum of the round trips to all weighted nodes. The lowest makes the best sequencer.
+  // See compute_distance(). The lowest makes the best candidate.
   Duration distance{0};
   ServiceStatus service;
 
@@ -107,6 +108,9 @@ struct MemberStatus {
   bool is_confirmed = false;
   // The nodes in the configuration file of an unconfirmed process.
   std::vector<NodeId> file_nodes;
+  // Set by a sequencer whose log does not reach `successor` in time. The followers in other sites,
+  // and those that lack entries, then elect one among them, as if it had failed.
+  bool requests_election = false;
 
   void serialize(auto& archive) {
     archive(cluster_id, incarnation, is_restored, role, promised_epoch, durable_promised_epoch,
@@ -151,6 +155,8 @@ struct Heartbeat {
   // False unless the destination is known to support cluster version 4. The tagged fields then
   // arrive with their default values.
   bool has_tagged_fields = false;
+  // Only to the sender's sequencer.
+  NodeDelays delays;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
@@ -165,7 +171,8 @@ struct Heartbeat {
     has_tagged_fields = archive.has_trailing_fields(has_tagged_fields);
     if (has_tagged_fields) {
       serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed),
-                              tag_field<2>(status.file_nodes));
+                              tag_field<2>(status.file_nodes), tag_field<10>(delays),
+                              tag_field<11>(status.requests_election));
     }
   }
 };

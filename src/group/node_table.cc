@@ -4,12 +4,6 @@
 #include <vector>
 
 namespace quorate {
-namespace {
-
-// What an unreachable node adds to a distance.
-constexpr Duration unreachable_distance = std::chrono::seconds(1);
-
-}  // namespace
 
 void NodeTable::add_node(NodeId node, const std::string& name, const PeerRecord& record) {
   node_names_.try_emplace(node, name);
@@ -21,6 +15,12 @@ void NodeTable::add_node(NodeId node, const std::string& name, const PeerRecord&
 std::string NodeTable::get_node_name(NodeId node) const {
   const auto name = node_names_.find(node);
   return name != node_names_.end() ? name->second : fmt::format("{:016x}", node);
+}
+
+Duration NodeTable::estimate_round_trip(NodeId peer) const {
+  const RouteDelay* route = own_delays_.find_route(peer);
+  return route != nullptr ? route->round_trip_time + route->queue_delay
+                          : peers_.at(peer).get_round_trip_time();
 }
 
 std::optional<NodeTable::Observation> NodeTable::observe_node(NodeId node) const {
@@ -100,18 +100,6 @@ Quorum NodeTable::collect_acknowledgements(const View& view, Epoch epoch,
             acknowledgement.position.sequence_number.value};
   };
   return {view, get_vote};
-}
-
-Duration NodeTable::compute_distance(const View& view) const {
-  Duration distance{0};
-  for (const ViewNode& node : view.nodes) {
-    const auto peer = peers_.find(node.id);
-    if (node.descriptor.weight > 0 && peer != peers_.end()) {
-      distance +=
-          peer->second.is_reachable() ? peer->second.get_round_trip_time() : unreachable_distance;
-    }
-  }
-  return distance;
 }
 
 std::vector<WallTime> NodeTable::list_clock_times(const View& view, WallTime own_time,

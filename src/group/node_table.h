@@ -45,6 +45,15 @@ class NodeTable {
   [[nodiscard]] MemberStatus& get_own_status() { return own_status_; }
   [[nodiscard]] const MemberStatus& get_own_status() const { return own_status_; }
   [[nodiscard]] std::string get_node_name(NodeId node) const;
+  [[nodiscard]] NodeId get_own_node() const { return identity_.node; }
+  void set_own_delays(NodeDelays delays) { own_delays_ = std::move(delays); }
+  [[nodiscard]] const NodeDelays& get_delays(NodeId node) const {
+    return node == identity_.node ? own_delays_ : peers_.at(node).get_delays();
+  }
+
+  // To a peer, with the queue of the current route. Until that is measured, the heartbeats'
+  // minimum.
+  [[nodiscard]] Duration estimate_round_trip(NodeId peer) const;
 
   // Empty if the node is unreachable.
   [[nodiscard]] std::optional<Observation> observe_node(NodeId node) const;
@@ -59,8 +68,6 @@ class NodeTable {
   // `epoch`.
   [[nodiscard]] Quorum collect_acknowledgements(const View& view, Epoch epoch,
                                                 const Acknowledgement& own_acknowledgement) const;
-  // The sum of the round trips to the weighted nodes of `view`.
-  [[nodiscard]] Duration compute_distance(const View& view) const;
   [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, WallTime own_time,
                                                   MonotonicTime current_time) const;
   // Remembers the median while three clocks are reachable, to decide between two later.
@@ -79,6 +86,7 @@ class NodeTable {
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, std::string> node_names_;
   MemberStatus own_status_;
+  NodeDelays own_delays_;
   // The last median of three or more clocks, minus the monotonic time.
   std::optional<Duration> reference_offset_;
 };

@@ -13,7 +13,7 @@ struct GroupOptions {
   Duration heartbeat_interval = std::chrono::milliseconds(25);
   // A peer is unreachable when it has answered no heartbeat sent within this time.
   Duration suspicion_timeout = std::chrono::milliseconds(500);
-  // One election attempt, or one handover.
+  // One election attempt, not counting its syncs, or one handover.
   Duration election_timeout = std::chrono::milliseconds(300);
   // After this long without a primary component, a node refuses work.
   Duration quorum_loss_timeout = std::chrono::seconds(2);
@@ -26,8 +26,9 @@ struct GroupOptions {
   Duration single_node_stall_timeout = std::chrono::seconds(15);
   // A node that was lost within this time is not handed the sequencer's role for its position.
   Duration handover_stability_period = std::chrono::seconds(30);
-  // Another node must be closer for this long before a handover; for half of the stability period
-  // once the sequencer has run for that period.
+  // A sequencer that slows a quorum hands over after 0.5 to 1.5 times this. A smaller gain must
+  // last for this long, or for half of the stability period once the process has run for that
+  // period.
   Duration handover_delay = std::chrono::seconds(1);
   // Missing batches are fetched after this long without progress.
   Duration gap_timeout = std::chrono::milliseconds(200);

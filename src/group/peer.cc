@@ -5,8 +5,8 @@
 namespace quorate {
 namespace {
 
-// The sequencer's own queues lengthen all of its round trips for as long as an overload lasts. With
-// a window of seconds, every other node then looked closer, and the role moved back and forth.
+// The sequencer's own queues lengthen all of its round trips for as long as an overload lasts, and
+// the minimum must exclude them.
 constexpr Duration round_trip_window = std::chrono::minutes(5);
 // A node that has become synced takes longer than this to lag again.
 constexpr Duration max_lag_report_interval = std::chrono::seconds(1);
@@ -39,6 +39,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
+  delays_ = heartbeat.delays;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   const Duration round_trip_time =
       std::max(current_time - echo.send_time - echo.hold_duration, Duration(0));

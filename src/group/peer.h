@@ -34,6 +34,8 @@ class Peer {
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] const Acknowledgement& get_acknowledgement() const { return acknowledgement_; }
+  // Empty unless the peer follows this node.
+  [[nodiscard]] const NodeDelays& get_delays() const { return delays_; }
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
@@ -64,6 +66,7 @@ class Peer {
   std::uint64_t counter_ = 0;
   std::optional<MonotonicTime> echoed_time_;
   MemberStatus status_;
+  NodeDelays delays_;
   // On the peer's clock.
   MonotonicTime status_send_time_;
   std::optional<MonotonicTime> lag_start_time_;

@@ -150,7 +150,7 @@ void ReplicatedLog::verify_log(NodeId sender, const std::optional<EpochEnd>& epo
   is_verified_ = true;
   last_progress_time_ = context_.current_time;
   // The acknowledgement goes out when a write is confirmed, so there must be one.
-  context_.disk.request_write();
+  context_.disk.request_confirmation();
   append_buffered_batches();
 }
 

@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -96,6 +98,8 @@ bool Joiner::check_disk_space() {
 }
 
 void Joiner::start_snapshot(NodeId donor, SequenceNumber after_sequence_number) {
+  QUORATE_ASSERT(!snapshot_, "a snapshot from donor={} is in progress",
+                 parts_.group.get_node_name(snapshot_->get_donor()));
   no_donor_time_.reset();
   snapshot_ =
       std::make_shared<SnapshotReceiver>(parts_, applier_, progress_, donor, after_sequence_number);
@@ -198,6 +202,9 @@ bool Joiner::can_fetch() const {
 }
 
 void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
+  QUORATE_ASSERT(parts_.group.is_verified() && fetches_.size() < max_outstanding_fetch_count,
+                 "cannot fetch from sequence_number={}: is_verified={} outstanding_fetch_count={}",
+                 first_sequence_number, parts_.group.is_verified(), fetches_.size());
   fetches_.push_back({donor, {parts_.group.get_promised_epoch(), first_sequence_number}});
   parts_.sender.send_message(donor, fetches_.back().request);
 }
@@ -292,7 +299,7 @@ std::optional<NodeId> Joiner::select_donor(
       // Failures do not expire during a catch-up, so that every donor gets its turn.
       const std::tuple rank(histories_[node].failure_time, status.service.is_storage_damaged,
                             !status.service.is_synced, status.is_disk_stalled,
-                            peer.get_round_trip_time() / round_trip_step,
+                            group.estimate_round_trip(node) / round_trip_step,
                             node == group.get_sequencer(), node);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }

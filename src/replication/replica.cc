@@ -80,6 +80,10 @@ void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) 
 
 void Replica::Implementation::handle_tick() {
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
+  if (thread_.current_time >= next_delay_time_) {
+    next_delay_time_ = thread_.current_time + delay_interval;
+    group_.set_network_delays(environment_.network.get_delays());
+  }
   group_.set_ordering_blocked(sequencer_ && sequencer_->is_blocked_by_peers());
   if (environment_.network.take_removal_notice()) {
     node_state_.handle_removal_notice();

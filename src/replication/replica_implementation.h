@@ -100,6 +100,7 @@ class Replica::Implementation {
 
   bool is_step_posted_ = false;
   std::optional<MonotonicTime> scheduled_step_time_;
+  MonotonicTime next_delay_time_;
   bool has_failed_ = false;
   SequenceNumber archive_pin_;
 

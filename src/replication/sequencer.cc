@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
 #include "common/status_macros.h"
 
 namespace quorate {
@@ -9,6 +10,9 @@ namespace {
 
 // One flush admits at most this many batches' worth, which bounds the protocol thread's pause.
 constexpr std::size_t max_batches_per_flush = 4;
+// If the opening entry took this long to apply, the first batch waits for resubmission_window.
+constexpr Duration slow_opening_duration = std::chrono::milliseconds(150);
+constexpr Duration resubmission_window = std::chrono::milliseconds(40);
 
 LogPosition find_opening_position(const GroupMember& group) {
   const Epoch epoch = group.get_promised_epoch();
@@ -68,6 +72,9 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   if (!group.can_order()) {
     return std::nullopt;
   }
+  QUORATE_ASSERT(group.get_log().get_last_position().epoch == get_epoch(),
+                 "the sequencer of epoch={} has last_position={}", get_epoch(),
+                 group.get_log().get_last_position());
   if (!orderer_) {
     if (applied_state.position < opening_position_ || !has_read_opening_state()) {
       group.order_view_change();
@@ -80,8 +87,15 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
     if (opening_state_->value().is_timestamp_frozen) {
       orderer_->freeze_timestamp(options.timestamp_freeze->release_key);
     }
+    // Every origin now submits again. Those that miss the first batch wait for one more sync.
+    if (parts_.thread.current_time - opening_time_ > slow_opening_duration) {
+      first_batch_time_ = parts_.thread.current_time + resubmission_window;
+    }
   }
   const MonotonicTime current_time = parts_.thread.current_time;
+  if (current_time < first_batch_time_) {
+    return first_batch_time_;
+  }
   if (accepted_.empty() && current_time - last_batch_time_ >= options.idle_entry_interval) {
     accepted_.push_back({.submission = {.kind = SubmissionKind::barrier}});
   }
@@ -142,6 +156,9 @@ bool Sequencer::has_capacity() {
     unstable_byte_count_ -= unstable_flushes_.front().byte_count;
     unstable_flushes_.pop_front();
   }
+  QUORATE_ASSERT(unstable_flushes_.empty() == (unstable_byte_count_ == 0),
+                 "unstable_byte_count={} for unstable_flush_count={}", unstable_byte_count_,
+                 unstable_flushes_.size());
   return unstable_byte_count_ < parts_.options.max_unstable_byte_count &&
          group.has_write_capacity() &&
          parts_.lag_meter.compute_lag(group.get_quorum_applied_sequence_number(),

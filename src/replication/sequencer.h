@@ -76,6 +76,8 @@ class Sequencer {
   std::deque<AcceptedSubmission> accepted_;
   std::deque<UnstableFlush> unstable_flushes_;
   std::size_t unstable_byte_count_ = 0;
+  MonotonicTime opening_time_ = parts_.thread.current_time;
+  MonotonicTime first_batch_time_;
   MonotonicTime last_batch_time_;
   MonotonicTime last_flush_time_;
 };

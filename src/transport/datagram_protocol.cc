@@ -38,6 +38,7 @@ void DatagramProtocol::set_peers(const std::vector<PeerAddress>& peers, Monotoni
 
 void DatagramProtocol::enqueue_message(NodeId destination, Channel channel, SharedBytes message,
                                        MonotonicTime now) {
+  host_meter_.record_work(message.size());
   // Heartbeats must not make a peer appear reachable while blocks cannot reach it.
   if (const auto position = sessions_.find(destination);
       position != sessions_.end() && !routes_.has_only_stalled_routes(destination, now)) {
@@ -53,6 +54,7 @@ void DatagramProtocol::handle_packet(NodeId previous_hop, std::string_view packe
     return;
   }
   routes_.record_direct_packet(previous_hop, now);
+  host_meter_.record_work(packet.size());
   if (header.source == previous_hop && header.type != PacketType::shard) {
     routes_.record_transit(previous_hop, arrival_time - header.send_time);
     host_meter_.record_packet(arrival_time, now);
@@ -85,7 +87,7 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
       routes_.record_stalled_route(peer, now);
     }
   }
-  host_meter_.record_transmission(now);
+  host_meter_.finish_cycle(now);
   std::optional<std::vector<InboundDelay>> announced_delays;
   if (now >= next_announcement_time_) {
     next_announcement_time_ = now + delay_interval;
@@ -111,8 +113,8 @@ MonotonicTime DatagramProtocol::transmit_packets(MonotonicTime now) {
 void DatagramProtocol::finish_delay_interval(MonotonicTime now) {
   host_meter_.finish_interval();
   for (auto& [peer, session] : sessions_) {
-    session.finish_delay_interval();
-    routes_.set_queue_delay(peer, session.get_queue_delay());
+    session.finish_delay_interval(host_meter_.get_delay());
+    routes_.set_queue_delay(peer, session.get_queue_delay(), session.has_bulk_traffic());
   }
   routes_.compare_routes(now);
 }

@@ -144,6 +144,8 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
   // Reports follow the shards, so the loss of the last block shows without a timer of its own.
   const MonotonicTime loss_time =
       feedback.latest_send_time - std::max(min_reordering_allowance, round_trip_time / 8);
+  const ReliableSender& stream = senders_[get_reliable_index(Channel::stream)];
+  const MonotonicTime oldest_time = stream.get_oldest_enqueue_time(arrival_time);
   for (std::size_t index = 0; index < senders_.size(); ++index) {
     if (sample) {
       senders_[index].handle_sample(*sample, round_trip_time, now);
@@ -152,9 +154,10 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
   }
   if (sample) {
     round_trip_filter_.record_sample(sample->round_trip_time);
-    queue_meter_.record_acknowledgement(
-        senders_[get_reliable_index(Channel::stream)].get_oldest_enqueue_time(arrival_time),
-        sample->round_trip_time, arrival_time);
+    queue_meter_.record_report(
+        oldest_time, stream.get_oldest_enqueue_time(arrival_time) != oldest_time,
+        round_trip_filter_.get_delay().value_or(sample->round_trip_time) + active_report_interval,
+        arrival_time);
   }
 }
 
@@ -264,9 +267,9 @@ void PeerSession::send_report(LinkState link_state, MonotonicTime now) {
   inbound_.unreported_byte_count = 0;
 }
 
-void PeerSession::finish_delay_interval() {
+void PeerSession::finish_delay_interval(Duration host_delay) {
   round_trip_filter_.finish_interval();
-  queue_meter_.finish_interval();
+  queue_meter_.finish_interval(host_delay);
 }
 
 std::optional<RouteDelay> PeerSession::get_route_delay() const {

@@ -59,7 +59,7 @@ class PeerSession {
   void transmit_blocks(MonotonicTime now);
   void send_report(LinkState link_state, MonotonicTime now);
   // Call these two once per delay_interval.
-  void finish_delay_interval();
+  void finish_delay_interval(Duration host_delay);
   void send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now);
 
   // True if reports pass on the current route, but blocks have not for unreachable_timeout.
@@ -80,6 +80,7 @@ class PeerSession {
   // Empty until the route has been measured.
   [[nodiscard]] std::optional<RouteDelay> get_route_delay() const;
   [[nodiscard]] Duration get_queue_delay() const { return queue_meter_.get_delay(); }
+  [[nodiscard]] bool has_bulk_traffic() const { return queue_meter_.has_bulk_traffic(); }
 
  private:
   // Everything that is known about one session of the peer.

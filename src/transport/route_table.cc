@@ -8,6 +8,8 @@ namespace {
 
 // A link that was down for some time must stay up as long, up to this limit, before it is used.
 constexpr Duration max_hold_down_time = std::chrono::milliseconds(500);
+// Congestion control lets bulk traffic fill a link's buffer this far, on any route.
+constexpr Duration max_bulk_buffer_delay = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -57,16 +59,26 @@ void RouteTable::compare_routes(MonotonicTime now) {
 }
 
 void RouteTable::find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now) {
-  std::erase_if(link.gain_timers, [&](const auto& entry) { return !has_peer(entry.first); });
+  std::erase_if(link.gain_counters, [&](const auto& entry) { return !has_peer(entry.first); });
   for (const auto& [candidate, candidate_link] : links_) {
     const bool is_faster =
         candidate != link.next_hop && is_preferable(peer, candidate, now).value_or(false);
-    if (link.gain_timers[candidate].has_persisted(is_faster, comparison_duration, now) &&
+    GainCounter& counter = link.gain_counters[candidate];
+    counter.update(is_faster, comparison_duration, now);
+    if (counter.is_lasting() &&
         (candidate == peer ? link.is_neighbor : can_relay(candidate, peer, now)) &&
         (!link.faster_next_hop ||
          estimate_delay(peer, candidate, now) < estimate_delay(peer, link.faster_next_hop, now))) {
       link.faster_next_hop = candidate;
     }
+  }
+}
+
+void RouteTable::retain_current_delay(NodeId peer, Link& link, MonotonicTime now) {
+  if (const std::optional<Duration> delay = estimate_delay(peer, link.next_hop, now)) {
+    RetainedDelay& retained = link.retained_delays[get_path_site(peer, link.next_hop)];
+    retained.delay = *delay;
+    retained.backoff.start_period(now);
   }
 }
 
@@ -93,10 +105,10 @@ bool RouteTable::update_routes(MonotonicTime now) {
       link.hold_down_end_time = now + std::min(now - link.relay_start_time, max_hold_down_time);
     }
     const NodeId next_hop = choose_next_hop(peer, link, now);
-    if (link.next_hop && next_hop != link.next_hop && link.queue_delay > Duration::zero()) {
-      RetainedQueue& queue = link.retained_queues[get_path_site(peer, link.next_hop)];
-      queue.delay = link.queue_delay;
-      queue.backoff.start_period(now);
+    // A queue on a relay that is left for a returning link is the backlog of that link's outage.
+    if (next_hop != link.next_hop &&
+        (link.faster_next_hop || (link.next_hop == peer && link.queue_delay > Duration::zero()))) {
+      retain_current_delay(peer, link, now);
     }
     link.faster_next_hop = {};
     update_value(link.next_hop, next_hop);
@@ -163,11 +175,10 @@ std::optional<Duration> RouteTable::estimate_delay(NodeId peer, NodeId next_hop,
       queue_delay = std::max(queue_delay, other_link.queue_delay);
     }
   }
-  if (const auto queue = link.retained_queues.find(path_site);
-      queue != link.retained_queues.end() && queue->second.backoff.is_active(now)) {
-    queue_delay = std::max(queue_delay, queue->second.delay);
-  }
-  return *transit + queue_delay;
+  const auto retained = link.retained_delays.find(path_site);
+  return retained != link.retained_delays.end() && retained->second.backoff.is_active(now)
+             ? std::max(*transit + queue_delay, retained->second.delay)
+             : *transit + queue_delay;
 }
 
 std::optional<bool> RouteTable::is_preferable(NodeId peer, NodeId next_hop,
@@ -177,7 +188,10 @@ std::optional<bool> RouteTable::is_preferable(NodeId peer, NodeId next_hop,
   if (!current || !proposed) {
     return std::nullopt;
   }
-  return *current - *proposed > (next_hop == peer ? -min_relay_gain / 2 : min_relay_gain);
+  const Duration own_delay =
+      links_.at(peer).has_bulk_traffic ? max_bulk_buffer_delay : Duration::zero();
+  return *current - own_delay - *proposed >
+         (next_hop == peer ? -min_relay_gain / 2 : min_relay_gain);
 }
 
 Duration RouteTable::estimate_forwarding_delay(NodeId forwarder, NodeId peer) const {

@@ -22,7 +22,7 @@ class RouteTable {
   static constexpr Duration comparison_duration = std::chrono::seconds(1);
   // A relay loads a third node and two links. Below half of this gain, the route is direct again.
   static constexpr Duration min_relay_gain = std::chrono::milliseconds(10);
-  // A route that was left because of its queue is first tried again after this long.
+  // A slow route may be fast without its load, so it is first tried again after this long.
   static constexpr Duration congested_route_retry_interval = std::chrono::seconds(30);
 
   explicit RouteTable(const PeerAddress& local_node)
@@ -35,7 +35,10 @@ class RouteTable {
   void record_link_state(NodeId peer, LinkState link_state, MonotonicTime now);
   void record_inbound_delays(NodeId peer, std::vector<InboundDelay> delays);
   // Of the current route.
-  void set_queue_delay(NodeId peer, Duration delay) { links_.at(peer).queue_delay = delay; }
+  void set_queue_delay(NodeId peer, Duration delay, bool has_bulk_traffic) {
+    links_.at(peer).queue_delay = delay;
+    links_.at(peer).has_bulk_traffic = has_bulk_traffic;
+  }
   // Call it once per delay_interval, before update_routes().
   void compare_routes(MonotonicTime now);
   // The current route to `peer` carries reports but no blocks. A direct route is then replaced by a
@@ -69,7 +72,8 @@ class RouteTable {
   [[nodiscard]] Duration estimate_forwarding_delay(NodeId forwarder, NodeId peer) const;
 
  private:
-  struct RetainedQueue {
+  // The estimate of a route at the time when it was abandoned.
+  struct RetainedDelay {
     Duration delay{0};
     RetryBackoff backoff{congested_route_retry_interval};
   };
@@ -94,10 +98,11 @@ class RouteTable {
     // False while they may describe the direct link before its last outage.
     bool has_announced_as_neighbor = false;
     Duration queue_delay{0};
-    // Of abandoned routes, by get_path_site().
-    std::map<std::string, RetainedQueue> retained_queues;
+    bool has_bulk_traffic = false;
+    // By get_path_site().
+    std::map<std::string, RetainedDelay> retained_delays;
     // For how long the route through each next hop has been faster than the current one.
-    std::map<NodeId, ConditionTimer> gain_timers;
+    std::map<NodeId, GainCounter> gain_counters;
     // Set by compare_routes() for the next update_routes().
     NodeId faster_next_hop;
   };
@@ -113,6 +118,7 @@ class RouteTable {
   // Whether `next_hop` should replace the current one. Empty if either route is unmeasured.
   [[nodiscard]] std::optional<bool> is_preferable(NodeId peer, NodeId next_hop,
                                                   MonotonicTime now) const;
+  void retain_current_delay(NodeId peer, Link& link, MonotonicTime now);
   void find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now);
   [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;
 

@@ -56,6 +56,13 @@ class TestCluster {
   }
   // Added to every message of whichever node is the sequencer, like a queue at its network device.
   void set_sequencer_queue_delay(Duration delay) { sequencer_queue_delay_ = delay; }
+  // These two change only what the node's network reports, the second while it is the sequencer.
+  void set_host_delay(std::size_t index, Duration delay) { nodes_[index].host_delay = delay; }
+  void set_stream_queue_delay(std::size_t index, Duration delay) {
+    nodes_[index].stream_queue_delay = delay;
+  }
+  // Call it before initialize_cluster().
+  void set_weight(std::size_t index, std::uint32_t weight) { descriptors_[index].weight = weight; }
   void set_entry_interval(Duration interval) { entry_interval_ = interval; }
   // No log write of the node is confirmed for `duration`.
   void stall_disk(std::size_t index, Duration duration) {
@@ -108,6 +115,8 @@ class TestCluster {
   struct Node {
     std::unique_ptr<GroupMember> member;
     std::map<NodeId, Duration> link_delays;
+    Duration host_delay{};
+    Duration stream_queue_delay{};
     bool has_outstanding_write = false;
     DurableState durable_state;
     MonotonicTime stall_end_time;
@@ -132,6 +141,26 @@ class TestCluster {
     }
   }
 
+  [[nodiscard]] Duration get_delay(const Node& source, NodeId destination) const {
+    return source.link_delays.at(destination) + (source.member->get_role() == Role::sequencer
+                                                     ? sequencer_queue_delay_
+                                                     : Duration::zero());
+  }
+
+  [[nodiscard]] NodeDelays measure_delays(const Node& node) const {
+    const bool is_sequencer = node.member->get_role() == Role::sequencer;
+    NodeDelays delays{.host_delay = node.host_delay};
+    for (const Node& peer : nodes_) {
+      const NodeId id = peer.member->get_identity().node;
+      if (&peer != &node) {
+        delays.routes.push_back(
+            {id, get_delay(node, id) + get_delay(peer, node.member->get_identity().node),
+             is_sequencer ? node.stream_queue_delay : Duration::zero()});
+      }
+    }
+    return delays;
+  }
+
   void run_node(Node& node) {
     GroupMember& member = *node.member;
     member.advance_clock(now_, WallTime{});
@@ -143,6 +172,9 @@ class TestCluster {
       const Arrival& arrival = arrivals.begin()->second;
       node.arrival_times[arrival.sender.node] = now_;
       member.handle_message(arrival.sender.node, arrival.sender.boot, arrival.message);
+    }
+    if (is_due(delay_interval)) {
+      member.set_network_delays(measure_delays(node));
     }
     if (is_due(tick_interval)) {
       member.set_sequencer_silent(member.get_role() == Role::follower &&
@@ -165,8 +197,6 @@ class TestCluster {
         logs_[member.get_identity().node][batch.get_header().first_sequence_number] = batch;
       }
     }
-    const Duration queue_delay =
-        member.get_role() == Role::sequencer ? sequencer_queue_delay_ : Duration::zero();
     for (const OutboundGroupMessage& outbound : effects.messages) {
       for (const NodeId destination : outbound.destinations) {
         GroupMessage message = outbound.message;
@@ -179,7 +209,7 @@ class TestCluster {
           heartbeat->status.supported_cluster_version = ClusterVersion::v3;
         }
         arrivals_[destination].emplace(
-            now_ + queue_delay + node.link_delays.at(destination),
+            now_ + get_delay(node, destination),
             Arrival{member.get_identity(), decode<GroupMessage>(encode(message))});
       }
     }

@@ -391,7 +391,8 @@ TEST_F(RouteTest, DelayedLinkIsBypassedUntilItRecovers) {
     get_link(0, 1).delay = get_link(1, 0).delay = get_link(3, 1).delay = delay;
     EXPECT_THAT(record_next_hops(6s, 100'000), ElementsAre(1, 2));
     get_link(0, 1).delay = get_link(1, 0).delay = get_link(3, 1).delay = 10ms;
-    EXPECT_THAT(record_next_hops(3s, 100'000), ElementsAre(2, 1));
+    // Only the smallest delay leaves the link up, and so may have been a queue.
+    EXPECT_THAT(record_next_hops(delay == 40ms ? 30s : 3s, 100'000), ElementsAre(2, 1));
   }
   advance_time(100ms);
   EXPECT_TRUE(is_delivered_exactly_once_in_order(Channel::stream));
