@@ -21,6 +21,12 @@ endif()
 add_test(NAME simulator.seeds COMMAND quorate-simulator --count 10000 --jobs 4)
 set_tests_properties(simulator.seeds PROPERTIES PROCESSORS 4)
 
+foreach(scenario IN ITEMS datagrams slow-parts slow-failover noise)
+  add_test(NAME simulator.${scenario} COMMAND quorate-simulator --scenario ${scenario} --count 100
+           --jobs 4)
+  set_tests_properties(simulator.${scenario} PROPERTIES PROCESSORS 4)
+endforeach()
+
 function(add_planted_bug_test name scenario expected_properties)
   add_test(NAME simulator.${name} COMMAND quorate-simulator-mutated --scenario ${scenario}
            --expect ${expected_properties} --count 100000 --jobs 2)

@@ -60,7 +60,9 @@ const Scenario& select_scenario(const RunOptions& options, std::uint64_t seed) {
   if (options.scenario_name != "all") {
     return *std::ranges::find(scenarios, options.scenario_name, &Scenario::name);
   }
-  return scenarios[seed % 2 == 0 ? 0 : 1 + seed / 2 % (scenarios.size() - 1)];
+  const auto count =
+      static_cast<std::size_t>(std::ranges::count(scenarios, false, &Scenario::uses_datagrams));
+  return scenarios[seed % 2 == 0 ? 0 : 1 + seed / 2 % (count - 1)];
 }
 
 [[noreturn]] void run_worker(const RunOptions& options, SharedState& shared, WorkerState& worker) {

@@ -1,5 +1,6 @@
 #include "scenario.h"
 
+#include "latency_scenarios.h"
 #include "model.h"
 
 namespace quorate::simulation {
@@ -128,6 +129,14 @@ const std::vector<Scenario>& list_scenarios() {
        .fault_kinds = {crash, crash, total_power_loss, graceful_restart, partition, partition,
                        wiped_disk, pause, hung_disk, wrong_clock},
        .forces_staging_and_expiry = true},
+      {.name = "datagrams",
+       .fault_kinds = {cut_links, cut_links, cut_links, flapping, one_way_partition, crash, pause,
+                       degraded_network},
+       .min_node_count = 5,
+       .uses_datagrams = true},
+      {.name = "slow-parts", .uses_datagrams = true, .run_seed = run_slow_part_scenario},
+      {.name = "slow-failover", .uses_datagrams = true, .run_seed = run_slow_failover_scenario},
+      {.name = "noise", .uses_datagrams = true, .run_seed = run_noise_scenario},
   };
   return scenarios;
 }
@@ -166,6 +175,10 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
     parameters.mean_request_interval = 40ms;
     parameters.key_count = max_key_count;
     parameters.max_padding_size = 400;
+  }
+  if (scenario.uses_datagrams) {
+    // Batches are compressed, and span several packets.
+    parameters.max_padding_size = 3000;
   }
   return parameters;
 }

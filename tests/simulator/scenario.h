@@ -37,6 +37,9 @@ enum class FaultKind : std::uint8_t {
   lost_storage,
 };
 
+struct SimulationOptions;
+struct SimulationResult;
+
 // A family of executions; the seed selects one. docs/testing.md describes each scenario.
 struct Scenario {
   std::string_view name;
@@ -54,6 +57,11 @@ struct Scenario {
   bool starts_second_history = false;
   // The same in place, but one node keeps its disk, and returns later.
   bool keeps_one_disk = false;
+  // The nodes run the production transport. Such a seed costs about 100 others, so these scenarios
+  // come last, and run only when they are named.
+  bool uses_datagrams = false;
+  // If set, it replaces the usual execution.
+  SimulationResult (*run_seed)(std::uint64_t seed, const SimulationOptions& options) = nullptr;
   // A TargetedRollback replaces the random faults.
   bool has_targeted_rollback = false;
 };

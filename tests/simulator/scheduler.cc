@@ -36,7 +36,9 @@ void Scheduler::run_for(Duration duration) {
 }
 
 void SimulatedExecutor::post(Task task) {
-  if (!is_stopped_) {
+  if (const Duration delay = scheduler_.get_blocked_duration(); delay > Duration(0)) {
+    post_after(delay, std::move(task));
+  } else if (!is_stopped_) {
     tasks_.push_back(std::move(task));
     schedule_next_task();
   }
@@ -49,12 +51,26 @@ void SimulatedExecutor::post_after(Duration delay, Task task) {
 }
 
 void SimulatedExecutor::dispatch(Task task) {
-  if (is_stopped_ || is_blocked_ || !tasks_.empty()) {
+  if (is_stopped_ || is_blocked_ || !tasks_.empty() || scheduler_.get_time() < idle_time_) {
     post(std::move(task));
     return;
   }
+  run_task(task);
+}
+
+void SimulatedExecutor::run_task(Task& task) {
   scheduler_.set_current_node(node_name_);
+  if (sync_duration_ == Duration(0)) {
+    task();
+    return;
+  }
+  const std::function<Duration()> meter = [this, start_count = count_syncs_()] {
+    return sync_duration_ * static_cast<Duration::rep>(count_syncs_() - start_count);
+  };
+  scheduler_.set_blocking_meter(&meter);
   task();
+  scheduler_.set_blocking_meter(nullptr);
+  idle_time_ = scheduler_.get_time() + meter();
 }
 
 void SimulatedExecutor::set_blocked(bool is_blocked) {
@@ -70,19 +86,20 @@ void SimulatedExecutor::stop() {
 void SimulatedExecutor::schedule_next_task() {
   if (!is_scheduled_ && !is_blocked_ && !tasks_.empty()) {
     is_scheduled_ = true;
-    scheduler_.schedule(latency_.draw_latency(scheduler_.get_random()),
+    scheduler_.schedule(std::max(latency_.draw_latency(scheduler_.get_random()),
+                                 idle_time_ - scheduler_.get_time()),
                         [self = shared_from_this()] { self->run_next_task(); });
   }
 }
 
 void SimulatedExecutor::run_next_task() {
   // Half of the backlog per step, so that a slow thread catches up.
-  for (std::size_t count = (tasks_.size() + 1) / 2; count > 0 && !is_blocked_ && !tasks_.empty();
+  for (std::size_t count = (tasks_.size() + 1) / 2;
+       count > 0 && !is_blocked_ && !tasks_.empty() && scheduler_.get_time() >= idle_time_;
        --count) {
     Task task = std::move(tasks_.front());
     tasks_.pop_front();
-    scheduler_.set_current_node(node_name_);
-    task();
+    run_task(task);
   }
   is_scheduled_ = false;
   schedule_next_task();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <queue>
 #include <string_view>
@@ -35,6 +36,12 @@ class Scheduler {
   }
   [[nodiscard]] std::uint64_t get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] std::uint64_t get_event_count() const { return event_count_; }
+  // Until it is replaced, `meter` returns how long the running task has spent in blocking calls so
+  // far. The tasks that it posts are delayed by as much. Null stands for no time.
+  void set_blocking_meter(const std::function<Duration()>* meter) { blocking_meter_ = meter; }
+  [[nodiscard]] Duration get_blocked_duration() const {
+    return blocking_meter_ != nullptr ? (*blocking_meter_)() : Duration(0);
+  }
   // Labels the trace until the current event ends.
   void set_current_node(std::string_view name) { current_node_ = name; }
   [[nodiscard]] std::string_view get_current_node() const { return current_node_; }
@@ -56,6 +63,7 @@ class Scheduler {
   std::uint64_t event_count_ = 0;
   std::uint64_t fingerprint_ = 0;
   std::string_view current_node_;
+  const std::function<Duration()>* blocking_meter_ = nullptr;
   std::priority_queue<Event, std::vector<Event>, std::greater<>> events_;
   std::vector<Task> tasks_;
   std::vector<std::size_t> free_task_indexes_;
@@ -86,6 +94,11 @@ class SimulatedExecutor final : public Executor,
   // Like post(), for a caller that is the scheduler: an idle thread runs the task at once.
   void dispatch(Task task);
 
+  // A task then occupies the thread for `duration` each time that it increases `count_syncs`.
+  void set_sync_duration(Duration duration, std::function<std::uint64_t()> count_syncs) {
+    sync_duration_ = duration;
+    count_syncs_ = std::move(count_syncs);
+  }
   // Tasks accumulate while the thread is blocked.
   void set_blocked(bool is_blocked);
   // Destroys the pending tasks, and ignores later ones.
@@ -94,11 +107,16 @@ class SimulatedExecutor final : public Executor,
  private:
   void schedule_next_task();
   void run_next_task();
+  void run_task(Task& task);
 
   Scheduler& scheduler_;
   std::string_view node_name_;
   LatencyDistribution latency_;
   std::deque<Task> tasks_;
+  Duration sync_duration_{0};
+  std::function<std::uint64_t()> count_syncs_;
+  // When the last task's syncs end.
+  Duration idle_time_{0};
   bool is_scheduled_ = false;
   bool is_blocked_ = false;
   bool is_stopped_ = false;

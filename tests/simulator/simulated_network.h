@@ -6,7 +6,7 @@
 
 #include "node_set.h"
 #include "scheduler.h"
-#include "transport/network.h"
+#include "simulated_transport.h"
 
 namespace quorate::simulation {
 
@@ -17,6 +17,19 @@ struct NetworkConditions {
   // Messages that are delayed by up to max_extra_delay, and overtaken even on an ordered channel.
   std::uint64_t reordering_percent = 0;
   Duration max_extra_delay{0};
+};
+
+// A limited capacity with a drop-tail buffer. Several links may share one.
+struct Bottleneck {
+  std::uint64_t bytes_per_second = 0;
+  Duration max_queue_delay{0};
+  Duration idle_time{0};
+};
+
+struct LinkConditions {
+  Duration delay{0};
+  std::uint64_t loss_per_mille = 0;
+  std::shared_ptr<Bottleneck> bottleneck;
 };
 
 // Directed links between all nodes. A message in flight outlives both of its processes.
@@ -33,10 +46,16 @@ class SimulatedNetwork {
     void set_peers(std::vector<PeerAddress> peers) override;
     void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
     [[nodiscard]] bool is_peer_silent(NodeId peer) const override;
+    [[nodiscard]] NodeDelays get_delays() const override {
+      return transport_ ? transport_->get_delays() : NodeDelays();
+    }
     [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
 
    private:
     friend SimulatedNetwork;
+
+    void send_on_links(std::span<const NodeId> destinations, Channel channel,
+                       const SharedBytes& bytes);
 
     SimulatedNetwork& network_;
     std::size_t node_index_;
@@ -47,11 +66,15 @@ class SimulatedNetwork {
     std::map<NodeId, Duration> arrival_times_;
     NodeSet peers_;
     Receiver receiver_;
+    // Null unless the links carry packets.
+    std::unique_ptr<SimulatedTransport> transport_;
   };
 
   using MessageObserver = absl::AnyInvocable<void(const SharedBytes&)>;
 
-  SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay);
+  // With `carries_packets`, every endpoint runs the production transport, and the links carry its
+  // packets instead of messages.
+  SimulatedNetwork(Scheduler& scheduler, Duration max_link_delay, bool carries_packets);
 
   void set_conditions(const NetworkConditions& conditions) { conditions_ = conditions; }
   // Affects only the direction from `senders` to `receivers`.
@@ -59,11 +82,13 @@ class SimulatedNetwork {
   [[nodiscard]] bool is_link_cut(std::size_t sender, std::size_t receiver) const {
     return links_[sender][receiver].is_cut;
   }
+  LinkConditions& get_link_conditions(std::size_t sender, std::size_t receiver) {
+    return links_[sender][receiver];
+  }
   void set_message_observer(MessageObserver observer) { observer_ = std::move(observer); }
 
  private:
-  struct Link {
-    Duration delay{0};
+  struct Link : LinkConditions {
     bool is_cut = false;
     std::array<Duration, 3> last_arrival_times{};
   };
@@ -74,6 +99,7 @@ class SimulatedNetwork {
                SharedBytes message);
 
   Scheduler& scheduler_;
+  bool carries_packets_;
   NetworkConditions conditions_;
   std::array<NodeId, max_node_count> node_ids_;
   std::array<Endpoint*, max_node_count> endpoints_{};

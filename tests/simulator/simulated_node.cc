@@ -261,6 +261,13 @@ void SimulatedNode::extend_disk_hang() {
   update_blocked_threads();
 }
 
+void SimulatedNode::set_sync_duration(Duration duration) {
+  for (const auto& thread : {process_->log_thread, process_->apply_thread,
+                             process_->background_thread, process_->maintenance_thread}) {
+    thread->set_sync_duration(duration, [this] { return disk_.log_directory->get_sync_count(); });
+  }
+}
+
 void SimulatedNode::set_disk_full(bool is_full) {
   is_disk_full_ = is_full;
   SimulatedFileSystem& directory = *disk_.log_directory;

@@ -49,6 +49,8 @@ class SimulatedNode {
   void set_disk_hung(bool is_hung);
   // Unless only the applier hangs, as in a storage stall, extends a hang to the whole disk.
   void extend_disk_hang();
+  // Of each sync of the running process's log.
+  void set_sync_duration(Duration duration);
   void set_disk_full(bool is_full);
   // The disk fails after that many writes and syncs, and the process then ends.
   void fail_disk_after(std::uint64_t operation_count);

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <fstream>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/functional/function_ref.h>
-#include <spdlog/sinks/base_sink.h>
 
 #include "fault_injector.h"
 #include "lock_workload.h"
 #include "replication/message_codec.h"
 #include "targeted_rollback.h"
+#include "trace_scope.h"
 #include "violation.h"
 #include "workload.h"
 
@@ -18,21 +17,6 @@ namespace quorate::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-
-class TraceSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
- public:
-  explicit TraceSink(const Scheduler& scheduler) : scheduler_(scheduler) {}
-
- private:
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    fmt::print(stderr, "{:10.6f} {:2} {}\n",
-               std::chrono::duration<double>(scheduler_.get_time()).count(),
-               scheduler_.get_current_node(), message.payload);
-  }
-  void flush_() override {}
-
-  const Scheduler& scheduler_;
-};
 
 // Keeps one message per kind and size.
 void save_message(const std::string& directory, const SharedBytes& message) {
@@ -47,7 +31,7 @@ class Simulation {
       : scenario_(scenario),
         scheduler_(seed),
         parameters_(draw_parameters(scenario, scheduler_.get_random())),
-        network_(scheduler_, parameters_.max_link_delay),
+        network_(scheduler_, parameters_.max_link_delay, scenario.uses_datagrams),
         model_(scheduler_),
         environment_{scheduler_, parameters_, network_, model_},
         operator_(environment_, nodes_),
@@ -59,11 +43,7 @@ class Simulation {
   }
 
   SimulationResult run(const SimulationOptions& options) {
-    if (options.prints_trace) {
-      spdlog::default_logger()->sinks() = {std::make_shared<TraceSink>(scheduler_)};
-    }
-    spdlog::set_level(options.prints_trace ? spdlog::level::debug : spdlog::level::off);
-    const absl::Cleanup stop_tracing = [] { spdlog::set_level(spdlog::level::off); };
+    const TraceScope trace_scope(scheduler_, options.prints_trace);
     spdlog::info("simulator: weights={}", fmt::join(parameters_.configuration.weights, ","));
 
     if (!options.corpus_directory.empty()) {
@@ -318,7 +298,8 @@ class Simulation {
 
 SimulationResult run_simulation(const Scenario& scenario, std::uint64_t seed,
                                 const SimulationOptions& options) {
-  return Simulation(scenario, seed).run(options);
+  return scenario.run_seed != nullptr ? scenario.run_seed(seed, options)
+                                      : Simulation(scenario, seed).run(options);
 }
 
 }  // namespace quorate::simulation
