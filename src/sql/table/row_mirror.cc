@@ -6,6 +6,7 @@
 #include "common/random.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/violations.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -131,6 +132,8 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   const KeyState state = read_copy(row_key, row, *context.transaction, copy);
   if (state != KeyState::other_row) {
     context.transaction->remove(row_key);
+  } else if (auto* dependencies = context.transaction->get_locks().find_write_dependencies()) {
+    dependencies->add_unchanged_key(row_key);
   }
   if (state != KeyState::own_copy) {
     return;
