@@ -144,7 +144,7 @@ SELECT '{"a": "\u0000", "b": 1}'::json ->> 'b'
 SELECT json_object_keys('{"a": "\u0000"}')
 SELECT '{"a": "\\u0000", "b": 1}'::json ->> 'b', json_array_length('["\u0000"]'), json_array_elements('["\u0000"]')
 SELECT '%' SIMILAR TO '[[:alpha:]%]', '.' SIMILAR TO '[[:alpha:]_]', '.' SIMILAR TO '[^]%]', '%' SIMILAR TO '[]%]'
-SELECT 2 + 3, count(*) FROM generate_series(1, 2) GROUP BY ROLLUP (1 + 4) -- refused
+SELECT 2 + 3, count(*) FROM generate_series(1, 2) GROUP BY ROLLUP (1 + 4)
 SELECT CASE WHEN ROW(x, 1) IS NULL THEN 1 / 0 END, CASE WHEN x < 0 THEN 'x'::text::interval END FROM generate_series(1, 2) x
 SELECT '959851099547959829612851032264954464.8435619989882'::time
 SELECT '1 u00e9'::time

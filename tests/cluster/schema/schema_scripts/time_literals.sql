@@ -25,7 +25,8 @@ CREATE TABLE first_read AS SELECT defined FROM v;
 SELECT count(*) FROM v JOIN first_read USING (defined);
 ALTER TABLE t ADD CHECK (seen < '2025-03-31 13:00');
 INSERT INTO t (id, seen) VALUES (4, '2025-03-31 17:00+00');
-CREATE VIEW ambiguous AS SELECT 'now' BETWEEN seen::date AND seen FROM t; -- expect 0A000
+CREATE VIEW two_types AS SELECT 'now' BETWEEN seen::date AND seen FROM t;
+SELECT * FROM two_types;
 SELECT constraint_type, count(*) FROM information_schema.table_constraints
     WHERE table_schema = 'time_literals' AND table_name = 't' GROUP BY 1;
 SELECT check_clause FROM information_schema.check_constraints
