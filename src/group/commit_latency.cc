@@ -136,7 +136,7 @@ class DelayModel {
   }
 
   void read_round_trips(const NodeTable& table) {
-    Duration device_queue_delay = max_device_queue_delay;
+    Duration common_excess = infinite_delay;
     visit_pairs([&](std::size_t source, std::size_t destination) {
       const RouteDelay* route = find_route(source, destination);
       if (route == nullptr) {
@@ -147,10 +147,13 @@ class DelayModel {
           std::min(time.value_or(infinite_delay), clamp_delay(route->round_trip_time));
       if (nodes_[source].entry->id == table.get_own_node()) {
         const Peer& peer = table.get_peers().at(route->peer);
-        device_queue_delay = std::min(
-            device_queue_delay, clamp_delay(route->round_trip_time - peer.get_round_trip_time()));
+        common_excess = std::min(common_excess,
+                                 clamp_delay(route->round_trip_time - peer.get_round_trip_time()));
       }
     });
+    // A larger excess has another cause.
+    const Duration device_queue_delay =
+        clamp_delay(std::min(common_excess, 2 * max_device_queue_delay - common_excess));
     visit_pairs([&](std::size_t source, std::size_t destination) {
       std::optional<Duration>& time = links_[source][destination].round_trip_time;
       if (time && nodes_[source].entry->id == table.get_own_node()) {

@@ -120,7 +120,11 @@ void MessageRouter::forward_messages(MonotonicTime now) {
   unforwarded_messages_.clear();
   std::erase_if(forwarders_by_target_, [&](const auto& entry) {
     if (can_forward(entry.second, entry.first, now)) {
-      return false;
+      if (routes_.estimate_forwarding_delay(entry.second, entry.first) <= max_forwarding_delay) {
+        return false;
+      }
+      slow_forwarders_.try_emplace(entry.second, RouteTable::congested_route_retry_interval)
+          .first->second.start_period(now);
     }
     for (const RetainedMessage& message : recent_messages_) {
       if (std::ranges::count(message.destinations, entry.first) > 0) {
@@ -176,8 +180,7 @@ bool MessageRouter::can_forward(NodeId forwarder, NodeId target, MonotonicTime n
            protocol_.get_session(node).get_message_version() >= forwarded_message_version;
   };
   return is_supported(forwarder) && is_supported(target) && routes_.get_next_hop(forwarder) &&
-         routes_.has_advertised_neighbor(forwarder, target, now) &&
-         routes_.estimate_forwarding_delay(forwarder, target) <= max_forwarding_delay;
+         routes_.has_advertised_neighbor(forwarder, target, now);
 }
 
 NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> destinations,
@@ -197,6 +200,10 @@ NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> de
                                get_round_trip_time(other) < get_round_trip_time(target));
   });
   const auto forwarder = std::ranges::find_if(destinations, [&](NodeId candidate) {
+    if (const auto slow = slow_forwarders_.find(candidate);
+        slow != slow_forwarders_.end() && slow->second.is_active(now)) {
+      return false;
+    }
     // A node with queued messages is slow, or is catching up.
     return routes_.get_site(candidate) ==
                (is_farthest_and_alone ? routes_.get_local_site() : site) &&

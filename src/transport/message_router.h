@@ -74,6 +74,8 @@ class MessageRouter {
   std::uint64_t period_byte_count_ = 0;
   std::uint64_t period_start_retransmission_count_ = 0;
   MonotonicTime loss_expiry_time_;
+  // A forwarder that was slow may be fast only as long as it forwards nothing.
+  std::map<NodeId, RetryBackoff> slow_forwarders_;
   std::map<std::string, MonotonicTime> queue_expiry_times_by_site_;
   bool is_rate_high_ = false;
 };

@@ -112,8 +112,10 @@ struct InboundDelay {
   // From the send time on the source's clock to the processing on the receiver's. In a sum over a
   // route, the relay's clock cancels out, so the routes between two nodes are comparable.
   Duration delay{};
+  // The receiver's own stream to `source` has a queue delay.
+  bool has_outbound_queue = false;
 
-  void serialize(auto& archive) { archive(source, delay); }
+  void serialize(auto& archive) { archive(source, delay, has_outbound_queue); }
 };
 
 // Sent periodically to every peer, along the same route as the shards.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "transport/delay_meters.h"
+
 namespace quorate {
 namespace {
 
@@ -45,6 +47,7 @@ void RouteTable::record_inbound_delays(NodeId peer, std::vector<InboundDelay> de
 
 void RouteTable::record_stalled_route(NodeId peer, MonotonicTime now) {
   Link& link = links_.at(peer);
+  retain_current_delay(peer, QueueDelayMeter::max_delay - link.queue_delay, now);
   link.direct_stall_end_time = now + stalled_route_hold_down_time;
   if (link.next_hop != peer) {
     link.relay_stall_end_time = link.direct_stall_end_time;
@@ -74,10 +77,11 @@ void RouteTable::find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now
   }
 }
 
-void RouteTable::retain_current_delay(NodeId peer, Link& link, MonotonicTime now) {
+void RouteTable::retain_current_delay(NodeId peer, Duration extra_delay, MonotonicTime now) {
+  Link& link = links_.at(peer);
   if (const std::optional<Duration> delay = estimate_delay(peer, link.next_hop, now)) {
     RetainedDelay& retained = link.retained_delays[get_path_site(peer, link.next_hop)];
-    retained.delay = *delay;
+    retained.delay = *delay + extra_delay;
     retained.backoff.start_period(now);
   }
 }
@@ -108,7 +112,7 @@ bool RouteTable::update_routes(MonotonicTime now) {
     // A queue on a relay that is left for a returning link is the backlog of that link's outage.
     if (next_hop != link.next_hop &&
         (link.faster_next_hop || (link.next_hop == peer && link.queue_delay > Duration::zero()))) {
-      retain_current_delay(peer, link, now);
+      retain_current_delay(peer, Duration::zero(), now);
     }
     link.faster_next_hop = {};
     update_value(link.next_hop, next_hop);
@@ -130,7 +134,7 @@ std::vector<InboundDelay> RouteTable::list_inbound_delays(Duration host_delay) c
   std::vector<InboundDelay> delays;
   for (const auto& [peer, link] : links_) {
     if (const std::optional<Duration> transit = link.transit.get_delay()) {
-      delays.push_back({peer, *transit + host_delay});
+      delays.push_back({peer, *transit + host_delay, link.queue_delay > Duration::zero()});
     }
   }
   return delays;
@@ -140,21 +144,23 @@ const std::string& RouteTable::get_path_site(NodeId peer, NodeId next_hop) const
   return get_site(has_peer(next_hop) && get_site(next_hop) != local_site_ ? next_hop : peer);
 }
 
-std::optional<Duration> RouteTable::find_link_delay(NodeId source, NodeId destination) const {
+const InboundDelay* RouteTable::find_link_delay(NodeId source, NodeId destination) const {
   const auto link = links_.find(destination);
   if (link == links_.end()) {
-    return std::nullopt;
+    return nullptr;
   }
   const std::vector<InboundDelay>& delays = link->second.inbound_delays;
   const auto inbound = std::ranges::find(delays, source, &InboundDelay::source);
-  return inbound != delays.end() ? std::optional(inbound->delay) : std::nullopt;
+  return inbound != delays.end() ? &*inbound : nullptr;
 }
 
 std::optional<Duration> RouteTable::estimate_transit(NodeId peer, NodeId next_hop) const {
-  const std::optional<Duration> first = find_link_delay(local_node_, next_hop);
-  const std::optional<Duration> second =
-      next_hop == peer ? Duration::zero() : find_link_delay(next_hop, peer);
-  return first && second ? std::optional(*first + *second) : std::nullopt;
+  const InboundDelay* first = find_link_delay(local_node_, next_hop);
+  const InboundDelay* last = next_hop == peer ? first : find_link_delay(next_hop, peer);
+  if (first == nullptr || last == nullptr) {
+    return std::nullopt;
+  }
+  return last == first ? first->delay : first->delay + last->delay;
 }
 
 std::optional<Duration> RouteTable::estimate_delay(NodeId peer, NodeId next_hop,
@@ -195,10 +201,15 @@ std::optional<bool> RouteTable::is_preferable(NodeId peer, NodeId next_hop,
 }
 
 Duration RouteTable::estimate_forwarding_delay(NodeId forwarder, NodeId peer) const {
+  if (const InboundDelay* reverse = find_link_delay(peer, forwarder);
+      reverse != nullptr && reverse->has_outbound_queue) {
+    return QueueDelayMeter::max_delay;
+  }
   const std::optional<Duration> first = estimate_transit(forwarder, get_next_hop(forwarder));
-  const std::optional<Duration> second = find_link_delay(forwarder, peer);
+  const InboundDelay* second = find_link_delay(forwarder, peer);
   const std::optional<Duration> unforwarded = estimate_transit(peer, get_next_hop(peer));
-  return first && second && unforwarded ? *first + *second - *unforwarded : Duration::zero();
+  return first && second != nullptr && unforwarded ? *first + second->delay - *unforwarded
+                                                   : Duration::zero();
 }
 
 bool RouteTable::has_advertised_neighbor(NodeId peer, NodeId node, MonotonicTime now) const {

@@ -42,7 +42,7 @@ class RouteTable {
   // Call it once per delay_interval, before update_routes().
   void compare_routes(MonotonicTime now);
   // The current route to `peer` carries reports but no blocks. A direct route is then replaced by a
-  // relay, and a relay by none, for stalled_route_hold_down_time.
+  // relay, and a relay by none, for stalled_route_hold_down_time. Later it counts as congested.
   void record_stalled_route(NodeId peer, MonotonicTime now);
   // Returns whether any peer's link state or next hop changed.
   bool update_routes(MonotonicTime now);
@@ -67,8 +67,7 @@ class RouteTable {
   }
   [[nodiscard]] LinkState get_link_state(NodeId peer) const;
   [[nodiscard]] std::vector<InboundDelay> list_inbound_delays(Duration host_delay) const;
-  // How much later a message reaches `peer` if `forwarder` passes it on, apart from queues. Zero if
-  // that is unknown.
+  // How much later a message reaches `peer` if `forwarder` passes it on. Zero if that is unknown.
   [[nodiscard]] Duration estimate_forwarding_delay(NodeId forwarder, NodeId peer) const;
 
  private:
@@ -110,7 +109,7 @@ class RouteTable {
   [[nodiscard]] bool can_relay(NodeId relay, NodeId peer, MonotonicTime now) const;
   // Routes with the same result cross the same links between sites, so they share their capacity.
   [[nodiscard]] const std::string& get_path_site(NodeId peer, NodeId next_hop) const;
-  [[nodiscard]] std::optional<Duration> find_link_delay(NodeId source, NodeId destination) const;
+  [[nodiscard]] const InboundDelay* find_link_delay(NodeId source, NodeId destination) const;
   // These two include the offset of the peer's clock. Empty if a link has not been measured.
   [[nodiscard]] std::optional<Duration> estimate_transit(NodeId peer, NodeId next_hop) const;
   [[nodiscard]] std::optional<Duration> estimate_delay(NodeId peer, NodeId next_hop,
@@ -118,7 +117,7 @@ class RouteTable {
   // Whether `next_hop` should replace the current one. Empty if either route is unmeasured.
   [[nodiscard]] std::optional<bool> is_preferable(NodeId peer, NodeId next_hop,
                                                   MonotonicTime now) const;
-  void retain_current_delay(NodeId peer, Link& link, MonotonicTime now);
+  void retain_current_delay(NodeId peer, Duration extra_delay, MonotonicTime now);
   void find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now);
   [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;
 

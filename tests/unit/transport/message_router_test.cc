@@ -135,6 +135,19 @@ TEST(MessageRouterTest, SlowForwarderIsBypassedWithoutLosingMessages) {
   EXPECT_TRUE(broadcast.has_received_all(2));
 }
 
+TEST(MessageRouterTest, ForwarderWithAQueueToItsTargetIsNotSelectedAgain) {
+  Broadcast broadcast;
+  broadcast.run_stream(600ms, large_message_size);
+  ASSERT_EQ(broadcast.get_previous_hops()[1], 3U);
+  broadcast.get_link(3, 2).bytes_per_second = 100'000;
+  broadcast.get_link(3, 2).max_queue_delay = 5ms;
+  broadcast.run_stream(1s, large_message_size);
+  for (int count = 0; count < 30; ++count) {
+    broadcast.run_stream(100ms, large_message_size);
+    ASSERT_EQ(broadcast.get_previous_hops()[1], 0U);
+  }
+}
+
 TEST(MessageRouterTest, OneCopyTakesTheRelayedRouteToASite) {
   Broadcast broadcast;
   for (const std::size_t index : {0, 1, 2, 3}) {
