@@ -43,7 +43,7 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   cursor->has_view = state.get_view() != nullptr;
   state.cursors.push_back(cursor.get());
   cursor->transaction = &state;
-  cursor->snapshot = state.snapshot;
+  cursor->snapshot = state.get_visible_snapshot(mode.visibility);
   cursor->rows = cursor->snapshot->scan(range, direction);
   if (auto written_rows =
           state.writes.scan(range, direction, state.get_visible_position(mode.visibility))) {

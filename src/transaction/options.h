@@ -83,6 +83,15 @@ enum class ReadScope : std::uint8_t {
   all,
 };
 
+// When Transaction::lock_statement_writes() validates the reads that no lock covers.
+enum class StatementValidation : std::uint8_t {
+  // The snapshot includes every commit that was acknowledged before the statement.
+  none,
+  if_rows_read,
+  // The statement has failed or missed a row.
+  always,
+};
+
 enum class ConfirmationScope : std::uint8_t {
   transaction,
   // Ignores the commands that the last one does not depend on, which a replay may yet repair.

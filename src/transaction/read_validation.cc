@@ -11,10 +11,6 @@ namespace {
 // Each compares all the reads of the transaction.
 constexpr std::uint32_t max_full_validation_count = 64;
 
-void append_recorded_reads(std::string& encoded, const ReadSet& reads) {
-  reads.visit_recorded_reads([&encoded](const CertifiedRead& read) { append_read(encoded, read); });
-}
-
 void validate_certified_reads(const Transaction::State& state, Revalidator& revalidator) {
   if (state.confirmation_scope == ConfirmationScope::last_command && state.trace.is_enabled()) {
     std::ignore = revalidator.validate_reads(state.encode_last_command_dependencies());
@@ -38,10 +34,13 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
       return;
     case ReadScope::all:
       revalidator.advance_snapshot();
-      append_recorded_reads(reads, state.query_reads);
+      state.query_reads.append_recorded_reads(reads);
+      if (state.read_committed) {
+        state.read_committed->write_reads.append_recorded_reads(reads);
+      }
       break;
     case ReadScope::statement:
-      append_recorded_reads(reads, state.statement_reads->reads);
+      state.statement_reads->reads.append_recorded_reads(reads);
       [[fallthrough]];
     case ReadScope::catalog:
       state.reads.append_untraced_reads(reads);
@@ -53,6 +52,9 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
 
 void Transaction::State::begin_statement_reads() {
   has_statement_queried = false;
+  if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
+    finish_write_reads(/*is_discarded=*/false);
+  }
   if (full_validation_count >= max_full_validation_count) [[unlikely]] {
     if (!statement_reads) {
       statement_reads = std::make_unique<DetachedReadSet>();

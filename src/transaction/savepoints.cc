@@ -40,6 +40,9 @@ void Transaction::discard_statement(const Savepoint& start) {
   state.trace.discard_after(start.trace);
   state.reads.discard_after(start.reads);
   state.query_reads.discard_after(start.query_reads);
+  if (state.is_read_committed()) {
+    state.finish_write_reads(/*is_discarded=*/true);
+  }
   state.locks.mark_unused_after(start.lock_position);
 }
 

@@ -9,9 +9,13 @@
 namespace quorate {
 
 bool Transaction::State::is_snapshot_pinned() const {
-  return !views.empty() || std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
-    return !cursor->has_view && (!cursor->is_started || cursor->current_row != nullptr);
-  });
+  const auto pins_snapshot = [this](const ReadView* view) {
+    return is_read_committed() ? is_view_in_frame(*view) : !view->earlier_snapshot_;
+  };
+  return std::ranges::any_of(views, pins_snapshot) ||
+         std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
+           return !cursor->has_view && (!cursor->is_started || cursor->current_row != nullptr);
+         });
 }
 
 void Transaction::State::compare_with_snapshot(const Snapshot& later) {
@@ -34,7 +38,7 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   if (is_snapshot_pinned()) {
     return false;
   }
-  compare_with_snapshot(*latest);
+  is_read_committed() ? leave_snapshot(*latest) : compare_with_snapshot(*latest);
   ++services.counters.refresh_count;
   empty_ranges.clear();
   snapshot = std::move(latest);

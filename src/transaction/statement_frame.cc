@@ -83,8 +83,11 @@ RetryState Transaction::State::get_retry_state(RetryReason reason) const {
   }
   RetryState state = outermost.controller_->get_retry_state(reason);
   state.statement_effects |= outermost.effects_;
+  state.is_read_committed = is_read_committed();
   state.can_refresh_snapshot =
-      std::ranges::all_of(views, [this](const ReadView* view) { return is_view_in_frame(*view); });
+      is_read_committed() || std::ranges::all_of(views, [this](const ReadView* view) {
+        return view->earlier_snapshot_ || is_view_in_frame(*view);
+      });
   return state;
 }
 
@@ -102,6 +105,10 @@ void Transaction::record_effect(Effect effect) {
 
 EffectSet Transaction::get_statement_effects() const {
   return state_->get_statement_effects();
+}
+
+bool Transaction::is_in_statement() const {
+  return state_->is_in_statement();
 }
 
 bool Transaction::is_in_query() const {

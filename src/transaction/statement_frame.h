@@ -8,9 +8,11 @@
 
 namespace quorate {
 
+class ReadSet;
+
 // The rows that one query sees for all its life: a snapshot, and the transaction's writes before a
-// position. While it exists, it pins the transaction's snapshot. It may outlive its transaction.
-// Not thread-safe.
+// position. While it exists, it pins the transaction's snapshot, except at READ COMMITTED. It may
+// outlive its transaction. Not thread-safe.
 class ReadView {
  public:
   // With `is_for_cursor`, other statements may run while the view exists.
@@ -34,6 +36,9 @@ class ReadView {
   bool is_for_cursor_;
   // The snapshot may lack the commit of an earlier holder of a lock that preceded the view.
   bool lacks_grants_;
+  // Both are null until the transaction leaves the view's snapshot.
+  std::shared_ptr<const Snapshot> earlier_snapshot_;
+  ReadSet* earlier_reads_ = nullptr;
 };
 
 // One run of a statement. While it exists, the transaction reads through its view and adds effects

@@ -45,11 +45,13 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                                                                                 : RowVersion{};
   }
   state.locks.get_implicit_locks().observe_read({key, {}}, mode.intent);
-  const bool is_absent = std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
-    return KeyRange{range.begin, range.end}.contains(key);
-  });
+  const Snapshot& snapshot = *state.get_visible_snapshot(mode.visibility);
+  const bool is_absent = &snapshot == state.snapshot.get() &&
+                         std::ranges::any_of(state.empty_ranges, [&](const auto& range) {
+                           return KeyRange{range.begin, range.end}.contains(key);
+                         });
   const RowVersion version =
-      is_absent ? RowVersion{} : read_row(*state.snapshot, key, value, state.client);
+      is_absent ? RowVersion{} : read_row(snapshot, key, value, state.client);
   ReadSet* read_set = state.select_read_set(mode.intent);
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
@@ -96,6 +98,10 @@ void charge_writes(Transaction::State& state) {
 void add_write(Transaction::State& state, Mutation mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   require_primary(state);
+  // Only rows are locked.
+  if (state.is_read_committed() && !is_row_key(mutation.key)) [[unlikely]] {
+    state.keep_snapshot();
+  }
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
     state.services.admission->require_disk_space(
         state.writes.get_encoded_size() + mutation.key.size() + mutation.value.size(),
@@ -137,6 +143,9 @@ Transaction::State::State(TransactionServices& node_services,
     : RunningTransaction(node_services, std::move(initial_snapshot), options),
       locks(*this, options.session_locks),
       confirmation_scope(options.confirmation_scope) {
+  if (is_read_committed()) {
+    set_isolation_level(isolation_level);
+  }
   if (options.is_replayable) {
     trace.enable_recording();
   }
@@ -244,7 +253,8 @@ void Transaction::put(std::string_view key, std::string_view value, WallTime exp
 }
 
 void Transaction::remove(std::string_view key) {
-  if ((state_->reads.has_write_expiry() || state_->query_reads.has_write_expiry()) &&
+  if ((state_->reads.has_write_expiry() || state_->query_reads.has_write_expiry() ||
+       state_->read_committed) &&
       has_written_key(key)) [[unlikely]] {
     state_->record_undone_write();
   }
@@ -275,7 +285,7 @@ bool Transaction::has_written_key(std::string_view key) const {
 }
 
 void Transaction::set_isolation_level(IsolationLevel level) {
-  state_->isolation_level = level;
+  state_->set_isolation_level(level);
 }
 
 bool Transaction::has_used_range(KeyRange range) const {
@@ -307,14 +317,15 @@ void Transaction::end_traced_command(bool is_replayable) {
 
 void Transaction::require_certification() {
   require_primary(*state_);
+  if (!state_->locks_writes) [[unlikely]] {
+    state_->keep_snapshot();
+  }
   state_->requires_certification = true;
   state_->record_effect(Effect::write);
   // A query has called a function that writes. Its reads are not kept apart from earlier ones.
-  if (std::exchange(state_->has_statement_queried, false)) [[unlikely]] {
+  if (std::exchange(state_->has_statement_queried, false) && !is_read_committed()) [[unlikely]] {
     state_->reads.add_all(state_->query_reads);
-    for (Cursor::State* cursor : state_->cursors) {
-      cursor->read_set = cursor->read_set != nullptr ? &state_->reads : nullptr;
-    }
+    state_->redirect_cursors(state_->query_reads, &state_->reads);
   }
 }
 
@@ -344,6 +355,10 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     state.reads.clear();
     return drive_commit(state, state.locks, {});
   }
+  // The sequencer may have forgotten the commits since the last statement.
+  if (state.is_read_committed()) {
+    state.refresh_snapshot();
+  }
   state.reads.fix_write_expiry();
   // The destructor reads these after the wait.
   add_fiber_working_set(&state.trace, sizeof(state.trace));
@@ -354,6 +369,10 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   if (state.writes.has_catalog_writes() ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);
+  }
+  if (state.read_committed && state.writes.has_catalog_writes()) {
+    state.read_committed->earlier_reads.validate_reads(*state.snapshot);
+    state.read_committed->earlier_reads.copy_reads(state.reads);
   }
   return drive_commit(state, state.locks, options);
 }

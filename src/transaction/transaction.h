@@ -143,6 +143,7 @@ class Transaction {
   void record_effect(Effect effect);
   // Those of the outermost frame.
   [[nodiscard]] EffectSet get_statement_effects() const;
+  [[nodiscard]] bool is_in_statement() const;
   // Whether the innermost frame has a view.
   [[nodiscard]] bool is_in_query() const;
   // Performs the recovery that the retry policy chooses, so it may wait or throw RetryRequest.
@@ -167,6 +168,18 @@ class Transaction {
 
   // Precondition: no row has been read.
   void set_isolation_level(IsolationLevel level);
+  // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
+  [[nodiscard]] bool is_read_committed() const;
+  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
+  void keep_snapshot();
+  // Unless `is_enabled`, the first write calls keep_snapshot().
+  void enable_write_locks(bool is_enabled);
+  // At READ COMMITTED, call after a statement that has neither written nor locked.
+  void forget_schema_reads(const Savepoint& start);
+  // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
+  // written and referenced, and retries it if its reads were stale. Waits.
+  void lock_statement_writes(StatementValidation validation);
+
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.
   [[nodiscard]] CommandId begin_traced_command();

@@ -11,11 +11,22 @@
 #include <absl/container/inlined_vector.h>
 
 #include "storage/expiry_history.h"
+#include "transaction/earlier_reads.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/statement_frame.h"
 #include "transaction/transaction.h"
 
 namespace quorate {
+
+// What a transaction has once its level has been READ COMMITTED.
+struct ReadCommittedState {
+  explicit ReadCommittedState(const WriteBuffer& writes)
+      : write_reads(writes), earlier_reads(writes) {}
+
+  // What the running statement's writes depend on, until they are locked.
+  ReadSet write_reads;
+  EarlierReads earlier_reads;
+};
 
 struct Transaction::State final : RunningTransaction {
   State(TransactionServices& node_services, std::shared_ptr<const Snapshot> initial_snapshot,
@@ -26,6 +37,16 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
     if (intent == ReadIntent::uncertified) {
       return nullptr;
+    }
+    if (read_committed) [[unlikely]] {
+      if (intent == ReadIntent::plain && get_view() != nullptr && get_view()->earlier_snapshot_) {
+        return get_view()->earlier_reads_;
+      }
+      if (is_read_committed()) {
+        return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
+                   ? &query_reads
+                   : &read_committed->write_reads;
+      }
     }
     const bool is_query = intent == ReadIntent::plain && is_plain_query();
     // One snapshot is serializable without writes, and commit() certifies query_reads with them. So
@@ -47,12 +68,19 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] WritePosition get_visible_position(Visibility visibility) const {
     return visibility == Visibility::latest ? writes.get_position() : frame->write_position_;
   }
+  [[nodiscard]] const std::shared_ptr<const Snapshot>& get_visible_snapshot(
+      Visibility visibility) const {
+    const ReadView* view = get_view();
+    return view != nullptr && view->earlier_snapshot_ && visibility != Visibility::latest
+               ? view->earlier_snapshot_
+               : snapshot;
+  }
   // The time by which the transaction's own writes expire, for a read with `visibility`.
   [[nodiscard]] WallTime get_write_expiry_time(Visibility visibility) const {
     return expiry_deferral_position && get_visible_position(visibility).write_count >=
                                            expiry_deferral_position->write_count
                ? WallTime::min()
-               : snapshot->get_expiry_time();
+               : get_visible_snapshot(visibility)->get_expiry_time();
   }
   // Returns `version`, which a read of `key` has found, after this transaction's own changes of
   // ttl. Adds the row's deadline to `read_set`, unless that is null.
@@ -62,7 +90,23 @@ struct Transaction::State final : RunningTransaction {
   void record_undone_write() {
     reads.record_undone_write();
     query_reads.record_undone_write();
+    if (read_committed) {
+      read_committed->write_reads.record_undone_write();
+    }
   }
+  // The cursors that record their ranges in `source` use `target` instead, which may be null.
+  void redirect_cursors(const ReadSet& source, ReadSet* target);
+
+  void set_isolation_level(IsolationLevel level);
+  [[nodiscard]] bool is_read_committed() const {
+    return isolation_level == IsolationLevel::read_committed;
+  }
+  // Empties write_reads. Only sequences and deadlines stay certified.
+  void finish_write_reads(bool is_discarded);
+  // Takes the place of compare_with_snapshot() at READ COMMITTED.
+  void leave_snapshot(const Snapshot& latest);
+  void keep_snapshot();
+  void validate_query_reads(const Snapshot& later) override;
 
   [[nodiscard]] bool is_in_statement() const { return frame != &root_frame; }
   // That of the innermost frame, or null.
@@ -111,6 +155,8 @@ struct Transaction::State final : RunningTransaction {
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
   bool is_finished = false;
+  bool locks_writes = true;
+  std::unique_ptr<ReadCommittedState> read_committed;
 };
 
 struct Cursor::State {

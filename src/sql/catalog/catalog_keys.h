@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "sql/types/type.h"
+#include "transaction/schema_keys.h"
 
 namespace quorate::sql {
 
@@ -31,7 +32,6 @@ struct CatalogName {
 
 // Every schema change writes the header.
 inline constexpr Oid catalog_header_oid = 0;
-inline constexpr std::string_view name_key_prefix = "\x01n";
 
 [[nodiscard]] std::string make_descriptor_key(Oid oid);
 // Written when an object takes `name`, so that a transaction can certify that none has it. Names

@@ -400,11 +400,25 @@ struct Role {
   [[nodiscard]] bool needs_cluster_version_2() const {
     return !settings.empty() || connection_limit || !default_privileges.empty();
   }
+  [[nodiscard]] bool defaults_to_read_committed() const {
+    const auto level = settings.find("default_transaction_isolation");
+    return level != settings.end() && level->second.starts_with("read ");
+  }
+  void default_to_repeatable_read() {
+    settings["default_transaction_isolation"] = "repeatable read";
+  }
   void serialize(auto& archive) {
     archive(oid, name, is_superuser, can_login, can_create_roles, inherits_privileges,
             scram_verifier, password_expiry, parent_role_oids);
     if (archive.has_trailing_fields(needs_cluster_version_2())) {
       archive(settings, connection_limit, default_privileges);
+    }
+    // Before version 4, READ COMMITTED meant REPEATABLE READ.
+    bool has_statement_snapshots = defaults_to_read_committed();
+    if (archive.has_trailing_fields(has_statement_snapshots)) {
+      serialize_tagged_fields(archive, tag_field<10>(has_statement_snapshots));
+    } else if (has_statement_snapshots) {
+      default_to_repeatable_read();
     }
   }
 };

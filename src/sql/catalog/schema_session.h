@@ -90,6 +90,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // Switches context.catalog within a statement; the previous catalog stays alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog);
 
+  [[nodiscard]] bool has_deferred_checks() const { return !deferred_checks_.empty(); }
   void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
   [[nodiscard]] bool has_post_commit_tasks() const { return !post_commit_tasks_.empty(); }

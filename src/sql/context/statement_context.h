@@ -68,6 +68,10 @@ struct StatementContext {
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
   std::string_view temporary_directory;
 
+  // Call before the client receives the result of a write. In a block, it locks the writes at READ
+  // COMMITTED, and otherwise validates a negative answer. May wait, and throw RetryRequest.
+  void confirm_statement();
+
   // Call once per row in every loop; `step_count` is the work done, in rows read sequentially. May
   // suspend the fiber or throw.
   void check_interrupts(std::uint32_t step_count = 1) {

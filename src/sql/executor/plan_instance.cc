@@ -144,7 +144,7 @@ bool PlanInstance::next() {
     if (std::exchange(state_, State::finished) != State::finished && may_set_sequence) {
       // NULL arguments or missing rows may have prevented the call, and so its own confirmation.
       context_->has_unconfirmed_answer = true;
-      confirm_answer_in_block();
+      context_->confirm_statement();
     }
     return false;
   }
@@ -156,13 +156,6 @@ bool PlanInstance::next() {
 std::uint64_t PlanInstance::get_row_count() const {
   return body_.command == CommandKind::select || body_.explain ? returned_row_count_
                                                                : modified_row_count;
-}
-
-void PlanInstance::confirm_answer_in_block() {
-  if (context_->is_in_block && std::exchange(context_->has_unconfirmed_answer, false) &&
-      !context_->is_snapshot_current) {
-    context_->transaction->validate_reads(ReadScope::statement);
-  }
 }
 
 void PlanInstance::require_current_snapshot() const {
@@ -193,7 +186,7 @@ void PlanInstance::run_to_completion() {
     }
   }
   modifications.finish_statement(*context_);
-  confirm_answer_in_block();
+  context_->confirm_statement();
 }
 
 void PlanInstance::buffer_explanation() {

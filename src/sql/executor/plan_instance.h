@@ -90,7 +90,6 @@ class PlanInstance final : public ExecutionState {
 
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
-  void confirm_answer_in_block();
   void reset_operators();
   void buffer_explanation();
 

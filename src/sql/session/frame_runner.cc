@@ -43,7 +43,8 @@ class FrameRunner final : public RetryController {
         is_portal_resumed_(portal != nullptr && portal->position > 0),
         has_earlier_view_(portal != nullptr && portal->view),
         was_snapshot_used_(transaction_.has_used_snapshot),
-        may_catalog_lag_(!transaction_.has_run_query && !transaction_.is_snapshot_linearizable()),
+        can_replace_snapshot_(!transaction_.has_run_query &&
+                              !transaction_.is_snapshot_linearizable()),
         output_position_(session.channel.get_output_position()),
         subtransaction_(session),
         variables_(session.environment.get_evaluation().variables) {}
@@ -71,6 +72,9 @@ class FrameRunner final : public RetryController {
 
  private:
   [[nodiscard]] Transaction& get_attempt() const { return *transaction_.find_attempt(); }
+  [[nodiscard]] bool is_utility() const {
+    return portal_ != nullptr && portal_->statement->kind == StatementKind::utility;
+  }
   [[nodiscard]] bool is_output_buffered(std::uint64_t position) const {
     return position >= session_.channel.get_flushed_position();
   }
@@ -120,10 +124,25 @@ class FrameRunner final : public RetryController {
       throw;
     }
     force_recovery();
+    if (get_attempt().is_read_committed()) [[unlikely]] {
+      finish_read_committed_run();
+    }
+  }
+
+  void finish_read_committed_run() {
+    if (portal_ != nullptr && portal_->view) {
+      // A writing plan has confirmed itself before its first row.
+      get_attempt().lock_statement_writes(StatementValidation::none);
+    } else {
+      session_.environment.get_context().confirm_statement();
+    }
+    if (!is_for_write_ && !get_attempt().get_statement_effects().contains(Effect::write)) {
+      get_attempt().forget_schema_reads(subtransaction_.get_savepoint());
+    }
   }
 
   const ReadView* open_view() {
-    if (portal_ == nullptr || portal_->statement->kind == StatementKind::utility) {
+    if (portal_ == nullptr || is_utility()) {
       return nullptr;
     }
     if (!portal_->view) {
@@ -137,12 +156,25 @@ class FrameRunner final : public RetryController {
   }
 
   void handle_error(const SqlError& error) {
-    if (may_catalog_lag_ && is_schema_error(error)) {
+    Transaction& attempt = get_attempt();
+    StatementContext& context = session_.environment.get_context();
+    const bool can_take_snapshot =
+        can_replace_snapshot_ ||
+        (attempt.is_read_committed() && !context.is_snapshot_current && !is_view_observable());
+    if (can_take_snapshot && !schema_error_ && is_schema_error(error)) {
       schema_error_ = std::current_exception();
-      get_attempt().request_retry(RetryReason::schema_error);
+      attempt.request_retry(RetryReason::schema_error);
     }
-    if (portal_ != nullptr && may_depend_on_snapshot(error)) {
-      force_recovery();
+    if (!may_depend_on_snapshot(error)) {
+      return;
+    }
+    force_recovery();
+    if (attempt.is_read_committed() &&
+        (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
+         (is_utility() && attempt.has_writes()))) {
+      context.has_unconfirmed_answer = true;
+      context.confirm_statement();
+    } else if (portal_ != nullptr) {
       transaction_.confirm_error(error);
     }
   }
@@ -168,12 +200,16 @@ class FrameRunner final : public RetryController {
 
   void prepare_retry(RetryReason reason) {
     ++retry_count_;
-    StatementEnvironment& environment = session_.environment;
-    environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
+    session_.environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
     if (reason == RetryReason::schema_error) {
-      replace_first_snapshot();
-      return;
+      take_current_catalog();
+    } else {
+      refresh_snapshot(reason);
     }
+  }
+
+  void refresh_snapshot(RetryReason reason) {
+    StatementEnvironment& environment = session_.environment;
     StatementContext& context = environment.get_context();
     context.is_snapshot_current |= get_attempt().refresh_for_retry(reason);
     context.certifies_skipping_search |=
@@ -181,8 +217,13 @@ class FrameRunner final : public RetryController {
     environment.attach_transaction(get_attempt());
   }
 
-  void replace_first_snapshot() {
-    may_catalog_lag_ = false;
+  void take_current_catalog() {
+    if (!can_replace_snapshot_) {
+      take_current_snapshot(is_for_write_, schema_error_, [this](SnapshotRequest) {
+        refresh_snapshot(RetryReason::schema_error);
+      });
+      return;
+    }
     get_attempt().get_locks().release_unused_locks();
     transaction_.has_used_snapshot = was_snapshot_used_;
     transaction_.has_run_query = false;
@@ -200,7 +241,8 @@ class FrameRunner final : public RetryController {
   // An earlier message has created the portal's view.
   bool has_earlier_view_;
   bool was_snapshot_used_;
-  bool may_catalog_lag_;
+  // No query has used the snapshot, which may lag.
+  bool can_replace_snapshot_;
   int retry_count_ = 0;
   // Of the last run.
   EffectSet effects_;
@@ -215,9 +257,13 @@ class FrameRunner final : public RetryController {
 void run_with_catalog(SessionState& session, SnapshotRequest request,
                       absl::FunctionRef<void()> action) {
   StatementEnvironment& environment = session.environment;
-  if (session.transaction.find_query_attempt() != nullptr) {
-    session.transaction.attach_attempt(request);
-    action();
+  if (const Transaction* attempt = session.transaction.find_query_attempt()) {
+    if (attempt->is_read_committed() && !attempt->is_in_statement()) {
+      run_with_snapshot(session, request.is_for_write, action);
+    } else {
+      session.transaction.attach_attempt(request);
+      action();
+    }
     return;
   }
   Transaction snapshot = session.transaction.take_snapshot(request);

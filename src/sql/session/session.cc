@@ -82,6 +82,7 @@ void Session::State::begin_work() {
     complete_online_change(*this);
   }
   monitor.begin_work();
+  transaction.request_refresh();
   if (!transaction.is_active()) {
     statement_count = 0;
     effects = {};
@@ -122,7 +123,8 @@ void Session::State::record_effect(Effect effect) {
   if (Transaction* attempt = transaction.find_attempt()) {
     if (effect == Effect::sequence_assignment) {
       transaction.confirm_login(/*is_for_write=*/true);
-      if (!restart_point.is_attempt_linearizable()) {
+      if (!restart_point.is_attempt_linearizable() &&
+          !(attempt->is_read_committed() && environment.get_context().is_snapshot_current)) {
         attempt->request_retry(RetryReason::irreversible_effect);
       }
     }

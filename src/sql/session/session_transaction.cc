@@ -12,10 +12,6 @@ namespace {
 // The retry of any further search certifies the rows that it rejects.
 constexpr std::size_t max_search_count = 1024;
 
-IsolationLevel get_isolation_level(const Settings& settings) {
-  return settings.is_serializable_now() ? IsolationLevel::serializable : IsolationLevel::snapshot;
-}
-
 [[noreturn]] void throw_late_read_consistency() {
   throw SqlError(SqlState::active_sql_transaction,
                  "quorate.read_consistency must be set before the transaction's first query");
@@ -56,7 +52,7 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
   const Settings& settings = environment_.get_settings();
   request.is_linearizable = request.is_linearizable || rerun_barrier_;
   Transaction snapshot = environment_.get_engine().transaction_manager.begin(
-      {.isolation_level = get_isolation_level(settings),
+      {.isolation_level = settings.get_isolation_level(),
        .is_linearizable = request.is_linearizable,
        .barrier_sequence_number = rerun_barrier_.value_or(SequenceNumber()),
        .allows_stale_reads = settings.allows_stale_reads && !request.is_linearizable,
@@ -122,7 +118,7 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   }
   bool needs_attempt = !attempt_;
   if (attempt_ && !has_run_query) {
-    attempt_->set_isolation_level(get_isolation_level(environment_.get_settings()));
+    attempt_->set_isolation_level(environment_.get_settings().get_isolation_level());
     needs_attempt = has_used_snapshot && !request.has_view && !refresh_for_first_query(request);
   }
   if (needs_attempt) {
@@ -132,16 +128,23 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
   context.is_in_block = is_in_block();
   context.is_read_only = is_read_only();
   context.is_retried_search = context.certifies_skipping_search = false;
-  context.is_snapshot_current =
-      (is_snapshot_linearizable_ && !is_in_block()) ||
-      (request.searches_rows && !environment_.get_settings().is_serializable_now() &&
-       attempt_->refresh_after_lost_search());
+  const Settings& settings = environment_.get_settings();
+  context.is_snapshot_current = is_snapshot_linearizable_ && !is_in_block();
+  if (settings.get_isolation_level() != IsolationLevel::serializable) {
+    const bool locks_writes = is_in_block() && !settings.replays_transactions;
+    attempt_->enable_write_locks(locks_writes);
+    if (request.searches_rows && !context.is_snapshot_current &&
+        !(locks_writes && attempt_->is_read_committed())) {
+      context.is_snapshot_current = attempt_->refresh_after_lost_search();
+    }
+  }
   attach_attempt(request);
 }
 
 bool SessionTransaction::refresh_for_first_query(SnapshotRequest request) {
   // Waits for a barrier if necessary, and throws if the node's state refuses a new snapshot.
   std::ignore = take_snapshot(request);
+  is_refresh_due_ = false;
   try {
     if (attempt_->refresh_snapshot()) {
       is_snapshot_linearizable_ = request.is_linearizable;
@@ -172,6 +175,7 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
   }
   attempt_.emplace(std::move(attempt));
   is_snapshot_linearizable_ = request.is_linearizable;
+  is_refresh_due_ = false;
   searches_ = {};
   has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
 }
@@ -179,6 +183,12 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
 void SessionTransaction::attach_attempt(SnapshotRequest request) {
   has_write_statement_ |= request.is_for_write;
   is_error_confirmed_ = false;
+  if (std::exchange(is_refresh_due_, false) && !request.has_view && attempt_->is_read_committed()) {
+    // A write is validated after a barrier of its own.
+    request.is_linearizable &= !request.is_for_write;
+    std::ignore = take_snapshot(request);
+    std::ignore = attempt_->refresh_snapshot();
+  }
   if (!request.has_view) {
     attempt_->refresh_after_grants(request.is_for_write);
     if (environment_.get_settings().forced_retry == ForcedRetry::refresh) [[unlikely]] {
@@ -223,12 +233,6 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
   }
   if (attempt_->requires_certification() || attempt_->has_writes()) {
     confirm_login(/*is_for_write=*/true);
-  }
-  try {
-    environment_.get_schema().run_deferred_checks();
-  } catch (const SqlError& error) {
-    confirm_error(error);
-    throw;
   }
   CommitResult result = attempt_->commit(options);
   if (has_write_statement_) {

@@ -53,6 +53,8 @@ class SessionTransaction {
   // Ends the transaction. With `is_committed`, commit_attempt() has succeeded or had no work.
   void finish_transaction(bool is_committed);
 
+  // At READ COMMITTED, the next use of the attempt takes a new snapshot.
+  void request_refresh() { is_refresh_due_ = true; }
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
   // Refreshes the existing attempt's snapshot if that is due, and loads its catalog.
@@ -70,8 +72,8 @@ class SessionTransaction {
   // an implicit transaction ahead of its commit.
   void confirm_error(const SqlError& error);
   void confirm_answers();
-  // Certifies and commits the writes. The attempt is gone afterwards, also after an exception.
-  // Returns CommitResult::replay_result.
+  // Certifies and commits the writes, after the deferred checks. The attempt is gone afterwards,
+  // also after an exception. Returns CommitResult::replay_result.
   std::optional<std::string> commit_attempt(const CommitOptions& options);
   // Drops the snapshot and the writes.
   void discard_attempt();
@@ -139,6 +141,7 @@ class SessionTransaction {
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
   bool is_snapshot_linearizable_ = false;
+  bool is_refresh_due_ = false;
   // A write statement has been planned or run on attempt_.
   bool has_write_statement_ = false;
   // No statement has used attempt_ since the last confirm_error().

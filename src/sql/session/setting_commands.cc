@@ -261,7 +261,7 @@ void apply_transaction_modes(SessionState& session, NodeList modes, std::string_
     const std::string value = format_constant(*mode->def_elem->arg);
     // Many clients name the default level in every BEGIN.
     if (!prefix.empty() || name != "transaction_isolation" || value != "serializable" ||
-        !session.environment.get_settings().is_serializable_now()) {
+        session.environment.get_settings().get_isolation_level() != IsolationLevel::serializable) {
       set_setting(session, std::string(prefix).append(name), value, false);
     }
   }

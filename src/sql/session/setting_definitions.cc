@@ -26,7 +26,9 @@ void apply_boolean(Settings& settings, std::string_view value) {
 
 template <auto field>
 void apply_isolation_level(Settings& settings, std::string_view value) {
-  settings.*field = value == "serializable";
+  settings.*field = value == "serializable"      ? IsolationLevel::serializable
+                    : value == "repeatable read" ? IsolationLevel::snapshot
+                                                 : IsolationLevel::read_committed;
 }
 
 template <Duration Settings::* field>
@@ -166,14 +168,14 @@ std::vector<SettingDefinition> list_effective_settings() {
                    "The lowest severity that is sent to the client.", apply_message_level}),
       set_choices(isolation_levels, {"default_transaction_isolation", "serializable", enumeration,
                                      user, "The isolation level of new transactions.",
-                                     apply_isolation_level<&Settings::is_serializable_by_default>}),
+                                     apply_isolation_level<&Settings::default_isolation_level>}),
       mark_reported({"default_transaction_read_only", "off", boolean, user,
                      "Whether new transactions are read-only.",
                      apply_boolean<&Settings::is_read_only_by_default>}),
       {"default_transaction_deferrable", "off", boolean, user, no_effect},
       set_choices(isolation_levels, {"transaction_isolation", "serializable", enumeration,
                                      transaction, "The current transaction's isolation level.",
-                                     apply_isolation_level<&Settings::is_serializable>}),
+                                     apply_isolation_level<&Settings::isolation_level>}),
       {"transaction_read_only", "off", boolean, transaction,
        "Whether the current transaction is read-only.", apply_boolean<&Settings::is_read_only>},
       {"transaction_deferrable", "off", boolean, transaction, no_effect},

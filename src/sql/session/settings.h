@@ -12,6 +12,7 @@
 #include "sql/types/evaluation_context.h"
 #include "sql/types/text.h"
 #include "sql/types/type.h"
+#include "transaction/options.h"
 
 namespace quorate::sql {
 
@@ -40,10 +41,10 @@ struct Settings {
   Duration idle_session_timeout{};
   // Negative disables the slow-query log.
   Duration slow_query_threshold{-1};
-  bool is_serializable_by_default = true;
+  IsolationLevel default_isolation_level = IsolationLevel::serializable;
   bool is_read_only_by_default = false;
   // Set only until the transaction ends.
-  std::optional<bool> is_serializable;
+  std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;
   bool is_linearizable = false;
   bool retries_implicit_transactions = true;
@@ -58,8 +59,8 @@ struct Settings {
   bool sends_notices = true;
   bool sends_warnings = true;
 
-  [[nodiscard]] bool is_serializable_now() const {
-    return is_serializable.value_or(is_serializable_by_default);
+  [[nodiscard]] IsolationLevel get_isolation_level() const {
+    return isolation_level.value_or(default_isolation_level);
   }
   [[nodiscard]] Oid get_current_role_oid() const {
     return role_oid != 0 ? role_oid : session_role_oid;

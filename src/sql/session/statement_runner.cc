@@ -145,6 +145,10 @@ void run_utility(SessionState& session, Portal& portal) {
   environment.get_context().has_savepoints = session.savepoints.find_innermost() != nullptr;
   run_in_portal(session, portal, [&] {
     session.transaction.mark_snapshot_used(is_query);
+    // A schema change takes no lock that would keep its tables as they are.
+    if (session.effects.contains(Effect::schema_change)) {
+      environment.get_context().transaction->keep_snapshot();
+    }
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
     }
@@ -170,7 +174,7 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
     }
     if (const CommandKind command = portal.statement->plan->command;
         (command == CommandKind::update || command == CommandKind::remove) &&
-        !session.environment.get_settings().is_serializable_now()) {
+        session.environment.get_settings().get_isolation_level() != IsolationLevel::serializable) {
       session.transaction.record_search(portal.compute_fingerprint());
     }
     session.replay_log.record_query(portal, max_row_count, [&] {

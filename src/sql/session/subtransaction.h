@@ -29,6 +29,7 @@ class Subtransaction {
   // Transaction::discard_statement().
   void discard_work(Session::State& session) const;
 
+  [[nodiscard]] const Savepoint& get_savepoint() const { return savepoint_; }
   [[nodiscard]] const TransactionSettings::Checkpoint& get_settings() const { return settings_; }
 
  private:

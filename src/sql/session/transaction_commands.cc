@@ -1,6 +1,7 @@
 #include "sql/session/transaction_commands.h"
 
 #include "sql/parser/nodes.h"
+#include "sql/session/frame_runner.h"
 #include "sql/session/setting_commands.h"
 #include "sql/session/statement_types.h"
 
@@ -18,6 +19,18 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.replay_log.clear_entries();
   session.online_change = nullptr;
   finalize_unnamed_types(session, is_committed);
+}
+
+void check_deferred_constraints(SessionState& session) try {
+  const auto run_checks = [&session] { session.environment.get_schema().run_deferred_checks(); };
+  if (session.transaction.find_attempt()->is_read_committed()) {
+    run_with_snapshot(session, /*is_for_write=*/true, run_checks);
+  } else {
+    run_checks();
+  }
+} catch (const SqlError& error) {
+  session.transaction.confirm_error(error);
+  throw;
 }
 
 // Applies quorate.force_retry, so it may throw RetryRequest.
@@ -82,6 +95,9 @@ void commit_transaction(SessionState& session) {
     if (Transaction* attempt = session.transaction.find_attempt();
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
       attempt->waive_certification();
+    }
+    if (session.environment.get_schema().has_deferred_checks()) {
+      check_deferred_constraints(session);
     }
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {

@@ -70,6 +70,11 @@ bool TransactionLocks::reacquire_lost_locks() {
   if (write_dependencies_) {
     write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
   }
+  // Another holder of a row lock may have left the row unchanged, and written what it protects.
+  if (std::ranges::any_of(
+          lost_locks, [](const HeldLock* lock) { return lock->granted_versions.has_value(); })) {
+    transaction_.validate_query_reads(*latest);
+  }
   // Last, so that an interrupted validation leaves the locks lost.
   for (std::size_t index = 0; index < handles.size(); ++index) {
     lost_locks[index]->handle = std::move(handles[index]);

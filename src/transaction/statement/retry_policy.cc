@@ -48,7 +48,8 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
       return can_repeat ? Recovery::retry_statement : retry_transaction_or(Recovery::none);
     case RetryReason::irreversible_effect:
       // A retry costs the same barrier as a validation, and cannot fail on rows that keep changing.
-      return retry_transaction_or(Recovery::validate_reads);
+      return retry_transaction_or(can_repeat && state.is_read_committed ? Recovery::retry_statement
+                                                                        : Recovery::validate_reads);
     case RetryReason::schema_error:
     case RetryReason::implicit_lock:
       return can_repeat_later ? Recovery::retry_statement : Recovery::none;

@@ -52,6 +52,8 @@ struct RetryState {
   bool is_statement_output_buffered = false;
   // No other statement's view pins the snapshot.
   bool can_refresh_snapshot = false;
+  // A statement's retry need not validate the earlier statements.
+  bool is_read_committed = false;
   // The transaction is implicit, its messages and output are still buffered, and
   // quorate.retry_implicit_transactions is on.
   bool has_restart_point = false;

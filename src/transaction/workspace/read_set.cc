@@ -7,6 +7,7 @@
 
 #include "storage/key_hash.h"
 #include "transaction/limits.h"
+#include "transaction/schema_keys.h"
 
 namespace quorate {
 namespace {
@@ -177,7 +178,7 @@ void ReadSet::discard_after(ReadSetPosition position) {
   for (Decoder decoder{std::string_view(removed)}; !decoder.is_at_end();) {
     // A session remembers what it has read of a sequence, and does not read it again.
     if (const CertifiedRead read = decode_read(decoder);
-        !is_row_key(read.key) && !read.key.starts_with(catalog_key_prefix)) {
+        !is_row_key(read.key) && !is_schema_key(read.key)) {
       add(read);
     }
   }

@@ -39,6 +39,12 @@ class ReadSet {
   // Forgets the rows and schema objects that were first read after `position`, unless reads have
   // been merged or removed since.
   void discard_after(ReadSetPosition position);
+  [[nodiscard]] bool is_empty() const { return reads_.empty(); }
+  void add_expiries(const ReadSet& other) {
+    add_expiry(other.earliest_expiry_);
+    add_write_expiry(other.write_expiry_);
+    has_undone_write_ |= other.has_undone_write_;
+  }
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   // As add_expiry(), for the deadline of a row in the write buffer.
   void add_write_expiry(WallTime expiry) { write_expiry_ = std::min(write_expiry_, expiry); }
@@ -70,6 +76,9 @@ class ReadSet {
         visit(CertifiedRead{.key = entry->key});
       }
     }
+  }
+  void append_recorded_reads(std::string& read_set) const {
+    visit_recorded_reads([&read_set](const CertifiedRead& read) { append_read(read_set, read); });
   }
   // Appends the reads that a CommandTrace leaves out.
   void append_untraced_reads(std::string& read_set) const;

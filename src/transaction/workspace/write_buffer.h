@@ -40,7 +40,9 @@ class WriteBuffer {
   [[nodiscard]] const BufferedWrite* get_last_write() const { return last_write_; }
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
-  // Both include a key whose writes were all rolled back.
+  // See WriteIndex.
+  void hide_undone_keys(bool are_hidden) { index_.hide_undone_keys(are_hidden); }
+  // Both include a key whose writes were all rolled back, unless such keys are hidden.
   [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;
   [[nodiscard]] bool contains_key(std::string_view key) const {
     return index_.find_entry(key).has_value();

@@ -51,7 +51,7 @@ void WriteIndex::Reader::advance_in_tree() {
   }
 }
 
-std::optional<WriteIndexEntry> WriteIndex::Reader::read_next() {
+std::optional<WriteIndexEntry> WriteIndex::Reader::read_any_entry() {
   std::optional<WriteIndexEntry> next;
   if (!node_key_.empty()) {
     if (tree_size_ != index_->tree_->size()) {
@@ -150,9 +150,13 @@ std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) co
 
 std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
   const auto node = seek_key(key);
-  return node != tree_->end() && node->first.bytes == key
-             ? skip_undone_writes({node->first.bytes, node->second})
-             : find_in_runs(key);
+  std::optional<WriteIndexEntry> entry = node != tree_->end() && node->first.bytes == key
+                                             ? skip_undone_writes({node->first.bytes, node->second})
+                                             : find_in_runs(key);
+  if (is_hidden(entry)) {
+    entry.reset();
+  }
+  return entry;
 }
 
 bool WriteIndex::contains_key_in(KeyRange range) const {
@@ -183,7 +187,7 @@ void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_
     newer_entry_count += entry_count;
   }
   Reader reader(*this, {}, ScanDirection::forward, first_merged_index);
-  auto run = std::make_unique<const SortedRun>([&] { return reader.read_next(); }, directory);
+  auto run = std::make_unique<const SortedRun>([&] { return reader.read_any_entry(); }, directory);
   runs_.resize(first_merged_index + 1);
   runs_.back() = std::move(run);
   create_tree();

@@ -46,7 +46,13 @@ class WriteIndex {
   class Reader {
    public:
     // Nullopt at the end.
-    [[nodiscard]] std::optional<WriteIndexEntry> read_next();
+    [[nodiscard]] std::optional<WriteIndexEntry> read_next() {
+      std::optional<WriteIndexEntry> entry = read_any_entry();
+      while (index_->is_hidden(entry)) {
+        entry = read_any_entry();
+      }
+      return entry;
+    }
 
    private:
     friend class WriteIndex;
@@ -61,6 +67,7 @@ class WriteIndex {
 
     Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
            std::size_t first_run_index);
+    [[nodiscard]] std::optional<WriteIndexEntry> read_any_entry();
     void move_to_node(Tree::const_iterator node);
     void advance_in_tree();
 
@@ -91,6 +98,8 @@ class WriteIndex {
   }
   // Precondition: all later writes have been undone.
   void undo_write(const BufferedWrite& write);
+  // Whether find_entry() and readers omit the keys whose writes were all undone.
+  void hide_undone_keys(bool are_hidden) { hides_undone_keys_ = are_hidden; }
 
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key) const;
   // Forward from the first key that is not less than `bound`, or in reverse from the last that is.
@@ -116,6 +125,9 @@ class WriteIndex {
     std::uint32_t end;
   };
 
+  [[nodiscard]] bool is_hidden(const std::optional<WriteIndexEntry>& entry) const {
+    return hides_undone_keys_ && entry && entry->latest_write == nullptr;
+  }
   void create_tree();
   // The first node whose key is not less than `key`. Takes constant time after the same key or its
   // predecessor.
@@ -134,6 +146,7 @@ class WriteIndex {
   // Runs cannot be changed, so their writes are undone by listing them here, in ascending order.
   std::vector<PositionRange> undone_ranges_;
   std::uint32_t spilled_write_count_ = 0;
+  bool hides_undone_keys_ = false;
   std::uint64_t spill_count_ = 0;
 };
 

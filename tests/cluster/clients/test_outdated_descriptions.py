@@ -26,6 +26,7 @@ COUNT_QUERY = "SELECT count(*) FROM parcels WHERE weight > $1"
 DESCRIPTION_QUERY = 'SELECT "id", "weight" FROM "parcels" LIMIT 1'
 WIDEN_WEIGHT = "ALTER TABLE parcels ALTER weight TYPE float8; INSERT INTO parcels VALUES (1, 1.2)"
 
+at_weaker_levels = pytest.mark.parametrize("level", ["repeatable_read", "read_committed"])
 only_quorate = pytest.mark.parametrize("run_clients", ["quorate"], indirect=True)
 on_both_servers = pytest.mark.parametrize("run_clients", ["quorate", "postgres"], indirect=True)
 
@@ -60,17 +61,18 @@ async def copy_weight(loader):
     )
 
 
+@at_weaker_levels
 @on_both_servers
 @pytest.mark.parametrize("is_during_block", [True, pytest.param(False, id="control")])
 @pytest.mark.parametrize("swap", SWAPS)
-def test_retried_binary_copy_stores_its_values(run_clients, swap, is_during_block):
+def test_retried_binary_copy_stores_its_values(run_clients, level, swap, is_during_block):
     async def run_case(migrator, loader):
         await migrator.execute(WEIGHT_SCHEMA)
         if not is_during_block:
             await migrator.execute(SWAPS[swap])
         for attempt_index in range(3):
             with contextlib.suppress(asyncpg.SerializationError):
-                async with loader.transaction(isolation="read_committed"):
+                async with loader.transaction(isolation=level):
                     await loader.execute("INSERT INTO imports DEFAULT VALUES")
                     if is_during_block and attempt_index == 0:
                         await migrator.execute(SWAPS[swap])
@@ -87,7 +89,7 @@ def test_binary_copy_from_description_of_read_only_block_is_refused(run_clients,
     async def run_case(migrator, loader):
         await migrator.execute(WEIGHT_SCHEMA)
         with pytest.raises(asyncpg.SerializationError):
-            async with loader.transaction(isolation="read_committed"):
+            async with loader.transaction(isolation="repeatable_read"):
                 await loader.execute("TABLE imports")
                 await migrator.execute(SWAPS[swap])
                 await copy_weight(loader)
@@ -98,13 +100,16 @@ def test_binary_copy_from_description_of_read_only_block_is_refused(run_clients,
     assert run_clients(run_case) == 0
 
 
-@pytest.mark.known_bug("asyncpg keeps the description from the old snapshot", cases=["quorate"])
+@pytest.mark.known_bug(
+    "asyncpg keeps the description from the old snapshot", cases=["quorate-repeatable_read"]
+)
+@at_weaker_levels
 @on_both_servers
-def test_binary_copy_succeeds_when_retried_after_refusal(run_clients):
+def test_binary_copy_succeeds_when_retried_after_refusal(run_clients, level):
     async def run_case(migrator, loader):
         await migrator.execute(WEIGHT_SCHEMA)
         with contextlib.suppress(asyncpg.SerializationError):
-            async with loader.transaction(isolation="read_committed"):
+            async with loader.transaction(isolation=level):
                 await loader.execute("TABLE imports")
                 await migrator.execute(SWAPS["table_swap"])
                 await copy_weight(loader)
@@ -118,12 +123,13 @@ def test_binary_copy_succeeds_when_retried_after_refusal(run_clients):
     assert run_clients(run_case) == 1500
 
 
+@at_weaker_levels
 @on_both_servers
 @pytest.mark.parametrize("swap", SWAPS)
-def test_binary_copy_from_executed_description_stores_no_wrong_value(run_clients, swap):
+def test_binary_copy_from_executed_description_stores_no_wrong_value(run_clients, level, swap):
     async def run_case(migrator, loader):
         await migrator.execute(WEIGHT_SCHEMA)
-        async with loader.transaction(isolation="read_committed"):
+        async with loader.transaction(isolation=level):
             await loader.execute("TABLE imports")
             await migrator.execute(SWAPS[swap])
             await loader.fetch(DESCRIPTION_QUERY)
@@ -138,11 +144,12 @@ def test_binary_copy_from_executed_description_stores_no_wrong_value(run_clients
     assert run_clients(run_case) == [1500]
 
 
+@at_weaker_levels
 @on_both_servers
-def test_query_executed_before_change_does_not_prevent_binary_copy(run_clients):
+def test_query_executed_before_change_does_not_prevent_binary_copy(run_clients, level):
     async def run_case(migrator, loader):
         await migrator.execute(WEIGHT_SCHEMA)
-        async with loader.transaction(isolation="read_committed"):
+        async with loader.transaction(isolation=level):
             await loader.execute("TABLE imports")
             await migrator.execute("CREATE TABLE unrelated ()")
             await loader.fetch("TABLE parcels")
@@ -211,14 +218,17 @@ def test_valid_binary_copy_succeeds_after_change(run_clients, change, record):
     assert run_clients(run_case) == record
 
 
+@at_weaker_levels
 @on_both_servers
 @pytest.mark.parametrize("first_statement", ["TABLE imports", "INSERT INTO imports DEFAULT VALUES"])
-def test_query_prepared_after_type_change_has_new_parameter_type(run_clients, first_statement):
+def test_query_prepared_after_type_change_has_new_parameter_type(
+    run_clients, level, first_statement
+):
     async def run_case(migrator, reader):
         await migrator.execute(WEIGHT_SCHEMA)
         allowed_errors = [asyncpg.SerializationError] if "INSERT" in first_statement else []
         with contextlib.suppress(*allowed_errors):
-            async with reader.transaction(isolation="read_committed"):
+            async with reader.transaction(isolation=level):
                 await reader.execute(first_statement)
                 await migrator.execute(WIDEN_WEIGHT)
                 assert await reader.fetchval(COUNT_QUERY, 1.5) == 0
@@ -229,11 +239,12 @@ def test_query_prepared_after_type_change_has_new_parameter_type(run_clients, fi
     assert run_clients(run_case) == 0
 
 
+@at_weaker_levels
 @on_both_servers
-def test_query_prepared_before_type_change_keeps_parameter_type(run_clients):
+def test_query_prepared_before_type_change_keeps_parameter_type(run_clients, level):
     async def run_case(migrator, reader):
         await migrator.execute(WEIGHT_SCHEMA)
-        async with reader.transaction(isolation="read_committed"):
+        async with reader.transaction(isolation=level):
             await reader.execute("TABLE imports")
             await migrator.execute("CREATE TABLE unrelated ()")
             statement = await reader.prepare(COUNT_QUERY)
@@ -248,7 +259,7 @@ def test_query_prepared_before_type_change_keeps_parameter_type(run_clients):
 def test_parameter_type_that_old_snapshot_rejects_is_not_kept(run_clients, new_type):
     async def run_case(migrator, reader):
         await migrator.execute(WEIGHT_SCHEMA + "; INSERT INTO parcels VALUES (1, 2)")
-        async with reader.transaction(isolation="read_committed"):
+        async with reader.transaction(isolation="repeatable_read"):
             await reader.execute("TABLE imports")
             await migrator.execute(
                 "CREATE TYPE grade AS ENUM ('a', 'b');"

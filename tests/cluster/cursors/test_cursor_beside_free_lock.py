@@ -31,7 +31,7 @@ def run_attempts(start_cluster, modes, query):
     return sqlstates
 
 
-@pytest.mark.parametrize("level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"])
 @pytest.mark.parametrize("name", QUERIES)
 def test_read_only_block_commits_after_several_fetches(start_cluster, name, level):
     modes = f"ISOLATION LEVEL {level} READ ONLY"

@@ -62,7 +62,7 @@ def test_cursor_under_lock_sees_previous_holder(start_cluster, lock_count):
     client = cluster.execute_setup(
         "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs SELECT generate_series(1, 100)",
         "CREATE TABLE bookings (id int PRIMARY KEY, seat int)",
-        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE outer_cursor CURSOR FOR TABLE jobs",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE outer_cursor CURSOR FOR TABLE jobs",
         *(f"FETCH outer_cursor; SELECT pg_advisory_xact_lock({n})" for n in range(lock_count)),
         "SELECT 1",
     )

@@ -97,7 +97,7 @@ def test_retry_commits_beside_large_or_changing_cursor(start_cluster, case):
     def try_block():
         with cluster.open_connection() as connection:
             for statement in [
-                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ",
                 "DECLARE c CURSOR FOR TABLE jobs",
                 "FETCH c",
                 INCREMENT,

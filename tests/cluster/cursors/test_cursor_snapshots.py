@@ -13,7 +13,7 @@ def test_free_lock_keeps_rows_of_cursor(start_cluster, fetched_count):
     cluster = start_cluster(node_count=1)
     reader = cluster.execute_setup(
         JOBS_TABLE,
-        "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE jobs",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR TABLE jobs",
     )
     rows = [reader.execute("FETCH c").fetchone() for _ in range(fetched_count)]
     cluster.execute_setup("INSERT INTO jobs VALUES (3)")
@@ -28,7 +28,7 @@ def test_free_lock_keeps_rows_of_bound_portal(start_cluster):
     cluster = start_cluster(node_count=1)
     writer = cluster.execute_setup(JOBS_TABLE)
     with WireClient.open_authenticated(format_connection_string(cluster, 0)) as client:
-        client.exchange(make_query("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT 1"))
+        client.exchange(make_query("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
         client.exchange(make_parse("TABLE jobs") + make_bind(portal="p") + SYNC)
         writer.execute("INSERT INTO jobs VALUES (3)")
         client.exchange(make_query("LOCK jobs"))
@@ -36,7 +36,7 @@ def test_free_lock_keeps_rows_of_bound_portal(start_cluster):
         assert "COMMIT" in client.exchange(make_query("COMMIT"))[0]
 
 
-@pytest.mark.parametrize("level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"])
 @pytest.mark.parametrize(
     "read",
     ["TABLE bookings", "FETCH c; TABLE bookings", "DECLARE d CURSOR FOR TABLE bookings; FETCH d"],
@@ -64,7 +64,7 @@ def test_free_lock_keeps_rows_of_cursor_between_scans(start_cluster):
     cluster = start_cluster(node_count=1)
     reader = cluster.execute_setup(
         JOBS_TABLE,
-        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
         "DECLARE c CURSOR FOR SELECT 0 UNION ALL TABLE jobs; FETCH c",
     )
     cluster.execute_setup("INSERT INTO jobs VALUES (3)")

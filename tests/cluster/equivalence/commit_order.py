@@ -9,7 +9,7 @@ import time
 from dataclasses import dataclass, field
 
 from cluster import DEFAULT_TIMEOUT
-from comparisons import ISOLATION_LEVELS, choose_settings, open_session
+from comparisons import SNAPSHOT_LEVELS, choose_settings, open_session
 from random_statements import CERTIFIED_TOPICS, WORKER_STEPS, StatementGenerator
 from recorded_session import Result, describe_difference, is_aborted
 
@@ -95,7 +95,7 @@ def run_serially(reference, order):
 
 def compare_commit_order(subject, reference, nodes, workload, seed):
     generator = StatementGenerator(seed)
-    level = ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)]
+    level = SNAPSHOT_LEVELS[seed % len(SNAPSHOT_LEVELS)]
     block_lists = [
         [generate_block(generator, workload) for _ in range(BLOCK_COUNT)] for _ in range(2)
     ]

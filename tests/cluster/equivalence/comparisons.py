@@ -21,7 +21,8 @@ from random_statements import (
 )
 from recorded_session import Session, describe_difference, is_aborted
 
-ISOLATION_LEVELS = ("serializable", "repeatable read", "read committed")
+SNAPSHOT_LEVELS = ("serializable", "repeatable read")
+ISOLATION_LEVELS = (*SNAPSHOT_LEVELS, "read committed")
 STEP_COUNT = 12
 INCREMENT = "UPDATE public.counter SET amount = amount + 1 WHERE id = 1"
 # These use session state that a rollback does not restore.
@@ -160,6 +161,8 @@ def compare_interleaving(subject, reference, nodes, seed):
     # The weaker levels permit anomalies of plain reads, and phantoms.
     if topic == "ranges":
         level = "serializable"
+    elif level not in SNAPSHOT_LEVELS:
+        level = "repeatable read"
     templates = TOPICS[topic] + [INCREMENT] * 3 + READS * (level == "serializable")
     transactions = [
         [

@@ -56,9 +56,7 @@ def test_table_lock_excludes_writers_after_truncate(start_cluster, statements):
     assert insert.sqlstate == "55P03"
 
 
-@pytest.mark.parametrize(
-    "level", ["READ COMMITTED", "SERIALIZABLE"], ids=["read_committed", "control"]
-)
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"])
 def test_for_update_on_parent_excludes_new_child(start_cluster, level):
     """PostgreSQL's foreign key check takes FOR KEY SHARE on the parent, so the INSERT waits."""
     cluster = start_cluster(node_count=1)

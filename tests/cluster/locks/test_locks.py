@@ -90,7 +90,7 @@ def connections(shared_cluster: Cluster) -> Iterator[list[Connection]]:
     )
 
 
-@pytest.mark.parametrize("level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED"])
 def test_waiter_reads_the_holders_commit(connections: list[Connection], level: str) -> None:
     holder, waiter, observer = connections
     begin_with_lock(holder, f"{LOCK_FIRST}; {INCREMENT}; INSERT INTO loads DEFAULT VALUES")
@@ -108,7 +108,7 @@ def test_waiter_reads_the_holders_commit(connections: list[Connection], level: s
 def test_waiter_whose_earlier_read_has_changed_conflicts(connections: list[Connection]) -> None:
     holder, waiter, observer = connections
     begin_with_lock(holder, f"{LOCK_SECOND}; {INCREMENT}")
-    waiter.execute("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT n FROM items WHERE id = 1")
+    waiter.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM items WHERE id = 1")
     result = start_waiting(observer, waiter, f"{LOCK_SECOND}; {INCREMENT}; COMMIT")
     holder.execute("COMMIT")
     with pytest.raises(errors.SerializationFailure):
@@ -249,9 +249,10 @@ def test_advisory_waiter_sees_the_holders_migration(connections: list[Connection
 
 
 @pytest.mark.parametrize("lock", [LOCK_FIRST, "LOCK items", "SELECT pg_advisory_xact_lock(7)"])
-def test_lock_protects_a_capacity_check(shared_cluster: Cluster, lock: str) -> None:
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "READ COMMITTED"])
+def test_lock_protects_a_capacity_check(shared_cluster: Cluster, lock: str, level: str) -> None:
     def load_parcel(connection: Connection) -> None:
-        connection.execute(f"SET TRANSACTION ISOLATION LEVEL READ COMMITTED; {lock}")
+        connection.execute(f"SET TRANSACTION ISOLATION LEVEL {level}; {lock}")
         if fetch_value(connection, "SELECT count(*) FROM loads") < 5:
             connection.execute("SELECT pg_sleep(0.02); INSERT INTO loads DEFAULT VALUES")
 

@@ -12,8 +12,9 @@ FIRST_REPLAYED_KEY = 2
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 100
 LEASE_SECONDS = 6
-ISOLATION_LEVELS = ("SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED")
-# Each protects ticket queues of its own, whose writers only count under READ COMMITTED.
+# Those that keep one snapshot.
+ISOLATION_LEVELS = ("SERIALIZABLE", "REPEATABLE READ")
+# Each protects ticket queues of its own, whose writers count at a weaker level.
 TICKET_LOCKS = (
     "SELECT FROM counters WHERE key = 0 FOR UPDATE",
     "SELECT pg_advisory_xact_lock(1)",
@@ -172,7 +173,8 @@ def append_ticket(client: Client, generator: Random) -> None:
         if kind == "implicit":
             client.execute_sql(f"{insert} ({count_query}))", [*prefix, queue])
             return
-        client.begin_block("READ COMMITTED" if kind == "lock" else "SERIALIZABLE")
+        weak_level = generator.choice(["REPEATABLE READ", "READ COMMITTED"])
+        client.begin_block(weak_level if kind == "lock" else "SERIALIZABLE")
         if kind == "lock":
             client.execute_sql(TICKET_LOCKS[lock_index])
         ordinal = client.execute_sql(count_query, [queue])[0][0]

@@ -80,7 +80,7 @@ def test_one_of_two_transactions_replaces_entry_of_deleted_row(start_cluster):
     cluster = start_cluster_with_stale_entries(start_cluster)
     first_connection = cluster.execute_setup(
         "DELETE FROM parcels",
-        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
         "INSERT INTO parcels VALUES (11, 10)",
     )
     second_connection = cluster.execute_setup("INSERT INTO parcels VALUES (1, 10)")

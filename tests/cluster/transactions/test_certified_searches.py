@@ -12,7 +12,7 @@ BACKFILL_MIGRATION = (
     "ALTER TABLE parcels DROP weight_kg"
 )
 ISOLATION_LEVELS = [
-    pytest.param("READ COMMITTED", id="read_committed"),
+    pytest.param("REPEATABLE READ", id="repeatable_read"),
     pytest.param("SERIALIZABLE", id="control_serializable"),
 ]
 
@@ -112,7 +112,7 @@ def test_first_attempt_of_update_certifies_the_rows_it_rejects(start_cluster, re
 @pytest.mark.parametrize(
     "trailers", [pytest.param([1, 2], id="after_conflict"), pytest.param([2], id="control")]
 )
-def test_for_update_certifies_empty_range_at_read_committed(start_cluster, trailers):
+def test_for_update_certifies_empty_range_at_repeatable_read(start_cluster, trailers):
     """Two sessions each find no load of a trailer under FOR UPDATE, and insert one."""
     cluster = start_cluster(node_count=1)
     first = cluster.execute_setup(
@@ -123,7 +123,7 @@ def test_for_update_certifies_empty_range_at_read_committed(start_cluster, trail
         for connection in (first, second):
             execute_all(
                 connection,
-                "BEGIN ISOLATION LEVEL READ COMMITTED",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ",
                 f"SELECT FROM loads WHERE trailer = {trailer} FOR UPDATE",
                 f"INSERT INTO loads (trailer) VALUES ({trailer})",
             )
@@ -143,7 +143,7 @@ def test_for_update_cursor_certifies_empty_range(start_cluster, template):
     cluster.execute_setup("CREATE TABLE loads (id int PRIMARY KEY, trailer int)")
     clients = [cluster.open_connection(), cluster.open_connection()]
     for client in clients:
-        client.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+        client.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         client.execute(template.format("SELECT * FROM loads WHERE trailer = 1 FOR UPDATE"))
     sqlstates = [
         try_execute(client, f"INSERT INTO loads VALUES ({index}, 1); COMMIT").sqlstate

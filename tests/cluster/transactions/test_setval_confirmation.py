@@ -38,7 +38,7 @@ def test_setval_on_lagging_node_uses_new_maximum(start_cluster, delay_s):
 @pytest.mark.parametrize(
     "level",
     [
-        pytest.param("READ COMMITTED", id="read_committed"),
+        pytest.param("REPEATABLE READ", id="repeatable_read"),
         pytest.param("SERIALIZABLE", id="control"),
     ],
 )

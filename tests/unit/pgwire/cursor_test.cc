@@ -58,9 +58,9 @@ TEST_F(CursorTest, RestartOfFirstFetchKeepsEarlierLocks) {
   EXPECT_EQ(other.run_query("SELECT FROM jobs WHERE id = 2 FOR UPDATE NOWAIT"), "T E(55P03) Z(I)");
 }
 
-TEST_F(CursorTest, LockingCursorCertifiesAnEmptyRangeAtReadCommitted) {
+TEST_F(CursorTest, LockingCursorCertifiesAnEmptyRangeAtRepeatableRead) {
   client.run_query(
-      "BEGIN ISOLATION LEVEL READ COMMITTED;"
+      "BEGIN ISOLATION LEVEL REPEATABLE READ;"
       "DECLARE c CURSOR FOR SELECT FROM jobs WHERE state = 1 FOR UPDATE; FETCH c");
   other.run_query("INSERT INTO jobs VALUES (3, 1)");
   EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
@@ -128,7 +128,7 @@ TEST_F(CursorTest, ChangeOfAFetchedRowPreventsTheRefresh) {
 
 TEST_F(CursorTest, FreeLockDoesNotValidateTheFetchedRows) {
   client.run_query(
-      "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
   other.run_query("UPDATE jobs SET state = 7 WHERE id = 1");
   client.run_query("SELECT pg_advisory_xact_lock(1)");
   EXPECT_EQ(client.run_query("FETCH c; COMMIT"), "T D(2,0) C(FETCH 1) C(COMMIT) Z(I)");
@@ -175,7 +175,7 @@ TEST_F(CursorTest, StaleReadUnderALockBesideACursorFailsTheCommit) {
 TEST_F(CursorTest, FreeLockDoesNotChangeTheRemainingRows) {
   other.run_query("INSERT INTO notes VALUES (1), (2); CREATE VIEW note_ids AS TABLE notes");
   client.run_query(
-      "BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
+      "BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR TABLE jobs; FETCH c");
   other.run_query("DELETE FROM jobs WHERE id = 2; INSERT INTO jobs VALUES (3, 0)");
   client.run_query("SELECT pg_advisory_xact_lock(1)");
   EXPECT_EQ(client.run_query("FETCH ALL c"), "T D(2,0) C(FETCH 1) Z(T)");

@@ -40,8 +40,8 @@ TEST_F(LockTest, StatementAfterALostLockFails) {
   }
 }
 
-TEST_F(LockTest, UncontendedLockDoesNotValidateEarlierQueriesAtReadCommitted) {
-  client.run_query("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE children");
+TEST_F(LockTest, UncontendedLockDoesNotValidateEarlierQueriesAtRepeatableRead) {
+  client.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE children");
   other.run_query("INSERT INTO children VALUES (2)");
   EXPECT_THAT(client.run_query(lock_parent + "; SELECT 1; COMMIT"), Not(HasSubstr("E(")));
 }
@@ -69,10 +69,9 @@ TEST_F(LockTest, TableLocksOverManyRowLocksLeaveRoomForOtherRows) {
   client.run_query("CREATE TABLE many AS SELECT generate_series(1, 15000) id");
   client.run_query("BEGIN; SELECT count(*) FROM (SELECT FROM many FOR SHARE) s");
   std::deque<TestClient> holders;
-  while (holders.emplace_back(node.engine)
-             .run_query("BEGIN; LOCK many IN SHARE MODE")
-             .ends_with("Z(T)")) {
-    ASSERT_LT(holders.size(), 100);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_THAT(holders.emplace_back(node.engine).run_query("BEGIN; LOCK many IN SHARE MODE"),
+                testing::EndsWith("Z(T)"));
   }
   EXPECT_THAT(other.run_query(lock_parent + "; SELECT pg_advisory_xact_lock(1)"),
               Not(HasSubstr("E(")));

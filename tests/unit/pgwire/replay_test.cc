@@ -51,7 +51,7 @@ class BlockReplayTest : public testing::TestWithParam<std::string> {
 };
 
 INSTANTIATE_TEST_SUITE_P(Levels, BlockReplayTest,
-                         testing::Values("serializable", "read committed"));
+                         testing::Values("serializable", "repeatable read", "read committed"));
 
 TEST_P(BlockReplayTest, AnyUpdateWithAnUnchangedResultCommits) {
   int expected_count = 0;
@@ -163,6 +163,11 @@ TEST_P(BlockReplayTest, NegativeAnswerIsConfirmedWithoutTheContendedRow) {
 TEST_P(BlockReplayTest, BlockIsNotReplayedByDefault) {
   EXPECT_EQ(client.run_query("SET quorate.merge_increments = on"), "E(42704) Z(I)");
   run_successfully(client, "RESET quorate.replay_transactions");
+  if (GetParam() == "read committed") {
+    run_successfully(client, "BEGIN;" + increment);
+    EXPECT_EQ(winner.run_query("SET lock_timeout = 1;" + increment), "C(SET) E(55P03) Z(I)");
+    return;
+  }
   EXPECT_EQ(commit_block(increment), aborted);
   EXPECT_EQ(commit_block(increment), aborted);
 }

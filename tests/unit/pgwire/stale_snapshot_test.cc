@@ -86,8 +86,14 @@ TEST_P(StaleWriteTest, ImplicitTransactionAnswersAsOnACurrentSnapshot) {
   EXPECT_THAT(reply, Not(HasSubstr("E(")));
 }
 
-TEST_P(StaleWriteTest, BlockConflictsAndReceivesNoNegativeAnswer) {
+TEST_P(StaleWriteTest, BlockReceivesNoStaleNegativeAnswer) {
   client.run_query("BEGIN; SELECT 1");
+  if (std::string_view(std::get<0>(GetParam())) == "read committed") {
+    commit_change(test_case.missed_change);
+    EXPECT_THAT(client.run_query(test_case.statement), HasSubstr(test_case.expected_reply));
+    EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+    return;
+  }
   commit_change(test_case.missed_change);
   const std::string reply = client.run_query(test_case.statement);
   if (test_case.is_negative) {
@@ -98,15 +104,16 @@ TEST_P(StaleWriteTest, BlockConflictsAndReceivesNoNegativeAnswer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, StaleWriteTest,
-                         testing::Combine(testing::Values("serializable", "read committed"),
+                         testing::Combine(testing::Values("serializable", "repeatable read",
+                                                          "read committed"),
                                           testing::ValuesIn(stale_cases)));
 
-class ReadCommittedTest : public testing::Test, protected StaleSnapshotFixture {
+class RepeatableReadTest : public testing::Test, protected StaleSnapshotFixture {
  protected:
-  ReadCommittedTest() : StaleSnapshotFixture("read committed") {}
+  RepeatableReadTest() : StaleSnapshotFixture("repeatable read") {}
 };
 
-TEST_F(ReadCommittedTest, MissingRowIsConfirmedIfNoCommitFollows) {
+TEST_F(RepeatableReadTest, MissingRowIsConfirmedIfNoCommitFollows) {
   for (const std::string& ending :
        {flush_message, make_statement("ROLLBACK"), make_statement("BEGIN")}) {
     client.exchange(make_statement("DELETE FROM t WHERE id = 2"));
@@ -118,21 +125,21 @@ TEST_F(ReadCommittedTest, MissingRowIsConfirmedIfNoCommitFollows) {
   }
 }
 
-TEST_F(ReadCommittedTest, ErrorOfParseIsConfirmed) {
+TEST_F(RepeatableReadTest, ErrorOfParseIsConfirmed) {
   client.run_query("BEGIN; SELECT 1");
   commit_change("ALTER TABLE t ADD note int");
   EXPECT_EQ(client.exchange(make_parse("s", "UPDATE t SET note = 1") + sync_message),
             "E(40001) Z(E)");
 }
 
-TEST_F(ReadCommittedTest, TypesThatTheClientHasNotSeenFollowTheCatalog) {
+TEST_F(RepeatableReadTest, TypesThatTheClientHasNotSeenFollowTheCatalog) {
   client.exchange(make_parse("s", "UPDATE t SET v = $1 RETURNING v") + sync_message);
   commit_change("ALTER TABLE t ALTER v TYPE bigint");
   EXPECT_EQ(client.exchange(make_bind("s", {"5000000000"}) + make_execute() + sync_message),
             "2 D(5000000000) C(UPDATE 1) Z(I)");
 }
 
-TEST_F(ReadCommittedTest, RetryDoesNotCertifyTheRowsThatItRejects) {
+TEST_F(RepeatableReadTest, RetryDoesNotCertifyTheRowsThatItRejects) {
   commit_change(insert_row);
   for (const std::string expected : {"E(40001) Z(I)", "C(COMMIT) Z(I)"}) {
     client.run_query("BEGIN; UPDATE t SET v = 1 WHERE id % 2 = 1");
@@ -141,14 +148,14 @@ TEST_F(ReadCommittedTest, RetryDoesNotCertifyTheRowsThatItRejects) {
   }
 }
 
-TEST_F(ReadCommittedTest, QueryAfterAWriteIsNotCertified) {
+TEST_F(RepeatableReadTest, QueryAfterAWriteIsNotCertified) {
   client.run_query("BEGIN; INSERT INTO other VALUES (1, 1); TABLE t");
   commit_change(change_row);
   EXPECT_EQ(client.run_query("INSERT INTO other VALUES (2, 2); COMMIT"),
             "C(INSERT 0 1) C(COMMIT) Z(I)");
 }
 
-TEST_F(ReadCommittedTest, QueryThatCallsAWritingFunctionIsCertified) {
+TEST_F(RepeatableReadTest, QueryThatCallsAWritingFunctionIsCertified) {
   commit_change("CREATE SEQUENCE q");
   client.run_query("BEGIN; SELECT 1");
   commit_change(insert_row);
@@ -156,7 +163,7 @@ TEST_F(ReadCommittedTest, QueryThatCallsAWritingFunctionIsCertified) {
               HasSubstr("E(40001)"));
 }
 
-TEST_F(ReadCommittedTest, QueryUnderARowLockReflectsThePreviousHolder) {
+TEST_F(RepeatableReadTest, QueryUnderARowLockReflectsThePreviousHolder) {
   const std::string lock = "SELECT FROM t WHERE id = 1 FOR UPDATE;";
   client.run_query("BEGIN; SELECT 1");
   commit_change(lock + "INSERT INTO other VALUES (1, 1)");
@@ -164,7 +171,7 @@ TEST_F(ReadCommittedTest, QueryUnderARowLockReflectsThePreviousHolder) {
               testing::AnyOf(HasSubstr("E(40001)"), HasSubstr("D(1)")));
 }
 
-TEST_F(ReadCommittedTest, ExpiryOfALockedRowConflicts) {
+TEST_F(RepeatableReadTest, ExpiryOfALockedRowConflicts) {
   commit_change(
       "CREATE TABLE leases (id int PRIMARY KEY, name text UNIQUE) WITH (ttl = '1 hour');"
       "INSERT INTO leases VALUES (1, 'dock')");
@@ -174,7 +181,7 @@ TEST_F(ReadCommittedTest, ExpiryOfALockedRowConflicts) {
 }
 
 // The client loses on a row that its first block only read, and then loses or commits a second one.
-class SecondAttemptTest : public ReadCommittedTest {
+class SecondAttemptTest : public RepeatableReadTest {
  protected:
   void SetUp() override { commit_change(insert_row); }
 
@@ -218,7 +225,7 @@ INSTANTIATE_TEST_SUITE_P(
         "UPDATE t SET v = 1 WHERE id % 2 = 1; ALTER TABLE t DROP s",
         "ALTER TABLE t ADD w int; TABLE t", "TABLE t; DROP TABLE t"));
 
-TEST_F(ReadCommittedTest, FirstLinearizableAttemptCertifiesTheRowsThatItRejects) {
+TEST_F(RepeatableReadTest, FirstLinearizableAttemptCertifiesTheRowsThatItRejects) {
   client.run_query("SET quorate.read_consistency = linearizable");
   client.exchange(make_statement("UPDATE t SET v = 1 WHERE id > 0"));
   commit_change(insert_row);
@@ -240,7 +247,7 @@ TEST_F(SecondAttemptTest, ImplicitLockDoesNotMoveTheSnapshotUnderASkipLockedRow)
 }
 
 // The stale snapshot infers `int` for the parameter, and the current one `numeric`.
-class StaleTypesTest : public ReadCommittedTest {
+class StaleTypesTest : public RepeatableReadTest {
  protected:
   void commit_type_change() { commit_change("ALTER TABLE other ALTER v TYPE numeric"); }
 
@@ -289,7 +296,7 @@ TEST_F(StaleTypesTest, RerunDoesNotKeepParametersOfTheOldTypes) {
             "2 D(1234.56789) C(INSERT 0 1) Z(I)");
 }
 
-TEST_F(ReadCommittedTest, ParseAfterALockSeesThePreviousHoldersSchemaChange) {
+TEST_F(RepeatableReadTest, ParseAfterALockSeesThePreviousHoldersSchemaChange) {
   client.run_query("BEGIN; SELECT 1");
   commit_change(
       "SELECT pg_advisory_xact_lock(1); CREATE TABLE versions (); ALTER TABLE t ADD w int");
@@ -298,7 +305,7 @@ TEST_F(ReadCommittedTest, ParseAfterALockSeesThePreviousHoldersSchemaChange) {
             "1 2 C(SELECT 0) Z(T)");
 }
 
-TEST_F(ReadCommittedTest, IsolationLevelCanBeRaisedAfterLockTable) {
+TEST_F(RepeatableReadTest, IsolationLevelCanBeRaisedAfterLockTable) {
   EXPECT_THAT(client.run_query("BEGIN; LOCK other; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;"
                                "SELECT 1"),
               Not(HasSubstr("E(")));

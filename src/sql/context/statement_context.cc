@@ -1,0 +1,19 @@
+#include "sql/context/statement_context.h"
+
+#include "transaction/transaction.h"
+
+namespace quorate::sql {
+
+void StatementContext::confirm_statement() {
+  if (transaction->is_read_committed()) {
+    const bool has_negative_answer = std::exchange(has_unconfirmed_answer, false);
+    transaction->lock_statement_writes(is_snapshot_current   ? StatementValidation::none
+                                       : has_negative_answer ? StatementValidation::always
+                                                             : StatementValidation::if_rows_read);
+    is_snapshot_current = true;
+  } else if (is_in_block && std::exchange(has_unconfirmed_answer, false) && !is_snapshot_current) {
+    transaction->validate_reads(ReadScope::statement);
+  }
+}
+
+}  // namespace quorate::sql

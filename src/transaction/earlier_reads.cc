@@ -1,0 +1,35 @@
+#include "transaction/earlier_reads.h"
+
+#include <string>
+
+#include "transaction/commit/snapshot_comparison.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t max_snapshot_count = 4;
+
+}  // namespace
+
+ReadSet& EarlierReads::select_read_set(const std::shared_ptr<const Snapshot>& snapshot) {
+  if (snapshots_.size() < max_snapshot_count) {
+    snapshots_.push_back({snapshot, ReadSet(writes_)});
+  }
+  return snapshots_.back().reads;
+}
+
+void EarlierReads::validate_reads(const Snapshot& later) const {
+  for (const auto& [snapshot, reads] : snapshots_) {
+    std::string encoded;
+    reads.append_recorded_reads(encoded);
+    SnapshotComparison(*snapshot, later).validate_reads(encoded);
+  }
+}
+
+void EarlierReads::copy_reads(ReadSet& target) const {
+  for (const auto& [snapshot, reads] : snapshots_) {
+    target.add_all(reads);
+  }
+}
+
+}  // namespace quorate

@@ -1,0 +1,163 @@
+// How a READ COMMITTED transaction takes a snapshot for each statement, and validates each write by
+// itself. See journal/read-committed.md.
+
+#include <string>
+
+#include "transaction/commit/snapshot_comparison.h"
+#include "transaction/schema_keys.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+namespace {
+
+void validate_statement(Transaction::State& state, bool has_negative_answer) {
+  std::string reads;
+  state.record_cursor_ranges();
+  state.read_committed->write_reads.append_recorded_reads(reads);
+  if (!state.get_statement_effects().contains(Effect::lock_grant)) {
+    if (reads.empty() && !has_negative_answer) {
+      return;
+    }
+    std::ignore = state.wait_for_barrier();
+  }
+  state.reads.append_untraced_reads(reads);
+  try {
+    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
+  } catch (const ConflictError&) {
+    state.request_retry(RetryReason::changed_rows);
+    throw;
+  }
+}
+
+// These are few: schema objects, sequences and deadlines.
+void validate_certified_reads(Transaction::State& state, const Snapshot& latest) {
+  if (latest.get_timestamp() >= state.reads.get_earliest_expiry()) {
+    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
+  }
+  const bool has_same_catalog =
+      latest.get_catalog_version() == state.snapshot->get_catalog_version();
+  std::string reads;
+  state.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (!has_same_catalog || !is_schema_key(read.key)) {
+      append_read(reads, read);
+    }
+  });
+  SnapshotComparison(state, latest).validate_reads(reads);
+}
+
+}  // namespace
+
+void Transaction::State::set_isolation_level(IsolationLevel level) {
+  // An earlier release's sequencer cannot lock a statement's writes.
+  const bool is_supported = level != IsolationLevel::read_committed ||
+                            services.channel->get_cluster_version() >= ClusterVersion::v4;
+  isolation_level = is_supported ? level : IsolationLevel::snapshot;
+  writes.hide_undone_keys(is_read_committed());
+  if (is_read_committed() && !read_committed) {
+    read_committed = std::make_unique<ReadCommittedState>(writes);
+  }
+}
+
+void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target) {
+  for (Cursor::State* cursor : cursors) {
+    cursor->read_set = cursor->read_set == &source ? target : cursor->read_set;
+  }
+}
+
+void Transaction::State::finish_write_reads(bool is_discarded) {
+  ReadSet& write_reads = read_committed->write_reads;
+  record_cursor_ranges();
+  redirect_cursors(write_reads, nullptr);
+  write_reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    if (!is_row_key(read.key)) {
+      reads.add(read);
+    } else if (!is_discarded) {
+      query_reads.add(read);
+    }
+  });
+  if (!is_discarded) {
+    reads.add_expiries(write_reads);
+  }
+  write_reads.clear();
+}
+
+void Transaction::State::leave_snapshot(const Snapshot& latest) {
+  finish_write_reads(/*is_discarded=*/false);
+  locks.prepare_view_change();
+  if (latest.get_sequence_number() == snapshot->get_sequence_number()) {
+    return;
+  }
+  try {
+    validate_certified_reads(*this, latest);
+  } catch (const ConflictError& conflict) {
+    if (requires_certification || !writes.is_empty()) {
+      record_conflict(conflict);
+      throw;
+    }
+    // A later write repeats the look-ups that it depends on.
+    reads.clear();
+  }
+  if (query_reads.is_empty() && views.empty()) {
+    return;
+  }
+  ReadSet& earlier_reads = read_committed->earlier_reads.select_read_set(snapshot);
+  earlier_reads.add_all(query_reads);
+  query_reads.clear();
+  redirect_cursors(query_reads, &earlier_reads);
+  for (ReadView* view : views) {
+    if (!view->earlier_snapshot_) {
+      view->earlier_snapshot_ = snapshot;
+      view->earlier_reads_ = &earlier_reads;
+    }
+  }
+}
+
+void Transaction::State::validate_query_reads(const Snapshot& later) {
+  compare_with_snapshot(later);
+  read_committed->earlier_reads.validate_reads(later);
+}
+
+void Transaction::State::keep_snapshot() {
+  if (!is_read_committed()) {
+    return;
+  }
+  ReadSet& write_reads = read_committed->write_reads;
+  reads.add_all(write_reads);
+  write_reads.clear();
+  redirect_cursors(write_reads, &reads);
+  set_isolation_level(IsolationLevel::snapshot);
+}
+
+void Transaction::keep_snapshot() {
+  state_->keep_snapshot();
+}
+
+void Transaction::forget_schema_reads(const Savepoint& start) {
+  state_->reads.discard_after(start.reads);
+}
+
+bool Transaction::is_read_committed() const {
+  return state_->is_read_committed();
+}
+
+void Transaction::enable_write_locks(bool is_enabled) {
+  state_->locks_writes = is_enabled;
+}
+
+void Transaction::lock_statement_writes(StatementValidation validation) {
+  State& state = *state_;
+  if (validation != StatementValidation::always &&
+      !state.get_statement_effects().contains(Effect::write) &&
+      state.read_committed->write_reads.is_empty() && state.get_view() != nullptr) {
+    return;
+  }
+  if (state.locks.lock_statement_writes() == WriteLockResult::changed) {
+    require_retry(RetryReason::changed_rows);
+  }
+  if (validation != StatementValidation::none) {
+    validate_statement(state, validation == StatementValidation::always);
+  }
+  state.finish_write_reads(/*is_discarded=*/false);
+}
+
+}  // namespace quorate

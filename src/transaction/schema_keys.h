@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "common/mutation.h"
+
+namespace quorate {
+
+// A schema change writes such a key for each name that it adds.
+inline constexpr std::string_view name_key_prefix = "\x01n";
+
+// Whether it is a key of the catalog's look-ups, which every execution of a statement repeats.
+[[nodiscard]] inline bool is_schema_key(std::string_view key) {
+  return key.starts_with(catalog_key_prefix) || key.starts_with(name_key_prefix);
+}
+
+}  // namespace quorate
