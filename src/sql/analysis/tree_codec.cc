@@ -118,7 +118,21 @@ class TreeWriter : public RangeRelations {
     } else if (range < first_range_) {
       encoder_(false, range);
     } else {
-      encoder_(true, range_numbers_.try_emplace(range, range_numbers_.size()).first->second);
+      const auto [entry, is_new] = range_numbers_.try_emplace(range, numbered_ranges_.size());
+      if (is_new) {
+        numbered_ranges_.push_back(range);
+      }
+      encoder_(true, entry->second);
+    }
+  }
+  // BETWEEN and IN repeat a subquery with the same ranges, which its text then declares again.
+  void write_field(const ResolvedQuery& query) {
+    const std::size_t outer_count = numbered_ranges_.size();
+    const_cast<ResolvedQuery&>(query).serialize(*this);
+    for (const RangeId range : std::span(numbered_ranges_).subspan(outer_count)) {
+      if (range >= query.first_range) {
+        range_numbers_.erase(range);
+      }
     }
   }
   void write_field(const Value& value) {
@@ -160,6 +174,7 @@ class TreeWriter : public RangeRelations {
   const Catalog* catalog_ = nullptr;
   RangeId first_range_{};
   absl::flat_hash_map<RangeId, std::size_t> range_numbers_;
+  std::vector<RangeId> numbered_ranges_;
 };
 
 class TreeReader : public RangeRelations {
