@@ -66,6 +66,9 @@ class FunctionRegistry {
   // Empty if no function has this name.
   [[nodiscard]] std::span<const FunctionDefinition* const> get_overloads(
       std::string_view name) const;
+  [[nodiscard]] const std::deque<FunctionDefinition>& get_definitions() const {
+    return definitions_;
+  }
 
  private:
   using OverloadMap = std::map<std::string, std::vector<const FunctionDefinition*>, std::less<>>;
