@@ -56,6 +56,19 @@ ValueFunction get_value_function(PgQuery__SQLValueFunctionOp operation) {
   }
 }
 
+// Whether an array that follows VARIADIC stands for its elements. Throws 42883 unless it then has
+// the position of the variadic parameter.
+bool is_variadic_call(std::span<const FunctionDefinition* const> overloads,
+                      std::size_t argument_count) {
+  const auto variadic = std::ranges::find_if(
+      overloads, [](const FunctionDefinition* overload) { return overload->options.is_variadic; });
+  if (variadic != overloads.end() && (*variadic)->parameter_types.size() != argument_count) {
+    throw_sql_error(SqlState::undefined_function, "function {} takes VARIADIC only as argument {}",
+                    (*variadic)->name, (*variadic)->parameter_types.size());
+  }
+  return variadic != overloads.end();
+}
+
 }  // namespace
 
 std::string_view ExpressionAnalyzer::get_unqualified_name(NodeList name) const {
@@ -157,6 +170,11 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
     throw_sql_error(SqlState::too_many_arguments,
                     "cannot pass more than {} arguments to a function", max_argument_count);
   }
+  // Release 0.3 expanded the array for any function.
+  const bool expands_array =
+      call.func_variadic != 0 &&
+      (options_.stored_text_rules != nullptr ||
+       is_variadic_call(context_.functions->get_overloads(name), nodes.size()));
   ResolvedList arguments;
   bool has_named_argument = false;
   for (const Node* node : nodes) {
@@ -164,7 +182,7 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
       if (has_named_argument) {
         throw SqlError(SqlState::syntax_error, "positional argument cannot follow named argument");
       }
-      if (call.func_variadic == 0 || node != nodes.back()) {
+      if (!expands_array || node != nodes.back()) {
         arguments.push_back(analyze_expression(*node));
       } else if (node->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR) {
         ResolvedList elements = analyze_expressions(QUORATE_NODES(*node->a_array_expr, elements));

@@ -190,12 +190,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_type_cast(const PgQuery__TypeCast& cast)
 
 ResolvedPtr ExpressionAnalyzer::analyze_collation(const PgQuery__CollateClause& clause) {
   const ResolvedPtr operand = analyze_expression(*clause.arg);
-  if (!operand->type.is(types::unknown) && !is_collatable_type(operand->type)) {
-    throw_sql_error(SqlState::datatype_mismatch, "collations are not supported by type {}",
-                    coercer_.describe_type(operand->type));
-  }
+  validate_collation(QUORATE_NODES(clause, collname), operand->type, context_);
   const std::string_view name = get_string(*QUORATE_NODES(clause, collname).back());
-  require_default_collation(name);
   return make_resolved({.kind = ResolvedKind::collation,
                         .type = operand->type,
                         .arguments = {operand},

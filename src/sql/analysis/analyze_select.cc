@@ -114,6 +114,11 @@ QueryAnalyzer::MutableQuery QueryAnalyzer::analyze_select(const PgQuery__SelectS
   query.offset = analyze_row_count(select.limit_offset, "OFFSET");
   query.limit = analyze_row_count(select.limit_count, "LIMIT");
   query.includes_ties = select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES;
+  if (query.includes_ties && select.limit_count->node_case == PG_QUERY__NODE__NODE_A_CONST &&
+      select.limit_count->a_const->isnull != 0) {
+    throw SqlError(SqlState::invalid_row_count_in_limit_clause,
+                   "the row count of FETCH FIRST ... WITH TIES must not be NULL");
+  }
   analyze_named_windows();
   for (NamedValue& target : query.targets) {
     if (unknown_types == UnknownTypes::resolve || target.value->kind > ResolvedKind::parameter) {

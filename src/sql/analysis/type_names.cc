@@ -80,7 +80,15 @@ bool is_object_name_type(Type type) {
          scalar_type.is(types::regnamespace) || scalar_type.is(types::regrole);
 }
 
-void require_default_collation(std::string_view name) {
+void validate_collation(NodeList qualified_name, Type type, const StatementContext& context) {
+  if (qualified_name.empty()) {
+    return;
+  }
+  if (!type.is(types::unknown) && !is_collatable_type(type)) {
+    throw_sql_error(SqlState::datatype_mismatch, "collations are not supported by type {}",
+                    format_type(type.drop_typmod(), context.evaluation->catalog));
+  }
+  const std::string_view name = get_string(*qualified_name.back());
   if (name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic") {
     throw_unsupported(fmt::format("collation \"{}\"", name));
   }

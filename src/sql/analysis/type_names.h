@@ -4,8 +4,7 @@
 #include <string_view>
 
 #include "sql/context/statement_context.h"
-
-struct PgQuery__TypeName;
+#include "sql/parser/nodes.h"
 
 namespace quorate::sql {
 
@@ -23,7 +22,8 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
 // True if a literal of `type` is the name of a catalog object, or an array of such names.
 [[nodiscard]] bool is_object_name_type(Type type);
 
-// Throws 0A000 unless the collation orders by bytes.
-void require_default_collation(std::string_view name);
+// Throws 42804 if `type` has no collation, and 0A000 unless the collation orders by bytes. An empty
+// `qualified_name` means that none was written.
+void validate_collation(NodeList qualified_name, Type type, const StatementContext& context);
 
 }  // namespace quorate::sql

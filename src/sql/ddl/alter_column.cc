@@ -171,11 +171,12 @@ Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
     throw_sql_error(SqlState::invalid_column_definition,
                     "cannot specify USING when altering type of generated column");
   }
-  if (definition.coll_clause != nullptr) {
-    require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
-  }
   require_type_usage(*definition.type_name, ddl.context);
-  return resolve_type_name(*definition.type_name, ddl.context);
+  const Type type = resolve_type_name(*definition.type_name, ddl.context);
+  if (definition.coll_clause != nullptr) {
+    validate_collation(QUORATE_NODES(*definition.coll_clause, collname), type, ddl.context);
+  }
+  return type;
 }
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,

@@ -121,22 +121,17 @@ std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
 
 }  // namespace
 
-void require_default_collation(NodeList collation_name) {
-  if (!collation_name.empty()) {
-    require_default_collation(get_string(*collation_name.back()));
-  }
-}
-
 Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementContext& context) {
-  if (definition.coll_clause != nullptr) {
-    require_default_collation(QUORATE_NODES(*definition.coll_clause, collname));
-  }
   const std::optional<Type> serial_type = find_serial_type(*definition.type_name);
   if (serial_type && definition.type_name->n_array_bounds > 0) {
     throw_unsupported("an array of serial");
   }
   require_type_usage(*definition.type_name, context);
-  return serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
+  const Type type = serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
+  if (definition.coll_clause != nullptr) {
+    validate_collation(QUORATE_NODES(*definition.coll_clause, collname), type, context);
+  }
+  return type;
 }
 
 void reject_system_column_name(const Relation& relation, std::string_view name) {

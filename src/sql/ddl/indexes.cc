@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/analysis/column_names.h"
+#include "sql/analysis/type_names.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
@@ -22,7 +23,6 @@ ResolvedPtr analyze_immutable(DdlContext& ddl, const Relation& table, const Node
 }
 
 IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element) {
-  require_default_collation(QUORATE_NODES(element, collation));
   // Under the "C" collation, the pattern operator classes order like the default ones.
   if (element.n_opclass > 0) {
     const std::string_view name = get_string(*QUORATE_NODES(element, opclass).back());
@@ -48,6 +48,7 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
     }
     key = make_column_key(table, *column, ddl.context);
   }
+  validate_collation(QUORATE_NODES(element, collation), key.type, ddl.context);
   key.order.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
   key.order.nulls_first = element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
                           (key.order.is_descending &&

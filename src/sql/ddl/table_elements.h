@@ -41,7 +41,6 @@ ColumnIndex append_column(Relation& relation, Column column);
 void attach_sequence(DdlContext& ddl, Oid table_oid, ColumnIndex column,
                      ColumnGeneration generation, NodeList sequence_options);
 [[nodiscard]] ColumnGeneration get_identity_generation(char generated_when);
-void require_default_collation(NodeList collation_name);
 
 // constraints.cc
 // A primary key on a table that has no index yet becomes its clustered index.

@@ -216,6 +216,15 @@ POSTGRESQL_RESULTS = {
         "CREATE TABLE t (); CREATE VIEW v AS SELECT 1 FROM t; INSERT INTO v DEFAULT VALUES",
         "55000",
     ),
+    "variadic_array_after_argument": ("SELECT concat('|', VARIADIC ARRAY[1, 2])", "42883"),
+    "variadic_array_for_array_parameter": ("SELECT cardinality(VARIADIC ARRAY[1, 2])", [(2,)]),
+    "variadic_array_for_scalar_parameters": ("SELECT mod(VARIADIC ARRAY[7, 4])", "42883"),
+    "collation_of_integer_column": ('CREATE TABLE t (n int COLLATE "C")', "42804"),
+    "collation_of_integer_key": (
+        'CREATE TABLE t (n int); CREATE INDEX ON t (n COLLATE "C")',
+        "42804",
+    ),
+    "ties_of_null_row_count": ("SELECT 1 ORDER BY 1 FETCH FIRST NULL ROWS WITH TIES", "2201W"),
     "converted_join_column_as_key": (
         """CREATE TABLE a (n int); CREATE TABLE b (n bigint);
            SELECT a.n FROM a LEFT JOIN b USING (n) GROUP BY n""",
