@@ -24,7 +24,10 @@ pytest.main(["-q", "--tb=no", "-p", "no:cacheprovider", "--basetemp", *sys.argv[
             "tests/cluster/promises/test_promises.py",
             "tests/cluster/promises/test_promise_upgrade.py",
         ],
-        ["tests/cluster/tooling/test_emulator.py", "tests/cluster/upgrades/test_old_joiner.py"],
+        [
+            "tests/cluster/tooling/test_emulator.py",
+            "tests/cluster/upgrades/test_mixed_release_names.py",
+        ],
     ],
     ids=["faults", "promises", "emulator_and_release"],
 )
