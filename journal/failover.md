@@ -59,3 +59,26 @@ Twelve losses of 5 ms on a 50 ms route at 12 MB/s; and a 20 MB/s link with a 2 m
 
 A site behind a relay now also gets one copy of the log instead of one per node. Neither change has run on separate machines, so that this
 was the cause there is an inference. With the emulator, which drops no bursts, 40 s with three such cuts had a longest commit gap of 11 ms and a worst second of 287 ms. 183 of its 2.4 million writes failed, on a commit where contended transactions could starve. The last column shows another weakness: the stream uses little more than a third of such a link.
+
+## Slow syncs
+
+With syncs of 500 ms, a failover took 9 to 27 s, for four reasons:
+
+- An election attempt lasted 300 to 450 ms, less than its own promise. Each new attempt queued another write, until the back-off exceeded them. The timeout now
+  restarts while a working disk is syncing a promise of the epoch. A longer fixed timeout would have slowed every lost vote.
+- A follower rewrote its state after verifying its log, only to have a write to acknowledge, and the opening entry waited behind it. That write is empty now.
+- Promises, batches and the stable position each took [several syncs](log.md).
+- The new sequencer's first batch left before the origins' resubmissions arrived, so they waited for two syncs. After a slow opening it now waits 40 ms.
+
+Three remain: the promises, the opening entry and the commit. Merging the last two would need certification before the old epoch's entries are applied. The
+simulator's `slow-failover` asserts the count; of 60 seeds, 40 fail without the first change and 41 without the second.
+
+The longest gap between commits on five emulated nodes, with `fdatasync` delayed by a preloaded library. One run each; the slow syncs began 6 s earlier.
+
+| Syncs | `6427075` | Failed requests | Now | Failed requests |
+|---|---|---|---|---|
+| All 300 ms, sequencer killed | 6.9 s | 222 | 0.90 s | 0 |
+| All 500 ms, sequencer killed | 26.6 s | 1,142 | 1.51 s | 0 |
+| One survivor's 500 ms, central cut off | 9.5 s | 436 | 2.05 s | 0 |
+
+The last run's fourth sync is consistent with one that was in progress when the site was lost.
