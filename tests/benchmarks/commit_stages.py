@@ -4,6 +4,7 @@
 `stages` reports the means, and then a failover. `slow-seconds` reports each node in single seconds.
 """
 
+import contextlib
 import statistics
 import time
 from pathlib import Path
@@ -75,26 +76,64 @@ def measure_stages(options):
         )
 
 
+def sample_threads(processes):
+    """Returns the processor of each thread, and its nanoseconds running and waiting to run."""
+    threads = {}
+    for owner, process in processes.items():
+        for path in Path(f"/proc/{process.pid}/task").iterdir():
+            with contextlib.suppress(OSError):
+                name, fields = (path / "stat").read_text().split("(", 1)[1].rsplit(")", 1)
+                running_ns, waiting_ns, _ = map(int, (path / "schedstat").read_text().split())
+                threads[f"{owner}/{name}", path.name] = (fields.split()[36], running_ns, waiting_ns)
+    return threads
+
+
+def describe_busiest_threads(before, after):
+    """Returns NAME@PROCESSOR:RUNNING_MS+WAITING_MS for the two that slept least."""
+    rows = [
+        (
+            (running_ns - before[key][1]) // 10**6,
+            (waiting_ns - before[key][2]) // 10**6,
+            key,
+            processor,
+        )
+        for key, (processor, running_ns, waiting_ns) in after.items()
+        if key in before
+    ]
+    rows.sort(key=lambda row: row[0] + row[1], reverse=True)
+    return ",".join(
+        f"{key[0]}@{processor}:{running_ms}+{waiting_ms}"
+        for running_ms, waiting_ms, key, processor in rows[:2]
+    )
+
+
 def measure_slow_seconds(options):
     with measure.create_cluster(options) as cluster:
         load = measure.start_quorate_load(options, cluster)
         start_time = time.monotonic()
-        samples, written_byte_counts = [], []
+        processes = {node.name: node.process for node in cluster.nodes} | {"client": load.process}
+        interrupt_processor = max(measure.PROCESSORS, key=measure.count_device_interrupts)
+        samples, written_byte_counts, threads, interrupt_counts = [], [], [], []
         for second in range(options.duration):
             time.sleep(max(start_time + second - time.monotonic(), 0))
             samples.append([node.get_metrics() for node in cluster.nodes])
             written_byte_counts.append(count_written_bytes(cluster))
+            threads.append(sample_threads(processes))
+            interrupt_counts.append(measure.count_device_interrupts(interrupt_processor))
         report = measure.collect_report(load)
         p99_ms = [round(each["p99_ms"] or 0) for each in report["seconds"]]
         seconds = sorted(range(options.duration - 1), key=p99_ms.__getitem__, reverse=True)
-        for second in [*seconds[:4], seconds[len(seconds) // 2]]:
+        for second in [*seconds[:4], seconds[-1]]:
             written_byte_count = written_byte_counts[second + 1] - written_byte_counts[second]
+            interrupt_count = interrupt_counts[second + 1] - interrupt_counts[second]
             stages = map(compute_stage_milliseconds, samples[second], samples[second + 1])
             measure.record_result(
                 options,
                 f"second {second}",
                 p99_ms=p99_ms[second],
                 written_mb=round(written_byte_count / 1e6),
+                interrupts=f"{interrupt_count}@{interrupt_processor}",
+                threads=describe_busiest_threads(threads[second], threads[second + 1]),
                 **{
                     f"{stage}_ms": "/".join(str(round(value)) for value in node_values)
                     for stage, node_values in zip(STAGES, zip(*stages, strict=True), strict=True)
