@@ -62,6 +62,11 @@ DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfi
   check_identity(*root_files_);
   if (!node.log_directory.empty()) {
     log_root_files_ = require_value(open_posix_file_system(node.log_directory));
+    // The pairing proves the owner too, so damage to the identity need not stop the node.
+    if (log_location_.is_paired() &&
+        read_line(*log_root_files_, identity_file_name) != format_identity(directory_format)) {
+      write_identity(*log_root_files_);
+    }
     check_identity(*log_root_files_);
   }
   log_location_.check_pairing();
@@ -77,8 +82,9 @@ void DataDirectory::check_identity(FileSystem& files) const {
       return;
     }
   }
-  throw OperationError("{} holds {:?}, expected {:?}; check {}", files.get_path(identity_file_name),
-                       identity, format_identity(directory_format),
+  throw OperationError("{} holds {:.160?}, expected {:?}; check {}",
+                       files.get_path(identity_file_name), identity,
+                       format_identity(directory_format),
                        &files == root_files_.get() ? "data_directory" : "log_directory");
 }
 

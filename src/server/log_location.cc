@@ -1,8 +1,8 @@
 #include "server/log_location.h"
 
 #include <absl/strings/str_split.h>
+#include <absl/time/clock.h>
 
-#include "common/random.h"
 #include "server/errors.h"
 #include "server/small_files.h"
 
@@ -16,6 +16,11 @@ constexpr const char* id_file_name = "id";
 
 bool has_files(const fs::path& directory) {
   return fs::exists(directory) && !fs::is_empty(directory);
+}
+
+// The UTC time at which the log was first paired.
+std::string read_log_id(const fs::path& directory) {
+  return read_line(*require_value(open_posix_file_system(directory)), id_file_name);
 }
 
 }  // namespace
@@ -33,6 +38,11 @@ std::optional<LogLocation::Pairing> LogLocation::read_pairing() const {
   return line.empty() ? std::nullopt : std::optional(Pairing{fields.first, fields.second});
 }
 
+bool LogLocation::is_paired() const {
+  const std::optional<Pairing> pairing = read_pairing();
+  return pairing && has_log() && read_log_id(path_) == pairing->log_id;
+}
+
 void LogLocation::check_pairing() const {
   const std::optional<Pairing> pairing = read_pairing();
   const fs::path previous_path = pairing ? pairing->path : data_directory_ / "log";
@@ -42,12 +52,13 @@ void LogLocation::check_pairing() const {
         "mv --no-target-directory {0} {1} && sync",
         previous_path.string(), path_.string());
   }
-  if (pairing && has_log() && fs::exists(data_directory_ / "storage") &&
-      read_line(*require_value(open_posix_file_system(path_)), id_file_name) != pairing->log_id) {
+  if (pairing && has_log() && fs::exists(data_directory_ / "storage") && !is_paired()) {
+    const std::string log_id = read_log_id(path_);
     throw OperationError(
-        "{} is not the log that data_directory={} last used. Check log_directory and the mounts, "
-        "or move that log away to continue without it",
-        path_.string(), data_directory_.string());
+        "{}, from {:.32?}, is not the log that data_directory={} last used, from {:.32?}. Check "
+        "log_directory and the mounts. If they are right, the {} is outdated: move it away",
+        path_.string(), log_id, data_directory_.string(), pairing->log_id,
+        log_id < pairing->log_id ? "log" : "data directory");
   }
 }
 
@@ -68,7 +79,7 @@ void LogLocation::record_pairing() {
   if (log_id.empty()) {
     // Otherwise an interruption would leave two different identifiers.
     remove_pairing();
-    log_id = fmt::to_string(generate_random_id());
+    log_id = absl::FormatTime("%FT%H:%M:%E9SZ", absl::Now(), absl::UTCTimeZone());
     write_file_atomically(*log_files, id_file_name, log_id + "\n");
   }
   if (const auto pairing = read_pairing();

@@ -19,6 +19,8 @@ class LogLocation {
   // Of the directory with the segments.
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] bool has_log() const;
+  // True if record_pairing() last named this log.
+  [[nodiscard]] bool is_paired() const;
   // Throws if the log is still where the previous configuration had it, or is not the storage's.
   void check_pairing() const;
   // Makes the log, which it creates if it is missing, the data directory's.

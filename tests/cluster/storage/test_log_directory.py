@@ -87,16 +87,28 @@ def test_vote_depends_only_on_the_log_disk(start_cluster, tmp_path, get_director
     assert keeps_vote == (get_directory is get_data_directory)
 
 
-def test_log_disk_that_returns_after_its_replacement_is_refused(start_cluster):
+@pytest.mark.parametrize(
+    ("get_directory", "name"), [(get_log_directory, "log"), (get_data_directory, "data directory")]
+)
+def test_disk_that_returns_after_its_replacement_is_refused(start_cluster, get_directory, name):
     cluster = start_with_log_directory(start_cluster, 3)
-    directory = get_log_directory(cluster, 0)
+    directory = get_directory(cluster, 0)
     signal_until_exit(cluster, 0)
     unmounted_directory = directory.rename(cluster.directory / "unmounted")
+    shutil.rmtree(get_log_directory(cluster, 0), ignore_errors=True)
     cluster.run_dev("up")
     signal_until_exit(cluster, 0)
     shutil.rmtree(directory)
     unmounted_directory.rename(directory)
-    assert "is not the log that" in read_start_error(cluster, 0)
+    assert f"the {name} is outdated" in read_start_error(cluster, 0)
+
+
+def test_damaged_identity_of_log_directory_is_rewritten(start_cluster):
+    cluster = start_with_log_directory(start_cluster, 1)
+    signal_until_exit(cluster, 0)
+    (get_log_directory(cluster, 0) / "identity").write_bytes(bytes(512))
+    cluster.run_dev("up")
+    assert select_ids(cluster, 0) == [1]
 
 
 def test_only_node_refuses_to_start_without_its_log_disk(start_cluster):
