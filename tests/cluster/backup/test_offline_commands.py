@@ -7,6 +7,7 @@ import signal
 
 import pytest
 from disk_damage import flip_bit
+from log_segments import read_segment_payload, to_file_offset
 from node_operations import get_data_directory, restart_node, run_command, stop_node, wait_for_state
 from outcomes import fetch_value
 from preload_libraries import compile_library
@@ -149,7 +150,8 @@ def test_offline_command_can_be_repeated_after_a_kill_at_any_sync(start_cluster,
     cluster.execute_setup("INSERT INTO t VALUES (2, 'damaged entry')")
     stop_node(cluster, 0, "KILL")
     (segment_path,) = directory.glob("log/0*.segment")
-    flip_bit(segment_path, segment_path.read_bytes().index(b"damaged entry"))
+    offset = read_segment_payload(segment_path).index(b"damaged entry")
+    flip_bit(segment_path, to_file_offset(offset))
     directory.rename(tmp_path / "original")
     options = ["--confirm", "dev"] if command == "recover" else ["--directory", tmp_path / "backup"]
     arguments = [command, "--node", name, *options]

@@ -66,7 +66,10 @@ def test_write_is_answered_while_disk_is_full_and_third_node_catches_up(
 
 @pytest.mark.parametrize("is_node_down", [True, False], ids=["third_node_down", "control"])
 def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_down):
-    """The storage directory of one follower is on a full file system, so its applier stalls."""
+    """The storage directory of one follower has no free inode, so its applier stalls.
+
+    A lack of free bytes would instead make the cluster refuse the writes with 53100.
+    """
     require_root()
     cluster = start_cluster(memory_budget_mib=256)
     cluster.execute_setup("CREATE TABLE t (body text)")
@@ -76,11 +79,15 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_do
     path = get_data_directory(cluster, full_node) / "storage"
     path.rename(cluster.directory / "storage")
     path.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m,mode=700", "tmpfs", path], check=True)
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", "size=1g,nr_inodes=1000,mode=700", "tmpfs", path], check=True
+    )
     cluster.cleanup_stack.callback(subprocess.run, ["umount", "--lazy", path], check=True)
     shutil.copytree(cluster.directory / "storage", path, dirs_exist_ok=True)
     restart_node(cluster, full_node)
     assert wait_for_state(cluster, full_node)
+    for index in range(os.statvfs(path).f_ffree):
+        (path / f"filler-{index}").touch()
     if is_node_down:
         stop_node(cluster, stopped_node)
 

@@ -7,6 +7,7 @@ import time
 from datetime import UTC, datetime
 
 import pytest
+from log_segments import SECTOR_PAYLOAD_SIZE, read_segment_payload
 from node_operations import (
     get_sequencer_and_followers,
     restart_node,
@@ -292,9 +293,8 @@ def test_restore_to_time_omits_later_commit_after_links_slow_down(start_cluster,
 def read_archived_batches(backup_directory):
     """Yields the timestamp in microseconds and the bytes of each batch of the only segment."""
     (path,) = backup_directory.glob("log/*.segment")
-    sectors = path.read_bytes()
-    # The header takes two sectors. Each sector has 500 bytes of payload.
-    contents = b"".join(sectors[start : start + 500] for start in range(1024, len(sectors), 512))
+    # The header takes two sectors.
+    contents = read_segment_payload(path)[2 * SECTOR_PAYLOAD_SIZE :]
     offset = 0
     while offset < len(contents):
         tag = contents[offset : offset + 1]

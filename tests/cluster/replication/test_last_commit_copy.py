@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from dev_cluster import require_root
 from disk_damage import flip_bit, roll_back_in_place
+from log_segments import read_segment_payload, to_file_offset
 from node_operations import (
     confirm_node,
     get_data_directory,
@@ -72,11 +73,11 @@ def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupte
     if loses_power:
         volumes[follower].lose_power(PAGE_DISCARDING_GENERATOR)
     segment_path = max(get_data_directory(cluster, follower).glob("log/*.segment"))
-    contents = segment_path.read_bytes().rstrip(b"\0")
+    contents = read_segment_payload(segment_path).rstrip(b"\0")
     offset = contents.rindex(b"acknowledged")
     assert len(contents) - offset < len("acknowledged") + BATCH_HEADER_SIZE, "a later write exists"
     if is_corrupted:
-        flip_bit(segment_path, offset)
+        flip_bit(segment_path, to_file_offset(offset))
 
     start_node(cluster, follower)
     start_node(cluster, stale_node)

@@ -3,10 +3,12 @@
 import shutil
 import signal
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 from dev_cluster import require_root
+from log_segments import read_segment_payload
 from node_operations import (
     confirm_node,
     get_data_directory,
@@ -120,6 +122,7 @@ def test_truncated_commit_is_saved_and_reported(start_cluster, tmp_path):
     is_divergence_logged = has_diverged()
     log_directory = get_data_directory(cluster, node) / "log"
     paths = log_directory.glob("*.segment" if is_divergence_logged else "truncated-*")
-    names = [path.name for path in paths if ROW_TEXT.encode() in path.read_bytes()]
+    read_contents = read_segment_payload if is_divergence_logged else Path.read_bytes
+    names = [path.name for path in paths if ROW_TEXT.encode() in read_contents(path)]
     assert names
     assert is_divergence_logged or names[0] in get_log_path(cluster, node).read_text()
