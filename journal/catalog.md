@@ -22,6 +22,8 @@ The first version wrote a descriptor at every edit, and edited once per column d
 
 ## Expressions as text
 
+This was the design until release 0.3.0. [Resolved trees](stored-definitions.md) replaced it.
+
 Parse trees would tie the disk format to libpg_query's version, so descriptors hold SQL. Its deparser cannot be relied on to keep parentheses, and a lost pair would silently change a `CHECK`. So each operator expression is deparsed alone and parenthesized, and the text is stored only if it parses back to the same tree.
 
 Renames rewrite the text. For a column that views read, resolving every reference would need the binder. Giving the table a column alias list with the old names needs nothing.

@@ -1,4 +1,4 @@
-# NULLIF of a date and a timestamp returns the common type (open)
+# NULLIF of a date and a timestamp returned the common type
 
 - **Found by** independent testing of SQL (a model).
 - **Symptom.** `NULLIF(date, timestamp)` returns `timestamp`, and `NULLIF(timestamp, timestamptz)` returns `timestamptz`.
@@ -11,5 +11,5 @@
   - No query used an earlier release's index over such a `NULLIF`.
   - During an upgrade, `ON CONFLICT` got 42P10 on the old nodes for a new index.
   - `CREATE OR REPLACE VIEW` with the view's original text got 42P16.
-- **Why it stays.** Every node binds the text of a definition, which does not name its release. A safe fix must first rewrite all stored definitions with a cast, and clients' statements would still stop matching them.
-- **Tests.** Expected failures: `test_script_matches_postgresql[nullif_*]` and `test_nullif_in_table_expression_keeps_left_type`. For the attempts' bugs: `test_script_matches_postgresql[*_with_nullif]`, `test_definitions_of_second_release_keep_their_results` and `tests/cluster/upgrades/test_nullif_definitions_during_upgrade.py`.
+- **Fix.** Both attempts failed because text does not name its release. [Stored trees](../stored-definitions.md) have their conversions, so an old definition keeps the common type and a new one has the left type. Below cluster version 4, new definitions keep the old types too. Lowering widens the operands, so a query still matches an old index, and `CREATE OR REPLACE VIEW` falls back to the old types if only those fit the view.
+- **Tests.** `test_script_matches_postgresql[nullif_*]` and `test_nullif_in_table_expression_keeps_left_type`. For the attempts' bugs: `test_script_matches_postgresql[*_with_nullif]`, `test_definitions_of_second_release_keep_their_results` and `tests/cluster/upgrades/test_nullif_definitions_during_upgrade.py`.

@@ -61,15 +61,21 @@ def test_only_input_of_correlated_query_runs_as_in_postgres(shared_cluster):
         "SELECT n FROM ids, LATERAL (SELECT * FROM next_label WHERE id > 0) l",
         "SELECT (SELECT max(n) FROM ids other, (VALUES (nextval('labels')), (nextval('labels')))"
         " s (n) WHERE other.id <> ids.id) FROM ids",
+        "SELECT (SELECT n FROM ids other JOIN next_label ON other.id = n"
+        " WHERE other.id + ids.id > 0) FROM ids",
     ],
-    ids=["join", "exists", "lateral", "comma"],
+    ids=["join", "exists", "lateral", "comma", "inner_join"],
 )
 def test_plan_decides_how_often_postgres_runs_joined_input(query):
     """The manual calls these results unspecified."""
     results = set()
     with run_postgres() as address, psycopg.connect(address, autocommit=True) as postgres:
         postgres.execute(SCHEMA)
-        for change in ("SELECT", "SET enable_material = off", "ANALYZE; SET enable_nestloop = off"):
+        for change in (
+            "SELECT",
+            "SET enable_material = off; SET enable_hashjoin = off",
+            "ANALYZE; SET enable_nestloop = off",
+        ):
             postgres.execute(f"{change}; ALTER SEQUENCE labels RESTART")
             results.add(tuple(sorted(postgres.execute(query).fetchall())))
     assert len(results) > 1
