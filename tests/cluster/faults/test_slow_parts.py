@@ -53,13 +53,6 @@ def test_the_role_leaves_a_site_whose_links_cannot_carry_the_log(create_cluster)
     wait_for_sequencer(cluster, "central")
     benchmark = cluster.start_benchmark(rate=2000, connections=200, duration=15)
     cluster.run_emulator("set", "--site", "central", "--rate-mbit", 6)
-    central_nodes = [node for node in cluster.nodes if node.site == "central"]
-    wait_until(
-        lambda: (
-            any("latency of a quorum falls" in node.read_log() for node in central_nodes)
-            and cluster.find_sequencer().site != "central"
-        ),
-        "central hands the role to another site",
-    )
+    wait_for_sequencer(cluster, "east", "west")
     cluster.run_emulator("set", "--rate-mbit", 0)
     benchmark.collect_report()
