@@ -25,12 +25,16 @@ DiskQueue::DiskQueue(DurableState state, LogIndex log)
 }
 
 void DiskQueue::promise_epoch(Epoch epoch, BootId candidate_boot) {
+  QUORATE_ASSERT(epoch > state_.promised_epoch, "epoch={} is not after promised_epoch={}", epoch,
+                 state_.promised_epoch);
   state_.promised_epoch = epoch;
   promised_boot_ = candidate_boot;
   is_state_dirty_ = true;
 }
 
 void DiskQueue::replace_incarnation(Incarnation incarnation) {
+  QUORATE_ASSERT(incarnation && incarnation != state_.incarnation, "incarnation={} is not new",
+                 incarnation);
   state_.incarnation = incarnation;
   state_.is_restored = true;
   is_state_dirty_ = true;
@@ -45,12 +49,18 @@ void DiskQueue::store_peer_record(NodeId node, const PeerRecord& record) {
 }
 
 void DiskQueue::append_batch(const Batch& batch) {
+  QUORATE_ASSERT(batch.get_header().epoch <= state_.promised_epoch,
+                 "batch {} is after promised_epoch={}", batch.get_last_position(),
+                 state_.promised_epoch);
   log_.append(batch);
   pending_write_.batches.push_back(batch);
   unwritten_byte_count_ += batch.get_bytes().size();
 }
 
 void DiskQueue::truncate_after(SequenceNumber sequence_number) {
+  QUORATE_ASSERT(sequence_number >= stable_sequence_number_,
+                 "truncating after sequence_number={} removes stable_sequence_number={}",
+                 sequence_number, stable_sequence_number_);
   log_.truncate_after(sequence_number);
   std::vector<Batch>& batches = pending_write_.batches;
   if (batches.empty() || batches.front().get_header().first_sequence_number > sequence_number + 1) {
@@ -68,6 +78,10 @@ void DiskQueue::truncate_after(SequenceNumber sequence_number) {
 }
 
 void DiskQueue::reset_log(LogPosition position, View view) {
+  QUORATE_ASSERT(
+      position.sequence_number > stable_sequence_number_ && position.epoch <= state_.promised_epoch,
+      "cannot reset to position={} with stable_sequence_number={} and promised_epoch={}", position,
+      stable_sequence_number_, state_.promised_epoch);
   state_.stable_position = position;
   state_.stable_view = view;
   is_state_dirty_ = true;
@@ -89,6 +103,10 @@ void DiskQueue::reset_log(LogPosition position, View view) {
 }
 
 void DiskQueue::mark_stable(SequenceNumber sequence_number) {
+  QUORATE_ASSERT(sequence_number >= stable_sequence_number_ &&
+                     sequence_number <= log_.get_last_position().sequence_number,
+                 "sequence_number={} is outside stable_sequence_number={} and last_position={}",
+                 sequence_number, stable_sequence_number_, log_.get_last_position());
   stable_sequence_number_ = sequence_number;
   log_.mark_stable(sequence_number);
 }
@@ -150,6 +168,16 @@ std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime c
 bool DiskQueue::confirm_write(MonotonicTime current_time) {
   QUORATE_ASSERT(outstanding_write_.has_value(), "no log write is outstanding");
   const OutstandingWrite write = *std::exchange(outstanding_write_, std::nullopt);
+  QUORATE_ASSERT(write.synced.promised_epoch >= synced_.promised_epoch &&
+                     write.synced.promised_epoch <= state_.promised_epoch,
+                 "written epoch={} is outside the synced epoch={} and promised_epoch={}",
+                 write.synced.promised_epoch, synced_.promised_epoch, state_.promised_epoch);
+  QUORATE_ASSERT(write.synced.last_sequence_number <= log_.get_last_position().sequence_number,
+                 "written sequence_number={} is after last_position={}",
+                 write.synced.last_sequence_number, log_.get_last_position());
+  QUORATE_ASSERT(write.byte_count <= unwritten_byte_count_,
+                 "written byte_count={} exceeds unwritten_byte_count={}", write.byte_count,
+                 unwritten_byte_count_);
   unwritten_byte_count_ -= write.byte_count;
   synced_ = write.synced;
   if (write.sync_start_time) {

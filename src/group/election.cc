@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -249,6 +251,9 @@ bool Election::should_repeat_split_vote() const {
 }
 
 View Election::make_elected_view(bool is_unanimous) {
+  QUORATE_ASSERT(context_.disk.get_synced_state().promised_epoch == context_.get_promised_epoch(),
+                 "elected in epoch={} with synced promised_epoch={}", context_.get_promised_epoch(),
+                 context_.disk.get_synced_state().promised_epoch);
   View view = get_view();
   view.sequencer = context_.identity.node;
   std::string positions;

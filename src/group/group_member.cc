@@ -499,6 +499,11 @@ bool GroupMember::is_election_requested() const {
 }
 
 void GroupMember::evaluate_role() {
+  QUORATE_ASSERT((role_ == Role::sequencer) == (sequencer_ == context_.identity.node) &&
+                     (role_ != Role::candidate || !sequencer_) &&
+                     (role_ != Role::sequencer || is_verified()),
+                 "role={} contradicts sequencer={} or is_verified={}", fmt::underlying(role_),
+                 sequencer_, is_verified());
   update_own_status();
   if (!sequencer_) {
     election_.extend_deadline_for_syncs();
@@ -582,6 +587,8 @@ void GroupMember::start_candidacy(std::string reason) {
 }
 
 void GroupMember::open_epoch(View view) {
+  QUORATE_ASSERT(role_ == Role::candidate, "role={} cannot open epoch={}", fmt::underlying(role_),
+                 get_promised_epoch());
   role_ = Role::sequencer;
   sequencer_ = context_.identity.node;
   election_.discard_seed_view();

@@ -12,7 +12,12 @@ LogIndex::LogIndex(LogPosition base_position, std::vector<LogPosition> epoch_sta
       epoch_starts_(std::move(epoch_starts)),
       last_position_(last_position),
       views_(std::move(views)),
-      timestamp_(timestamp) {}
+      timestamp_(timestamp) {
+  QUORATE_ASSERT(
+      !views_.empty() && base_position_ <= last_position_ && std::ranges::is_sorted(epoch_starts_),
+      "invalid log: view_count={} base_position={} epoch_starts=[{}] last_position={}",
+      views_.size(), base_position_, fmt::join(epoch_starts_, ", "), last_position_);
+}
 
 void LogIndex::append(const Batch& batch) {
   const BatchHeader& header = batch.get_header();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/assert.h"
+
 namespace quorate {
 namespace {
 
@@ -128,6 +130,9 @@ std::optional<Batch> Membership::take_view_change() {
   View view = context_.get_latest_view();
   view.reason.clear();
   if (proposed_nodes_) {
+    QUORATE_ASSERT(view.previous_nodes.empty(),
+                   "the change at sequence_number={} is still in progress",
+                   view.configuration_sequence_number);
     // Release 0.3.0 counts only the new configuration.
     if (view.cluster_version >= ClusterVersion::v4) {
       view.previous_nodes = view.nodes;
@@ -211,6 +216,16 @@ void Membership::raise_cluster_version(View& view) const {
 }
 
 Batch Membership::encode_next_view(View view) const {
+  QUORATE_ASSERT(view.sequencer == context_.identity.node && view.cluster_id,
+                 "ordering a view with sequencer={} and cluster_id={}", view.sequencer,
+                 view.cluster_id);
+  QUORATE_ASSERT(view.cluster_version >= context_.get_latest_view().cluster_version,
+                 "cluster_version={} is below the log's", fmt::underlying(view.cluster_version));
+  for (const ViewNode& node : view.nodes) {
+    QUORATE_ASSERT((node.is_voter || !node.member_boot) && (node.incarnation || !node.is_voter),
+                   "node {} has member_boot={} is_voter={} incarnation={}", node.descriptor.name,
+                   node.member_boot, node.is_voter, node.incarnation);
+  }
   ++view.view_id;
   view.sequence_number = context_.get_last_position().sequence_number + 1;
   std::vector<SequenceNumber> absent_sequence_numbers;

@@ -47,10 +47,10 @@ VoteKind NodeTable::classify_vote(const View& view, NodeId node, const MemberSta
     return VoteKind::confirmed;
   }
   // No peer can vouch for a sole voter, but its disk may predate the other nodes in its file.
-  const bool is_exempt =
-      view.is_sole_voter(node) && std::ranges::all_of(status.file_nodes, [&](NodeId file_node) {
-        return file_node == node || is_reachable_with(file_node, has_answered);
-      });
+  const bool is_exempt = view.is_sole_voter(node) && !status.file_nodes.empty() &&
+                         std::ranges::all_of(status.file_nodes, [&](NodeId file_node) {
+                           return file_node == node || is_reachable_with(file_node, has_answered);
+                         });
   return is_exempt ? VoteKind::confirmed : VoteKind::unconfirmed;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
 #include "common/codec.h"
 
 namespace quorate {
@@ -18,6 +19,9 @@ void ReplicatedLog::handle_promise() {
 }
 
 void ReplicatedLog::handle_election_victory() {
+  QUORATE_ASSERT(context_.get_last_position().epoch < context_.get_promised_epoch(),
+                 "promised_epoch={} opens after last_position={}", context_.get_promised_epoch(),
+                 context_.get_last_position());
   is_verified_ = true;
   buffered_batches_.clear();
   buffered_byte_count_ = 0;
@@ -55,6 +59,7 @@ void ReplicatedLog::report_divergence(NodeId peer, SequenceNumber first_sequence
 }
 
 void ReplicatedLog::append_batch(const Batch& batch) {
+  QUORATE_ASSERT(is_verified_, "batch {} continues an unverified log", batch.get_last_position());
   context_.disk.append_batch(batch);
   last_progress_time_ = context_.current_time;
 }
@@ -99,6 +104,9 @@ void ReplicatedLog::append_buffered_batches() {
       return;
     }
     // On overflow the oldest batch is dropped, so that the rest is contiguous with the live stream.
+    QUORATE_ASSERT(batch.get_bytes().size() <= buffered_byte_count_,
+                   "batch size={} exceeds buffered_byte_count={}", batch.get_bytes().size(),
+                   buffered_byte_count_);
     buffered_byte_count_ -= batch.get_bytes().size();
     buffered_batches_.erase(buffered_batches_.begin());
   }
@@ -155,6 +163,8 @@ void ReplicatedLog::verify_log(NodeId sender, const std::optional<EpochEnd>& epo
 }
 
 void ReplicatedLog::truncate_log(SequenceNumber sequence_number) {
+  QUORATE_ASSERT(!is_verified_, "truncating a verified log after sequence_number={}",
+                 sequence_number);
   const SequenceNumber last_sequence_number = context_.get_last_position().sequence_number;
   if (sequence_number != last_sequence_number) {
     context_.add_notice("truncating entries {} to {}, which epoch {} does not have",
@@ -177,6 +187,9 @@ void ReplicatedLog::send_acknowledgement() {
       !context_.disk.is_incarnation_synced() || acknowledgement == acknowledgement_) {
     return;
   }
+  QUORATE_ASSERT(acknowledgement.position >= acknowledgement_.position,
+                 "acknowledging position={} after position={}", acknowledgement.position,
+                 acknowledgement_.position);
   acknowledgement_ = acknowledgement;
   std::vector<NodeId> destinations;
   for (const auto& [node, peer] : context_.nodes.get_peers()) {

@@ -31,7 +31,7 @@ struct Overloaded : Handlers... {
 }  // namespace
 
 Replica::Implementation::Implementation(const ReplicaOptions& options,
-                                        ReplicaEnvironment environment, ReplicaHooks hooks,
+                                        const ReplicaEnvironment& environment, ReplicaHooks hooks,
                                         RecoveredNode recovered, const std::mt19937_64& random)
     : random_(random),
       hooks_(std::move(hooks)),
@@ -317,7 +317,7 @@ void Replica::Implementation::stop_replica(absl::Status status) {
 }
 
 absl::StatusOr<std::unique_ptr<Replica>> Replica::open(const ReplicaOptions& options,
-                                                       ReplicaEnvironment environment,
+                                                       const ReplicaEnvironment& environment,
                                                        ReplicaHooks hooks) {
   std::mt19937_64 random(options.random_seed);
   absl::StatusOr<RecoveredNode> recovered =

@@ -77,7 +77,7 @@ class Replica {
 
   // Reconciles the log with the storage, synchronously. Call start() once the hooks can run.
   static absl::StatusOr<std::unique_ptr<Replica>> open(const ReplicaOptions& options,
-                                                       ReplicaEnvironment environment,
+                                                       const ReplicaEnvironment& environment,
                                                        ReplicaHooks hooks);
   ~Replica();
 

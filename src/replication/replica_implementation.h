@@ -25,8 +25,8 @@ namespace quorate {
 // step lets each part act on the new state.
 class Replica::Implementation {
  public:
-  Implementation(const ReplicaOptions& options, ReplicaEnvironment environment, ReplicaHooks hooks,
-                 RecoveredNode recovered, const std::mt19937_64& random);
+  Implementation(const ReplicaOptions& options, const ReplicaEnvironment& environment,
+                 ReplicaHooks hooks, RecoveredNode recovered, const std::mt19937_64& random);
 
  private:
   friend class Replica;
