@@ -162,11 +162,69 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
       return node.fail_runtime_directory();
     case FaultKind::configuration_change:
       return operator_.change_configuration();
+    case FaultKind::stalled_submission:
+      spdlog::info("simulator: stall_submission node=n{}", node.get_index());
+      return node.stall_submission();
+    case FaultKind::isolated_sequencer:
+      return isolate_sequencer();
+    case FaultKind::late_submissions:
+      return delay_submissions_past_election();
+    case FaultKind::disjoint_configuration:
+      return request_disjoint_configuration();
     case FaultKind::damaged_storage:
       return damage_storage(node);
     case FaultKind::lost_storage:
       return lose_storage(node);
   }
+}
+
+void FaultInjector::submit_on_nodes(NodeSet nodes, void (Workload::*submit)(SimulatedNode&)) {
+  for (const std::size_t index : list_node_indexes(nodes)) {
+    if (nodes_[index]->is_synced()) {
+      (workload_.*submit)(*nodes_[index]);
+    }
+  }
+}
+
+// Reads on the sequencer while the others elect its successor and write.
+void FaultInjector::isolate_sequencer() {
+  SimulatedNode* sequencer = operator_.find_sequencer();
+  if (sequencer == nullptr) {
+    return;
+  }
+  const NodeSet side = NodeSet().set(sequencer->get_index());
+  cut_links(side, ~side, true, 600ms);
+  for (Duration delay = 200ms; delay < 500ms; delay += 40ms) {
+    schedule_unless_frozen(delay, [this, sequencer, side] {
+      submit_on_nodes(~side, &Workload::submit_probe);
+      if (sequencer->is_running()) {
+        workload_.submit_barrier(*sequencer);
+      }
+    });
+  }
+}
+
+// Copies of these submissions arrive in a later epoch, often at the same sequencer.
+void FaultInjector::delay_submissions_past_election() {
+  environment_.network.set_conditions(
+      {.duplication_percent = 100, .reordering_percent = 50, .max_extra_delay = 2s});
+  submit_on_nodes(NodeSet().set(), &Workload::submit_marker);
+  schedule_unless_frozen(20ms, [this] { environment_.network.set_conditions({}); });
+  schedule_unless_frozen(80ms,
+                         [this] { cut_links(NodeSet().set(), NodeSet().set(), false, 550ms); });
+}
+
+// Cuts the sequencer off, and asks it to remove all other nodes before it notices.
+void FaultInjector::request_disjoint_configuration() {
+  const SimulatedNode* sequencer = operator_.find_sequencer();
+  if (sequencer == nullptr || operator_.get_recovering_nodes()[sequencer->get_index()]) {
+    return;
+  }
+  Configuration configuration;
+  configuration.nodes.set(sequencer->get_index());
+  configuration.weights[sequencer->get_index()] = 1;
+  cut_links(configuration.nodes, ~configuration.nodes, true, draw_fault_duration());
+  operator_.request_configuration(configuration);
 }
 
 void FaultInjector::crash_node(SimulatedNode& node, bool loses_power) {
@@ -322,7 +380,9 @@ void FaultInjector::restore_backup(SimulatedNode& node, bool keeps_identity) {
   spdlog::info("simulator: restore_disk node=n{} keeps_identity={}", node.get_index(),
                keeps_identity);
   std::optional<Backup>& backup = backups_[node.get_index()];
-  operator_.record_faulty_incarnation(inspect_log(backup->log_files).durable_state.incarnation);
+  const Incarnation incarnation = inspect_log(backup->log_files).durable_state.incarnation;
+  operator_.record_faulty_incarnation(incarnation);
+  node.forbid_incarnation(keeps_identity ? Incarnation{} : incarnation);
   SimulatedFileSystem& directory = *node.get_disk().log_directory;
   keeps_identity ? directory.roll_back_contents(backup->log_files)
                  : directory.restore_contents(backup->log_files);

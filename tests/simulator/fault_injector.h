@@ -27,6 +27,8 @@ class FaultInjector {
   void back_up_disk(const SimulatedNode& node);
   // Restores that backup in place. Precondition: the node is not running.
   void roll_back_disk(SimulatedNode& node);
+  // The same, optionally as a copy, without telling the operator.
+  void restore_backup(SimulatedNode& node, bool keeps_identity);
   // Both stop every node. The second puts back what the first has copied.
   void back_up_all_disks();
   void restore_all_disks(bool keeps_identity, NodeSet skipped_nodes = {});
@@ -47,6 +49,10 @@ class FaultInjector {
   // A minority or a bare majority that includes `node`.
   NodeSet draw_side(const SimulatedNode& node);
 
+  void submit_on_nodes(NodeSet nodes, void (Workload::*submit)(SimulatedNode&));
+  void isolate_sequencer();
+  void delay_submissions_past_election();
+  void request_disjoint_configuration();
   void crash_node(SimulatedNode& node, bool loses_power);
   void restart_gracefully(SimulatedNode& node);
   void set_temporarily(SimulatedNode& node, void (SimulatedNode::*set_fault)(bool));
@@ -54,7 +60,6 @@ class FaultInjector {
   void damage_storage(SimulatedNode& node);
   void lose_storage(SimulatedNode& node);
   void copy_all_disks();
-  void restore_backup(SimulatedNode& node, bool keeps_identity);
   void damage_log(SimulatedNode& node);
   void cut_links(NodeSet senders, NodeSet receivers, bool is_symmetric, Duration duration);
   void flap_links(NodeSet side, std::uint64_t remaining_count);

@@ -24,9 +24,13 @@ void Model::record_written_batch(const Batch& batch) {
   }
 }
 
-void Model::record_synced_batch(std::size_t node_index, LogPosition last_position) {
+void Model::record_synced_batch(std::size_t node_index, LogPosition last_position,
+                                Epoch promised_epoch) {
   LoggedBatch& batch = std::prev(logged_batches_.upper_bound(last_position))->second;
   batch.synced_nodes.set(node_index);
+  if (promised_epoch <= last_position.epoch) {
+    batch.acknowledging_nodes.set(node_index);
+  }
   if (batch.is_view) {
     transition_observer_(node_index);
   }
@@ -83,19 +87,36 @@ NodeSet Model::find_durable_nodes(LogPosition position) const {
   if (next != logged_batches_.begin() && std::prev(next)->second.last_position == position) {
     nodes = std::prev(next)->second.synced_nodes;
   }
+  return nodes | find_checkpoint_holders(position);
+}
+
+NodeSet Model::find_checkpoint_holders(LogPosition position) const {
+  NodeSet nodes;
   for (std::size_t index = 0; index < max_node_count; ++index) {
-    nodes[index] = nodes[index] || installed_positions_[index] >= position;
+    nodes[index] = installed_positions_[index] >= position;
   }
   return nodes;
 }
 
 void Model::check_durable_quorum(std::size_t node_index, LogPosition position) const {
+  const auto is_quorum = [configurations = list_possible_configurations()](NodeSet nodes) {
+    return std::ranges::any_of(configurations,
+                               [&](const auto& each) { return each.is_quorum(nodes); });
+  };
   const NodeSet nodes = find_durable_nodes(position);
-  QUORATE_EXPECT(std::ranges::any_of(
-                     list_possible_configurations(),
-                     [&](const auto& configuration) { return configuration.is_quorum(nodes); }),
-                 "P1", "n{} applies {}, which is durable only on nodes {}", node_index, position,
-                 fmt::join(list_node_indexes(nodes), ","));
+  QUORATE_EXPECT(is_quorum(nodes), "P1", "n{} applies {}, which is durable only on nodes {}",
+                 node_index, position, fmt::join(list_node_indexes(nodes), ","));
+  // Copies that were made in a later epoch do not keep an intermediate epoch's log from winning.
+  const auto was_acknowledged_in_its_epoch = [&](const auto& entry) {
+    const LoggedBatch& batch = entry.second;
+    return batch.last_position.sequence_number >= position.sequence_number &&
+           is_quorum(batch.acknowledging_nodes | find_checkpoint_holders(batch.last_position));
+  };
+  QUORATE_EXPECT(
+      std::any_of(std::prev(logged_batches_.upper_bound(position)), logged_batches_.end(),
+                  was_acknowledged_in_its_epoch),
+      "P1", "n{} applies {}, but no quorum has synced it or a later entry in that entry's epoch",
+      node_index, position);
 }
 
 // The last view of an epoch at or before one of that epoch's entries is on that entry's prefix.

@@ -79,7 +79,7 @@ class Model {
   void report_transition(std::size_t node_index) { transition_observer_(node_index); }
 
   void record_written_batch(const Batch& batch);
-  void record_synced_batch(std::size_t node_index, LogPosition last_position);
+  void record_synced_batch(std::size_t node_index, LogPosition last_position, Epoch promised_epoch);
   void record_apply(std::size_t node_index, SequenceNumber previous_sequence_number,
                     std::span<const CommittedMutations> commits, const StorageState& state);
   // The cluster starts from a storage that seed_cluster() has prepared.
@@ -137,6 +137,8 @@ class Model {
     LogPosition last_position;
     bool is_view = false;
     NodeSet synced_nodes;
+    // Those that had promised no later epoch by then.
+    NodeSet acknowledging_nodes;
   };
 
   // The commit's timestamp lies between the two, inclusive.
@@ -145,6 +147,7 @@ class Model {
   void check_observed_rows(const RowValue& value, SequenceNumber commit_number,
                            WallTime min_timestamp, WallTime max_timestamp) const;
   [[nodiscard]] NodeSet find_durable_nodes(LogPosition position) const;
+  [[nodiscard]] NodeSet find_checkpoint_holders(LogPosition position) const;
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
   void advance_decided_view(LogPosition position);
 

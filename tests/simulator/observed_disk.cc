@@ -1,6 +1,7 @@
 #include "observed_disk.h"
 
 #include "common/assert.h"
+#include "group/durable_state.h"
 #include "log/segment.h"
 #include "storage/staged_rows.h"
 #include "violation.h"
@@ -29,9 +30,7 @@ class ObservedFile final : public File {
       written_offset_ = std::max(written_offset_, end_offset);
       const log_format::Segment segment{file_, {segment_id_}};
       log_format::RecordScanner scanner(segment, trailer->frame_offset, written_offset_);
-      while (const std::optional<Batch> batch = scanner.read_next_batch().value()) {
-        model_.record_written_batch(*batch);
-        unsynced_positions_.push_back(batch->get_last_position());
+      while (observe_record(scanner.read_next_record().value())) {
       }
     }
     return status;
@@ -41,7 +40,7 @@ class ObservedFile final : public File {
     absl::Status status = file_->sync();
     for (const LogPosition position : std::exchange(unsynced_positions_, {})) {
       if (status.ok()) {
-        model_.record_synced_batch(node_index_, position);
+        model_.record_synced_batch(node_index_, position, promised_epoch_);
       }
     }
     return status;
@@ -59,12 +58,26 @@ class ObservedFile final : public File {
   }
 
  private:
+  // Returns false after the last record.
+  bool observe_record(const log_format::RecordScanner::Record& record) {
+    if (const auto* batch = std::get_if<Batch>(&record)) {
+      model_.record_written_batch(*batch);
+      unsynced_positions_.push_back(batch->get_last_position());
+    } else if (const auto* note = std::get_if<log_format::FrameNote>(&record);
+               note != nullptr && note->metadata && !note->metadata->bytes.empty()) {
+      promised_epoch_ = decode<DurableState>(note->metadata->bytes).promised_epoch;
+    }
+    return !std::holds_alternative<std::monostate>(record);
+  }
+
   std::shared_ptr<File> file_;
   std::uint64_t segment_id_;
   Model& model_;
   std::size_t node_index_;
   std::uint64_t& allocation_count_;
   std::uint64_t written_offset_ = 0;
+  // The last one written through this object, so at most the node's.
+  Epoch promised_epoch_;
   std::vector<LogPosition> unsynced_positions_;
 };
 

@@ -74,6 +74,26 @@ std::vector<FaultKind> draw_fault_kinds(Random& random) {
   return kinds;
 }
 
+// Donors read from their files while a truncation is pending.
+void slow_down_logs(Parameters& parameters) {
+  parameters.replica_options.batch_cache_byte_count = 0;
+  parameters.replica_options.log_retention_byte_count = 1 << 30;
+  parameters.replica_options.transfer_chunk_size = 100'000;
+  parameters.log_options.segment_size = 100'000;
+  parameters.log_latency = LatencyDistribution{250ms};
+  parameters.max_link_delay = 1ms;
+  parameters.mean_fault_interval = 1s;
+  parameters.max_fault_duration = 2s;
+  parameters.transition_fault_percent = 40;
+}
+
+void raise_contention(Parameters& parameters) {
+  parameters.mean_fault_interval = 1200ms;
+  parameters.mean_request_interval = 30ms;
+  parameters.key_count = 16;
+  parameters.complexity_percent = 65;
+}
+
 }  // namespace
 
 const std::vector<Scenario>& list_scenarios() {
@@ -96,6 +116,10 @@ const std::vector<Scenario>& list_scenarios() {
        {rolled_back_disk, rolled_back_disk, rolled_back_disk, partition, partition, cut_links,
         pause, crash, total_power_loss, runtime_directory_error}},
       {.name = "targeted-rollback", .max_node_count = 6, .has_targeted_rollback = true},
+      {.name = "sole-voter-rollback",
+       .min_node_count = 1,
+       .max_node_count = 1,
+       .has_targeted_rollback = true},
       {.name = "reconfiguration-rollback",
        .fault_kinds = {configuration_change, configuration_change, rolled_back_disk,
                        rolled_back_disk, partition, partition},
@@ -120,11 +144,21 @@ const std::vector<Scenario>& list_scenarios() {
        .min_node_count = 1,
        .max_node_count = 1},
       {"reconfiguration",
-       {configuration_change, configuration_change, configuration_change, partition, crash}},
+       {configuration_change, configuration_change, configuration_change, disjoint_configuration,
+        partition, crash}},
       {"reconfiguration-disk-loss",
        {configuration_change, configuration_change, wiped_disk, restored_disk, partition}},
-      {"unreliable-network", {degraded_network, degraded_network, flapping, graceful_restart}},
-      {"clocks", {wrong_clock, pause, pause, partition}},
+      {"unreliable-network",
+       {degraded_network, degraded_network, late_submissions, flapping, graceful_restart}},
+      {"clocks", {wrong_clock, pause, pause, stalled_submission, isolated_sequencer, partition}},
+      {.name = "slow-logs",
+       .fault_kinds = {partition, partition, hung_disk},
+       .min_node_count = 5,
+       .adjust_parameters = slow_down_logs},
+      {.name = "contention",
+       .fault_kinds = {partition},
+       .max_node_count = 3,
+       .adjust_parameters = raise_contention},
       {.name = "staging-and-expiry",
        .fault_kinds = {crash, crash, total_power_loss, graceful_restart, partition, partition,
                        wiped_disk, pause, hung_disk, wrong_clock},
@@ -179,6 +213,9 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
   if (scenario.uses_datagrams) {
     // Batches are compressed, and span several packets.
     parameters.max_padding_size = 3000;
+  }
+  if (scenario.adjust_parameters != nullptr) {
+    scenario.adjust_parameters(parameters);
   }
   return parameters;
 }

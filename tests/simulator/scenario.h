@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -35,8 +36,13 @@ enum class FaultKind : std::uint8_t {
   // The `mixed` scenario draws only the kinds above.
   damaged_storage,
   lost_storage,
+  stalled_submission,
+  isolated_sequencer,
+  late_submissions,
+  disjoint_configuration,
 };
 
+struct Parameters;
 struct SimulationOptions;
 struct SimulationResult;
 
@@ -64,6 +70,8 @@ struct Scenario {
   SimulationResult (*run_seed)(std::uint64_t seed, const SimulationOptions& options) = nullptr;
   // A TargetedRollback replaces the random faults.
   bool has_targeted_rollback = false;
+  // Overrides what the seed has drawn.
+  void (*adjust_parameters)(Parameters& parameters) = nullptr;
 };
 
 const std::vector<Scenario>& list_scenarios();
@@ -85,9 +93,13 @@ struct Parameters {
   Duration max_link_delay{0};
   LatencyDistribution thread_latency;
   LatencyDistribution disk_latency;
+  // Replaces disk_latency for the log's thread.
+  std::optional<LatencyDistribution> log_latency;
   Duration mean_request_interval{0};
   std::size_t key_count = 0;
   std::size_t max_padding_size = 0;
+  // The chance of each further command in a transaction, and of a conditional read in a command.
+  std::uint64_t complexity_percent = 30;
   // Of the write-sets, and of the transactions.
   std::uint64_t staged_percent = 0;
   std::uint64_t expiring_percent = 0;

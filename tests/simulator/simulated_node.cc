@@ -26,18 +26,24 @@ class SkewedClock final : public Clock {
         wall_clock_skew_(draw_duration(scheduler_.get_random(), 0ms, 400ms) - 200ms) {}
 
   [[nodiscard]] MonotonicTime get_monotonic_time() const override {
+    if (reads_until_stall_ > 0 && --reads_until_stall_ == 0) {
+      origin_ += 2500ms;
+    }
     return MonotonicTime(origin_ + (scheduler_.get_time() - start_time_) * rate_percent_ / 100);
   }
   [[nodiscard]] WallTime get_wall_time() const override {
     return model_.get_true_wall_time() + wall_clock_skew_ + wall_clock_error_;
   }
+  // As if the process were paused just before that reading.
+  void schedule_stall(std::uint64_t read_count) { reads_until_stall_ = read_count; }
 
  private:
   Scheduler& scheduler_;
   const Model& model_;
   const Duration& wall_clock_error_;
   Duration start_time_;
-  Duration origin_;
+  mutable Duration origin_;
+  mutable std::uint64_t reads_until_stall_ = 0;
   std::int64_t rate_percent_;
   Duration wall_clock_skew_;
 };
@@ -51,7 +57,8 @@ struct SimulatedNode::Process {
         clock(node.environment_, node.wall_clock_error_),
         protocol_thread(make_thread(node, node.environment_.parameters.thread_latency)),
         rerun_thread(make_thread(node, node.environment_.parameters.disk_latency)),
-        log_thread(make_thread(node, node.environment_.parameters.disk_latency)),
+        log_thread(make_thread(node, node.environment_.parameters.log_latency.value_or(
+                                         node.environment_.parameters.disk_latency))),
         apply_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         background_thread(make_thread(node, node.environment_.parameters.disk_latency)),
         maintenance_thread(make_thread(node, node.environment_.parameters.disk_latency)),
@@ -104,6 +111,7 @@ struct SimulatedNode::Process {
   std::unique_ptr<Replica> replica;
   std::unique_ptr<LockClient> lock_client;
   bool has_seen_full_disk = false;
+  NodeState reported_state = NodeState::uninitialized;
 };
 
 SimulatedNode::SimulatedNode(const Environment& environment, std::size_t index)
@@ -120,6 +128,7 @@ void SimulatedNode::wipe_disk() {
   disk_ = {std::make_unique<SimulatedFileSystem>(seed), make_memory_storage(),
            std::make_unique<TableFiles>(seed)};
   is_disk_full_ = is_disk_damaged_ = false;
+  forbid_incarnation(start_incarnation_);
 }
 
 void SimulatedNode::start(const Configuration& configuration) {
@@ -164,6 +173,9 @@ absl::Status SimulatedNode::open_replica() {
     return replica.status();
   }
   process.replica = *std::move(replica);
+  start_incarnation_ = process.replica->get_status().incarnation;
+  QUORATE_EXPECT(start_incarnation_ != forbidden_incarnation_, "P1",
+                 "n{} keeps incarnation={} on an empty or copied disk", index_, start_incarnation_);
   process.lock_client = std::make_unique<LockClient>(options.random_seed,
                                                      make_lock_submit_function(*process.replica));
   process.replica->set_forwarded_request_handler(
@@ -188,6 +200,7 @@ void SimulatedNode::handle_fatal_error(const absl::Status& status) {
 
 void SimulatedNode::handle_state_change(NodeState state) {
   report_state_change(*process_->lock_client, state);
+  process_->reported_state = state;
   ++state_change_count_;
   if (state != NodeState::synced) {
     return;
@@ -245,6 +258,19 @@ void SimulatedNode::fail_runtime_directory() {
 void SimulatedNode::set_paused(bool is_paused) {
   is_paused_ = is_paused;
   update_blocked_threads();
+}
+
+void SimulatedNode::stall_submission() {
+  if (!is_running()) {
+    return;
+  }
+  get_replica().submit_barrier([this](const Outcome& outcome) {
+    // A refused release of a lock is repeated only after a change of state.
+    QUORATE_EXPECT(
+        outcome.kind != OutcomeKind::not_primary || process_->reported_state != NodeState::synced,
+        "locks", "n{} refuses a submission while it is reported as synced", index_);
+  });
+  process_->clock.schedule_stall(environment_.scheduler.get_random().draw_between(1, 6));
 }
 
 void SimulatedNode::set_disk_hung(bool is_hung) {

@@ -45,6 +45,8 @@ class SimulatedNode {
   // An orderly reboot, which keeps all writes. Precondition: !is_running().
   void reboot_host();
   void set_paused(bool is_paused);
+  // Submits a read, and advances the process's clock within one of the tasks that handle it.
+  void stall_submission();
   // Blocks every thread that uses the disk, or a random one of them.
   void set_disk_hung(bool is_hung);
   // Unless only the applier hangs, as in a storage stall, extends a hang to the whole disk.
@@ -61,6 +63,8 @@ class SimulatedNode {
   void expect_disk_errors() { is_disk_damaged_ = true; }
   // Precondition: !is_running().
   void wipe_disk();
+  // No later process may start with this incarnation. Zero permits all.
+  void forbid_incarnation(Incarnation incarnation) { forbidden_incarnation_ = incarnation; }
 
   [[nodiscard]] std::size_t get_index() const { return index_; }
   Disk& get_disk() { return disk_; }
@@ -98,6 +102,8 @@ class SimulatedNode {
   std::uint64_t reboot_count_ = 0;
   bool is_runtime_directory_full_ = false;
   bool must_be_confirmed_ = false;
+  Incarnation start_incarnation_;
+  Incarnation forbidden_incarnation_;
   std::unique_ptr<Process> process_;
   std::uint64_t generation_ = 0;
   std::uint64_t state_change_count_ = 0;

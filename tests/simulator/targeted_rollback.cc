@@ -8,6 +8,10 @@ void TargetedRollback::run_faults() {
   Scheduler& scheduler = environment_.scheduler;
   Random& random = scheduler.get_random();
   Configuration configuration = Configuration::from_view(environment_.model.get_decided_view());
+  if (configuration.nodes.count() == 1) {
+    roll_back_sole_voter();
+    return;
+  }
   // An exposed rollback costs the node its vote, so the others must be a quorum.
   std::vector<std::size_t> indexes = list_node_indexes(configuration.nodes);
   std::erase_if(indexes,
@@ -54,6 +58,39 @@ void TargetedRollback::run_faults() {
     scheduler.run_for(150ms);
   }
   set_paused(stale_nodes, false);
+  scheduler.run_for(4s);
+}
+
+void TargetedRollback::roll_back_sole_voter() {
+  Scheduler& scheduler = environment_.scheduler;
+  Random& random = scheduler.get_random();
+  SimulatedNode& node = *nodes_.front();
+  Configuration configuration = environment_.parameters.configuration;
+  const auto change_weight = [&](std::size_t node_index, std::uint32_t weight) {
+    configuration.nodes.set(node_index);
+    configuration.weights[node_index] = weight;
+    operator_.request_configuration(configuration);
+    scheduler.run_for(2s);
+  };
+  fault_injector_.back_up_disk(node);
+  change_weight(1, 0);
+  if (random.draw_percent(50)) {
+    fault_injector_.back_up_disk(node);
+  }
+  change_weight(1, 1);
+  change_weight(2, 1);
+  const NodeSet other_nodes = NodeSet(configuration.nodes).reset(0);
+  if (!operator_.is_voting_quorum(other_nodes)) {
+    return;
+  }
+  set_partition(other_nodes);
+  node.crash(random.draw_percent(60));
+  if (random.draw_percent(50)) {
+    fault_injector_.roll_back_disk(node);
+  } else {
+    operator_.record_disk_loss(0);
+    fault_injector_.restore_backup(node, false);
+  }
   scheduler.run_for(4s);
 }
 

@@ -21,6 +21,8 @@ class TargetedRollback {
   void run_faults();
 
  private:
+  // The decision that a sole voter forgets is the cluster's growth.
+  void roll_back_sole_voter();
   // Returns nodes that are a bare quorum together with node_index.
   [[nodiscard]] NodeSet draw_stale_nodes(std::size_t node_index) const;
   void set_partition(NodeSet side);

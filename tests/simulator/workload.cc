@@ -41,9 +41,7 @@ void Workload::submit_requests() {
     } else if (choice < 93) {
       submit_barrier(node);
     } else if (choice < 95) {
-      std::string payload = std::to_string(next_request_id_);
-      node.get_replica().submit_marker(std::move(payload),
-                                       track_request(node, [](const Outcome&) {}));
+      submit_marker(node);
     } else if (node.is_synced()) {
       environment_.model.check_snapshot(node.get_index(), *node.get_disk().storage->get_snapshot(),
                                         "P4");
@@ -64,7 +62,7 @@ CommandPlan Workload::draw_command() {
       command.written_keys.push_back(command.read_keys.back());
     }
   }
-  if (random.draw_percent(30)) {
+  if (random.draw_percent(environment_.parameters.complexity_percent)) {
     command.conditional_key = random.draw_below(key_count);
   }
   return command;
@@ -81,7 +79,7 @@ TransactionPlan Workload::draw_transaction(SequenceNumber snapshot_sequence_numb
     read_keys.insert(command.read_keys.begin(), command.read_keys.end());
     read_keys.insert(command.conditional_key.value_or(command.read_keys.front()));
     written_keys.insert(command.written_keys.begin(), command.written_keys.end());
-  } while (random.draw_percent(30));
+  } while (random.draw_percent(parameters.complexity_percent));
   if (random.draw_percent(parameters.expiring_percent)) {
     plan.lifetime = draw_duration(random, 1us, random.draw_percent(50) ? 300ms : 3s);
   }
@@ -113,6 +111,11 @@ void Workload::start_transaction(SimulatedNode& node, Duration think_time,
                                {track_submission, make_outcome_recorder(node, id)});
         }
       });
+}
+
+void Workload::submit_marker(SimulatedNode& node) {
+  std::string payload = std::to_string(next_request_id_);
+  node.get_replica().submit_marker(std::move(payload), track_request(node, [](const Outcome&) {}));
 }
 
 void Workload::submit_barrier(SimulatedNode& node) {

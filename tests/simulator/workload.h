@@ -24,6 +24,10 @@ class Workload {
 
   // Submits one write, so that get_last_commit_time() can advance.
   void submit_probe(SimulatedNode& node);
+  // Submits an entry that no certification rejects, so that the model sees every repetition.
+  void submit_marker(SimulatedNode& node);
+  // Submits one linearizable read.
+  void submit_barrier(SimulatedNode& node);
   // When the latest acknowledged write through that node was submitted.
   [[nodiscard]] Duration get_last_commit_time(std::size_t node_index) const {
     return last_commit_times_[node_index];
@@ -46,7 +50,6 @@ class Workload {
   TransactionPlan draw_transaction(SequenceNumber snapshot_sequence_number);
   void start_transaction(SimulatedNode& node, Duration think_time, ReplayPolicy replay_policy,
                          bool is_staged);
-  void submit_barrier(SimulatedNode& node);
   OutcomeCallback track_request(SimulatedNode& node, OutcomeCallback callback);
   OutcomeCallback make_outcome_recorder(SimulatedNode& node, std::uint64_t transaction_id);
   void check_refusal_deadline();
