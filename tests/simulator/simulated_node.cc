@@ -224,12 +224,12 @@ void SimulatedNode::crash(bool loses_power) {
   is_paused_ = false;
   disk_.table_files->crash(*disk_.storage, loses_power);
   disk_.log_directory->clear_failure();
+  must_be_confirmed_ &= !is_runtime_directory_full_ && !runtime_directory_.has_failed();
   runtime_directory_.clear_failure();
   if (loses_power) {
     disk_.log_directory->lose_power();
     reboot_host();
   }
-  must_be_confirmed_ &= !is_runtime_directory_full_;
 }
 
 void SimulatedNode::reboot_host() {
