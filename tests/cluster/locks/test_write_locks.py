@@ -267,3 +267,53 @@ def test_constraints_and_increments_hold_through_failovers(cluster):
     assert cluster.nodes[0].execute_sql(INCREMENT)[0][0] > max(counter_values)
     assert not [sqlstate for sqlstate in sqlstates if sqlstate.startswith("XX")]
     cluster.verify_data()
+
+
+def test_online_schema_changes_lose_no_write_of_open_blocks(shared_cluster):
+    migrator = shared_cluster.nodes[0].open_connection()
+    migrator.execute(
+        "CREATE TABLE parcels AS SELECT id, id AS code, 0 AS n FROM generate_series(1, 20000) id;"
+        "CREATE INDEX ON parcels (id)"
+    )
+    is_stopped, committed_keys = threading.Event(), []
+    writes = [
+        "UPDATE parcels SET n = n + 1, code = -code WHERE id = {0}",
+        "WITH old AS (DELETE FROM parcels WHERE id = {0} RETURNING *) "
+        "INSERT INTO parcels SELECT id, code, n + 1 FROM old",
+    ]
+
+    def run_client(index):
+        generator, node = random.Random(index), shared_cluster.nodes[index % 3]
+        node.execute_sql("SELECT FROM parcels LIMIT 1")
+        with node.open_connection() as connection:
+            while not is_stopped.is_set():
+                key = generator.randrange(1, 20000, 1000)
+                try_execute(connection, f"{BEGIN}; {generator.choice(writes).format(key)}")
+                # The second query takes a snapshot that may have a step of the schema change.
+                ending = "SELECT pg_sleep(0.01); SELECT 1; COMMIT"
+                if try_execute(connection, ending).message == "COMMIT":
+                    committed_keys.append(key)
+                connection.rollback()
+
+    def wait_for_commits():
+        target_count = len(committed_keys) + 10
+        wait_until(lambda: len(committed_keys) >= target_count, "10 more blocks commit")
+
+    with ThreadPoolExecutor(6) as executor:
+        clients = executor.map(run_client, range(6))
+        try:
+            for change in (
+                "CREATE INDEX ON parcels (n)",
+                "CREATE UNIQUE INDEX ON parcels (code)",
+                "ALTER TABLE parcels ALTER n TYPE numeric",
+                "ALTER TABLE parcels ADD PRIMARY KEY (id)",
+            ):
+                wait_for_commits()
+                migrator.execute(change)
+        finally:
+            is_stopped.set()
+        list(clients)
+
+    totals = shared_cluster.nodes[0].execute_sql("SELECT count(*), sum(n) FROM parcels")
+    assert totals == [(20000, len(committed_keys))]
+    shared_cluster.verify_data()
