@@ -28,7 +28,9 @@ enum class Effect : std::uint8_t {
   copy_input,
   // It has stored a value that may derive from its reads, and that no rollback undoes.
   sequence_assignment,
-  // A signal, or a change of the session's advisory locks.
+  // It has taken an advisory lock for its session, which only its own retry undoes.
+  session_lock,
+  // A signal, or the release of such a lock.
   external,
   // It has called a volatile function that does not declare its effects.
   undeclared,

@@ -157,6 +157,9 @@ void Transaction::lock_statement_writes(StatementValidation validation) {
   if (validation != StatementValidation::none) {
     validate_statement(state, validation == StatementValidation::always);
   }
+  if (state.locks.wait_for_conflicting_key()) {
+    require_retry(RetryReason::changed_rows);
+  }
   state.finish_write_reads(/*is_discarded=*/false);
 }
 

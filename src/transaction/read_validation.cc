@@ -51,6 +51,7 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
 }  // namespace
 
 void Transaction::State::begin_statement_reads() {
+  locks.begin_statement();
   has_statement_queried = false;
   if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
     finish_write_reads(/*is_discarded=*/false);

@@ -171,7 +171,7 @@ class LockOperator final : public Operator {
     bool is_unchanged = true;
     for (std::size_t index = 0; index < keys_.size(); ++index) {
       if (lock_.tables[index].clause.policy != LockWaitPolicy::skip_locked) {
-        is_unchanged &= lock_selected_rows(keys_[index], lock_.tables[index].clause);
+        is_unchanged &= lock_selected_rows(index);
       }
     }
     return is_unchanged;
@@ -227,13 +227,15 @@ class LockOperator final : public Operator {
                                                                : rows_.get_row_count();
   }
 
-  bool lock_selected_rows(const std::vector<std::string>& batch_keys, RowLockClause clause) {
+  bool lock_selected_rows(std::size_t table_index) {
+    const auto& [table, clause] = lock_.tables[table_index];
     std::vector<std::string> keys;
     keys.reserve(locked_indexes_.size());
     for (const std::size_t row_index : locked_indexes_) {
-      keys.push_back(batch_keys[row_index]);
+      keys.push_back(keys_[table_index][row_index]);
     }
-    return get_transaction().get_locks().lock_rows(keys, clause.mode, clause.policy);
+    return get_transaction().get_locks().lock_rows(keys, clause.mode, clause.policy,
+                                                   table->relation->name);
   }
 
   const LockNode& lock_;

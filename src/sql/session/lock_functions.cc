@@ -36,8 +36,8 @@ std::string encode_advisory_key(const FunctionCall& call) {
   return std::string(advisory_key_prefix) + encode(key);
 }
 
-// A change of the session's locks outlasts a rollback, so its transaction cannot run again.
-SessionState& get_session_for_change(const FunctionCall& call) {
+// A release of the session's locks outlasts a rollback, so its transaction cannot run again.
+SessionState& get_session_for_release(const FunctionCall& call) {
   auto& session = call.context.get_service<SessionState>();
   session.record_effect(Effect::external);
   return session;
@@ -45,9 +45,10 @@ SessionState& get_session_for_change(const FunctionCall& call) {
 
 template <AdvisoryScope scope, LockMode mode, LockWaitPolicy policy>
 Value lock_advisory_key(const FunctionCall& call) {
-  SessionState& session = scope == AdvisoryScope::session
-                              ? get_session_for_change(call)
-                              : call.context.get_service<SessionState>();
+  auto& session = call.context.get_service<SessionState>();
+  if (scope == AdvisoryScope::session) {
+    session.record_effect(Effect::session_lock);
+  }
   const bool is_granted =
       session.environment.get_context().transaction->get_locks().lock_advisory_key(
           encode_advisory_key(call), mode, scope, policy);
@@ -64,7 +65,7 @@ std::string_view get_mode_name(LockMode mode) {
 
 template <LockMode mode>
 Value unlock_advisory_key(const FunctionCall& call) {
-  SessionState& session = get_session_for_change(call);
+  SessionState& session = get_session_for_release(call);
   const bool was_held =
       session.transaction.get_locks().unlock_advisory_key(encode_advisory_key(call), mode);
   if (!was_held) {
@@ -75,7 +76,7 @@ Value unlock_advisory_key(const FunctionCall& call) {
 }
 
 Value unlock_advisory_keys(const FunctionCall& call) {
-  get_session_for_change(call).transaction.get_locks().unlock_advisory_keys();
+  get_session_for_release(call).transaction.get_locks().unlock_advisory_keys();
   return Value::from_string("");
 }
 

@@ -21,7 +21,7 @@ class SessionLocks {
   // there is none.
   bool unlock_advisory_key(const std::string& key, LockMode mode) {
     const auto found = advisory_locks_.find({key, mode});
-    if (found == advisory_locks_.end()) {
+    if (found == advisory_locks_.end() || found->second.acquisition_count == 0) {
       return false;
     }
     if (--found->second.acquisition_count == 0) {
@@ -48,6 +48,7 @@ class SessionLocks {
 
   struct AdvisoryLock {
     std::unique_ptr<LockHandle> handle;
+    // Zero while the statement that took the lock is retried.
     std::size_t acquisition_count = 0;
   };
 

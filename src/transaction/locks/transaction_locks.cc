@@ -10,6 +10,8 @@ namespace {
 
 // Later references wait for locks only at the commit.
 constexpr std::size_t max_reference_lock_count = 1024;
+// Of further keys, a statement keeps only the last, which may be that of its error.
+constexpr std::size_t max_conflicting_key_count = 1024;
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -155,22 +157,30 @@ WriteDependencies& TransactionLocks::get_write_dependencies() {
 }
 
 void TransactionLocks::record_conflicting_key(std::string_view key) {
-  if (WriteDependencies* dependencies = find_write_dependencies()) {
-    dependencies->add_conflicting_key(key, requester_.get_owner());
+  if (transaction_.isolation_level == IsolationLevel::read_committed) {
+    conflicting_keys_.resize(std::min(conflicting_keys_.size(), max_conflicting_key_count));
+    conflicting_keys_.emplace_back(key);
   }
+}
+
+bool TransactionLocks::wait_for_conflicting_key() {
+  const std::vector<std::string> keys = std::exchange(conflicting_keys_, {});
+  const auto removed_key = std::ranges::find_if(keys, [this](const std::string& key) {
+    return transaction_.services.lock_client.is_being_removed(key, requester_.get_owner());
+  });
+  if (removed_key == keys.end()) {
+    return false;
+  }
+  std::ignore = request_lock({{.kind = LockKind::probe,
+                               .mode = LockMode::row_share,
+                               .intervals = make_intervals({removed_key, 1})}});
+  return true;
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
   WriteDependencies& dependencies = get_write_dependencies();
-  const std::optional<std::string> awaited_key = dependencies.take_awaited_key();
   LockAcquisition acquisition;
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
-  if (awaited_key) {
-    std::ignore = request_lock({{.kind = LockKind::probe,
-                                 .mode = LockMode::row_share,
-                                 .intervals = make_intervals({&*awaited_key, 1})}});
-    return WriteLockResult::changed;
-  }
   const bool needs_request = !acquisition.request.intervals.empty();
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
@@ -219,7 +229,7 @@ void TransactionLocks::submit_reference_lock() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
-  retry_position_.reset();
+  finish_retry();
   if (get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
     held_locks_.erase_locks_after(position, /*keeps_used_locks=*/false);
@@ -229,11 +239,21 @@ void TransactionLocks::release_locks_after(std::uint64_t position) {
 void TransactionLocks::mark_unused_after(std::uint64_t position) {
   retry_position_ = position;
   held_locks_.mark_unused_after(position);
+  for (const auto& [key, count] : std::exchange(session_acquisitions_, {})) {
+    requester_.get_session().advisory_locks_.at(key).acquisition_count -= count;
+  }
 }
 
 void TransactionLocks::release_unused_locks() {
   erase_unused_locks();
-  retry_position_.reset();
+  finish_retry();
+}
+
+void TransactionLocks::finish_retry() {
+  if (std::exchange(retry_position_, std::nullopt)) {
+    std::erase_if(requester_.get_session().advisory_locks_,
+                  [](const auto& entry) { return entry.second.acquisition_count == 0; });
+  }
 }
 
 void TransactionLocks::erase_unused_locks() {
@@ -256,7 +276,7 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
 }
 
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
-                                 LockWaitPolicy policy) {
+                                 LockWaitPolicy policy, std::string_view table_name) {
   transaction_.record_effect(Effect::row_lock);
   const auto are_rows_unchanged = [&] {
     return std::ranges::none_of(
@@ -283,7 +303,8 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
   }
   std::unique_ptr<LockHandle> handle = acquire_lock(acquisition, expects_changes);
   if (!handle) {
-    throw LockError("55P03", "could not obtain lock on row");
+    throw LockError("55P03",
+                    fmt::format("could not obtain lock on row in relation \"{}\"", table_name));
   }
   add_row_lock(std::move(handle), std::move(acquisition.request));
   return are_rows_unchanged();
@@ -366,6 +387,7 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   }
   if (scope == AdvisoryScope::session) {
     ++session_locks[{key, mode}].acquisition_count;
+    ++session_acquisitions_[{key, mode}];
   }
   return true;
 }

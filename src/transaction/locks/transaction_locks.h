@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -45,7 +46,7 @@ class TransactionLocks {
   // Locks rows of one table that the statement has read. Returns false if one has changed
   // meanwhile, so that the statement must be retried.
   [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,
-                               LockWaitPolicy policy);
+                               LockWaitPolicy policy, std::string_view table_name);
   // Each group_size keys are one candidate. Locks at most max_group_count of those that are free
   // and unchanged, and returns their ascending indexes.
   [[nodiscard]] std::vector<std::size_t> lock_free_rows(std::span<const std::string> keys,
@@ -68,9 +69,11 @@ class TransactionLocks {
                ? &get_write_dependencies()
                : nullptr;
   }
-  // The statement fails or skips a row because `key` exists. At READ COMMITTED, it awaits a block
-  // that has removed the key.
+  // The statement fails or skips a row because `key` exists.
   void record_conflicting_key(std::string_view key);
+  // At READ COMMITTED, call after the statement's barrier. If another block has removed one of
+  // those keys, waits until that ends and returns true, so that the statement must be retried.
+  [[nodiscard]] bool wait_for_conflicting_key();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request.
   [[nodiscard]] WriteLockResult lock_statement_writes();
@@ -84,8 +87,8 @@ class TransactionLocks {
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const { return held_locks_.get_position(); }
   void release_locks_after(std::uint64_t position);
-  // For the retry of a statement: these locks end at release_unused_locks(), unless the next run
-  // asks for them again.
+  // For the retry of a statement: these locks, and those that it has taken for its session, end at
+  // release_unused_locks(), unless the next run asks for them again.
   void mark_unused_after(std::uint64_t position);
   // Call when a retried statement is complete.
   void release_unused_locks();
@@ -93,6 +96,11 @@ class TransactionLocks {
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
 
   // The rest is for this module.
+  // Call before each run of an outermost statement.
+  void begin_statement() {
+    conflicting_keys_.clear();
+    session_acquisitions_.clear();
+  }
   [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
@@ -126,6 +134,7 @@ class TransactionLocks {
                                                          bool expects_changes = true);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   void erase_unused_locks();
+  void finish_retry();
 
   RunningTransaction& transaction_;
   LockRequester requester_;
@@ -133,6 +142,10 @@ class TransactionLocks {
   HeldLocks held_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
   std::vector<std::unique_ptr<LockHandle>> reference_locks_;
+  // Both are those of the running statement. The second counts its advisory locks of the session's
+  // scope.
+  std::vector<std::string> conflicting_keys_;
+  std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.

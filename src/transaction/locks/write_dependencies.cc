@@ -78,12 +78,6 @@ void WriteDependencies::add_unchanged_key(std::string_view key) {
   }
 }
 
-void WriteDependencies::add_conflicting_key(std::string_view key, LockId owner) {
-  if (!awaited_key_ && transaction_.services.lock_client.is_being_removed(key, owner)) {
-    awaited_key_ = key;
-  }
-}
-
 void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
   if (!held_locks_.use_lock(key, mode)) {
     required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
@@ -173,7 +167,6 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   if (has_ranges(statement.existing_keys)) {
     statement.snapshot = transaction_.snapshot;
   }
-  awaited_key_.reset();
   if (statement.last_write == nullptr && required_locks_.empty()) {
     return statement;
   }

@@ -49,8 +49,6 @@ class WriteDependencies {
   void require_lock(std::string_view key, LockMode mode);
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
-  // The statement fails or skips a row because `key` exists.
-  void add_conflicting_key(std::string_view key, LockId owner);
 
   // The rest is for TransactionLocks.
 
@@ -67,10 +65,6 @@ class WriteDependencies {
     std::shared_ptr<const Snapshot> snapshot;
     bool has_unlocked_keys = false;
   };
-  // A conflicting key that another block has removed. The statement must await that block.
-  [[nodiscard]] std::optional<std::string> take_awaited_key() {
-    return std::exchange(awaited_key_, std::nullopt);
-  }
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
@@ -122,7 +116,6 @@ class WriteDependencies {
   IntervalCollector searches_;
   // By index prefix and mode.
   std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;
-  std::optional<std::string> awaited_key_;
 };
 
 }  // namespace quorate

@@ -21,7 +21,7 @@ bool can_retry_transaction(const RetryState& state, EffectSet effects) {
 
 bool can_discard_statement(const RetryState& state) {
   return state.is_statement_output_buffered &&
-         state.statement_effects.is_subset_of(transactional_effects);
+         state.statement_effects.is_subset_of(transactional_effects | EffectSet{session_lock});
 }
 
 bool can_replay_statement(EffectSet effects) {

@@ -8,8 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from cluster import wait_until
+from node_operations import delay_lagging_node
 from outcomes import SUCCESS, fetch_value, start_blocked_statement, try_execute
 from postgres_server import POSTGRES_BINARY_DIRECTORY
+from sql_workloads import LAGGING_NODE
 
 BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
 SCHEMA = """
@@ -95,6 +97,18 @@ def test_compatible_writers_do_not_wait(connections, first_write, second_write):
     first.execute(f"{UNRELATED_WRITE}; COMMIT")
 
 
+def test_retried_statement_takes_each_session_lock_once(connections):
+    holder, waiter = connections
+    holder.execute(f"{BEGIN}; {DELETE_DOCK}")
+    update = "UPDATE docks SET n = 1 WHERE id < 3 RETURNING pg_try_advisory_lock(id)"
+    future = start_blocked_statement(holder, waiter, f"{BEGIN}; {update}")
+    holder.execute("COMMIT")
+
+    assert future.result().rows == [(True,)]
+    unlocks = waiter.execute("SELECT pg_advisory_unlock(key) FROM unnest(ARRAY[1, 2, 2]) key")
+    assert unlocks.fetchall() == [(False,), (True,), (False,)]
+
+
 def test_blocking_process_is_reported(shared_cluster, connections):
     holder, waiter = connections
     holder.execute(f"{BEGIN}; {INCREMENT}")
@@ -105,6 +119,19 @@ def test_blocking_process_is_reported(shared_cluster, connections):
     holder.execute("COMMIT")
     future.result()
     assert shared_cluster.nodes[2].execute_sql(query) == [([],)]
+
+
+def test_insert_on_lagging_node_waits_for_removal_of_its_key(start_cluster):
+    cluster = start_cluster(emulate_network=True)
+    holder = cluster.execute_setup(SCHEMA)
+    delay_lagging_node(cluster)
+    waiter = cluster.open_connection(LAGGING_NODE)
+    waiter.execute(f"{BEGIN}; TABLE docks")
+    holder.execute(f"{BEGIN}; {DELETE_DOCK}")
+    future = start_blocked_statement(holder, waiter, "INSERT INTO docks VALUES (1)")
+    holder.execute("COMMIT")
+
+    assert future.result().sqlstate == SUCCESS
 
 
 def test_large_update_waits_for_writer_and_blocks_later_ones(connections):
