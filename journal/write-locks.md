@@ -14,7 +14,8 @@ that is being built do not, because a step of the build writes them without the 
 
 The first design locked every key that a constraint had read. `INSERT ... ON CONFLICT DO NOTHING` followed by
 `SELECT ... FOR UPDATE`, in two blocks, would then deadlock, and does not in PostgreSQL. A statement now only
-awaits a block that has removed the conflicting key, and holds nothing.
+awaits a block that has removed the conflicting key, and holds nothing. It first looked for that block when it
+met the key, and missed it in 2 of 20 test runs, because its node had not applied the grant. It now looks after its barrier.
 
 ## After a change of sequencer
 
@@ -48,3 +49,23 @@ Locking every parent would charge two log entries to transactions that take no l
 can be in a cycle. So a transaction requests its parents once it takes another lock, without waiting for the
 reply, and the request ends if it is part of a deadlock. If the parents turn out to be locked, the other lock is
 released and requested again behind them.
+
+## PostgreSQL's isolation specs
+
+`isolationtester` ran 58 specs of PostgreSQL 15 against both servers, with `READ COMMITTED` as the default. From eleven, unsupported
+setup statements were removed first. The others need functions, triggers, partitions or another level. Plans were not compared.
+
+Of 496 permutations at this level that use supported SQL, 316 gave the same output, waits included. The rest:
+
+| Permutations | Specs | Cause |
+|---|---|---|
+| 148 | `alter-table-1`, `alter-table-2`, `sequence-ddl` | Schema changes and blocks do not wait for each other; one of them can get 40001 instead |
+| 12 | `eval-plan-qual`, `insert-conflict-do-update-3`, `lock-committed-update`, `lock-update-delete`, `merge-insert-update` | The whole statement runs again, so it sees newer rows than PostgreSQL's recheck of one row |
+| 7 | `deadlock-simple`, `deadlock-soft`, `deadlock-soft-2`, `timeouts` | `ACCESS SHARE` takes no lock |
+| 6 | `tuplelock-upgrade-no-deadlock` | A row lock does not pass a waiting one |
+| 4 | `merge-update` | Row order without `ORDER BY` |
+| 2 | `eval-plan-qual` | `pg_class` cannot be updated |
+| 1 | `tuplelock-update` | An autocommit statement that has taken a session's advisory lock is not run again, and gets 40001 |
+
+The first run found two defects. Such an advisory lock also prevented the retry of a statement in a block, and
+a block got 40001 for the change of a table that it had only read.
