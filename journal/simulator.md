@@ -62,6 +62,20 @@ Most fail within 200 seeds. The slow ones show where the search is weak; the cou
 
 The last needs an outdated sequencer to admit the disk before it notices that it has lost its quorum, so the failure detector hides it. The Spin model has no timeouts, and finds it after 35,000 states. That is the reason to keep both.
 
+With [the restart rule](restart-rule.md) and the new log, several searches took minutes. The rule masks some bugs, because a disk that wrongly keeps its incarnation is now also unconfirmed. More load and more random faults gave at most 2 failures in 200 seeds. Checking the broken rule itself, or scripting its precondition, did far better:
+
+| Bug | Change | Failing seeds |
+|---|---|---|
+| Stability without the opening entry | The model reads promises from the log's frames | 15 of 300 |
+| A copied disk keeps its incarnation | Checked at every start | 161 of 300 |
+| A sole voter is always exempt; an outdated copy elects itself | `sole-voter-rollback` | 30 and 58 of 300 |
+| A release is refused without a change of state | The clock jumps within a task | 174 of 300 |
+| Disjoint configurations | An isolated sequencer is asked to remove the others | 161 of 300 |
+| Reads under a lease | Reads on an isolated sequencer, writes elsewhere | 33 of 300 |
+| Submissions of other epochs | Late duplicates of markers. Duplicates of writes found nothing, because certification rejects them | 21 of 300 |
+| A replay misses a retained write | `contention` | 9 of 300 |
+| A donor sends entries that await truncation | `slow-logs`. Its first version slowed the applier too, so that nodes never became synced | 7 of 500 |
+
 ## Staged commits and expiry
 
 The workload gained rows with deadlines and a client that stages with the production block builder, in
