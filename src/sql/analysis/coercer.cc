@@ -51,7 +51,12 @@ ResolvedPtr make_cast(const ResolvedPtr& operand, Type type, bool is_explicit) {
 Coercer::Coercer(StatementContext& context, const AnalysisOptions& options)
     : context_(context), options_(options) {
   for (const Type hint : options.parameter_type_hints) {
-    result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : hint);
+    const std::optional<Type> type =
+        hint.is_user_defined() ? context.catalog->find_type(hint.oid) : hint;
+    if (!type) {
+      throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", hint.oid);
+    }
+    result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : *type);
   }
 }
 
@@ -217,7 +222,7 @@ void Coercer::record_used_schemas(const Value& objects, Type type) {
        is_array_type(type) ? objects.get_elements() : std::span(&objects, 1)) {
     const Oid oid = element.is_null() ? 0 : static_cast<Oid>(element.get_integer());
     if (get_scalar_type(type).is(types::regtype)) {
-      if (const EnumDescriptor* enumeration = catalog.find_enum(get_scalar_type({oid}).oid)) {
+      if (const EnumDescriptor* enumeration = catalog.find_enum(get_defining_oid(oid))) {
         result_.used_schema_oids.insert(enumeration->schema_oid);
       }
     } else if (get_scalar_type(type).is(types::regclass)) {

@@ -13,12 +13,12 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
     }
   }
   if (const EnumDescriptor* enumeration = context.catalog->find_enum(name, context.search_path)) {
-    return Type{enumeration->oid};
+    return enumeration->get_type();
   }
   if (name.name.starts_with('_')) {
     if (const EnumDescriptor* enumeration =
             context.catalog->find_enum({name.schema, name.name.substr(1)}, context.search_path)) {
-      return get_array_type(Type{enumeration->oid});
+      return get_array_type(enumeration->get_type());
     }
   }
   return std::nullopt;
@@ -70,14 +70,9 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
   return schema.oid;
 }
 
-Type get_scalar_type(Type type) {
-  return is_array_type(type) ? get_element_type(type) : type;
-}
-
 bool is_object_name_type(Type type) {
-  const Type scalar_type = get_scalar_type(type);
-  return scalar_type.is(types::regclass) || scalar_type.is(types::regtype) ||
-         scalar_type.is(types::regnamespace) || scalar_type.is(types::regrole);
+  const TypeDescriptor& descriptor = get_descriptor(get_scalar_type(type));
+  return descriptor.is_object_identifier && descriptor.depends_on_catalog;
 }
 
 void validate_collation(NodeList qualified_name, Type type, const StatementContext& context) {

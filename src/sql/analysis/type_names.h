@@ -17,8 +17,6 @@ namespace quorate::sql {
 std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
                                       const StatementContext& context);
 
-// The element type of an array, or `type` itself.
-[[nodiscard]] Type get_scalar_type(Type type);
 // True if a literal of `type` is the name of a catalog object, or an array of such names.
 [[nodiscard]] bool is_object_name_type(Type type);
 

@@ -225,6 +225,15 @@ const Relation* Catalog::find_table_of_index(Oid index_oid) const {
   return find_relation(*table_oid);
 }
 
+std::optional<Type> Catalog::find_type(Oid oid) const {
+  const EnumDescriptor* enumeration = find_enum(get_defining_oid(oid));
+  if (enumeration == nullptr) {
+    return std::nullopt;
+  }
+  const Type type = enumeration->get_type();
+  return type.oid == oid ? type : get_array_type(type);
+}
+
 const EnumDescriptor* Catalog::find_enum(Oid oid) const {
   return find_by_oid(contents_->enums, oid);
 }

@@ -96,6 +96,8 @@ class Catalog {
   [[nodiscard]] Oid find_class_oid(QualifiedName name, SearchPath search_path) const;
   [[nodiscard]] const Relation* find_table_of_index(Oid index_oid) const;
 
+  // A user-defined type or its array type.
+  [[nodiscard]] std::optional<Type> find_type(Oid oid) const;
   [[nodiscard]] const EnumDescriptor* find_enum(Oid oid) const;
   [[nodiscard]] const EnumDescriptor* find_enum(QualifiedName name, SearchPath search_path) const;
 

@@ -362,6 +362,9 @@ struct EnumDescriptor {
   std::vector<EnumLabel> labels;
   std::string comment;
 
+  [[nodiscard]] Type get_type() const {
+    return {.oid = oid, .descriptor_oid = enum_descriptor_oid};
+  }
   void serialize(auto& archive) { archive(oid, schema_oid, name, access, labels, comment); }
 };
 

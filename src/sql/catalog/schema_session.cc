@@ -134,6 +134,10 @@ void SchemaSession::forget_freed_oids(Oid first_oid) {
   }
 }
 
+std::optional<Type> SchemaSession::find_type(Oid oid) const {
+  return context_.catalog != nullptr ? context_.catalog->find_type(oid) : std::nullopt;
+}
+
 std::span<const EnumLabel> SchemaSession::get_enum_labels(Oid enum_oid) const {
   const EnumDescriptor* enumeration =
       context_.catalog != nullptr ? context_.catalog->find_enum(enum_oid) : nullptr;

@@ -75,6 +75,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // Call after the transaction has returned to `savepoint`, and after refresh_catalog().
   void finish_rollback_to(WritePosition savepoint);
 
+  [[nodiscard]] std::optional<Type> find_type(Oid oid) const override;
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
   [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,
                                                             Oid oid) const override;

@@ -318,7 +318,7 @@ void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
     for (const ColumnIndex column : list_all_columns(*listed)) {
       const Relation* relation = ddl_.catalog.find_relation(listed->oid);
       const Oid type_oid = relation != nullptr ? relation->columns[column].type.oid : 0;
-      if (type_oid != enumeration.oid && type_oid != enumeration.oid + 1) {
+      if (get_defining_oid(type_oid) != enumeration.oid) {
         continue;
       }
       require_cascade(description, describe_column(*relation, column));

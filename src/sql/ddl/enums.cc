@@ -63,7 +63,7 @@ void require_no_conversion(DdlContext& ddl, const EnumDescriptor& enumeration) {
         bind_column_expression(rewrite->expression, ddl.context, *table, rewrite->column);
     visit_expression(*conversion.root, [&](const Expression& part) {
       // A row may have a field of any type.
-      if ((part.type.oid & ~1U) == enumeration.oid || part.type.is(types::record)) {
+      if (get_defining_oid(part.type.oid) == enumeration.oid || part.type.is(types::record)) {
         throw SqlError(SqlState::lock_not_available,
                        fmt::format("could not obtain lock on type \"{}\"", enumeration.name))
             .with_detail(fmt::format("A rewrite of table \"{}\" converts it.", table->name));

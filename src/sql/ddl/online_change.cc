@@ -73,9 +73,9 @@ void require_valid_rewrite(StatementContext& context, const Relation& table) {
     throw_sql_error(SqlState::feature_not_supported,
                     "cannot alter type of a column used by a view or rule");
   }
-  const Oid type_oid = rewrite.column.type.oid;
-  if (type_oid >= first_user_oid && catalog.find_enum(type_oid & ~1U) == nullptr) {
-    throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", type_oid);
+  const Type type = rewrite.column.type;
+  if (type.is_user_defined() && !catalog.find_type(type.oid)) {
+    throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", type.oid);
   }
 }
 

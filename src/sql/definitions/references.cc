@@ -66,8 +66,8 @@ class ReferenceCollector final : public TreeVisitor {
     references_.insert({relation_oid, static_cast<ColumnIndex>(index)});
   }
   void add_type(Type type) {
-    if (type.oid >= first_user_oid) {
-      references_.insert({get_scalar_type(type).oid});
+    if (type.is_user_defined()) {
+      references_.insert({get_defining_oid(type.oid)});
     }
   }
   void add_named_objects(const ResolvedExpression& constant) {

@@ -131,7 +131,8 @@ Value format_type_argument(const FunctionCall& call) {
   if (!call[1].is_null() && type == types::bpchar) {
     return Value::from_string("bpchar");
   }
-  return Value::from_string(format_type(type, call.context.catalog));
+  return Value::from_string(
+      format_type(resolve_type(type, call.context.catalog), call.context.catalog));
 }
 
 Value format_byte_count(const FunctionCall& call) {

@@ -131,15 +131,6 @@ std::string_view CompiledStatement::get_display_text() const {
              : redacted.substr(0, find_character_offset(redacted, max_display_character_count));
 }
 
-bool depends_on_catalog(Type type) {
-  if (type.oid >= first_user_oid) {
-    return true;
-  }
-  const Type element = is_array_type(type) ? get_element_type(type) : type;
-  return element.is(types::record) || element.is(types::regclass) || element.is(types::regtype) ||
-         element.is(types::regnamespace) || element.is(types::regrole);
-}
-
 StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,
                                     std::span<const Type> type_hints) {
   auto statement = std::make_shared<CompiledStatement>();

@@ -101,8 +101,6 @@ struct CompiledStatement {
 
 using StatementPointer = std::shared_ptr<const CompiledStatement>;
 
-// Whether the catalog may be needed to parse or format a value of `type`.
-[[nodiscard]] bool depends_on_catalog(Type type);
 // For a memory_size that was not measured.
 [[nodiscard]] inline std::size_t estimate_compiled_size(std::string_view text) {
   return 2048 + 64 * text.size();

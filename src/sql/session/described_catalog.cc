@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "sql/types/value_formats.h"
+
 namespace quorate::sql {
 
 bool have_same_binary_format(Type left, Type right) {
   const auto is_sent_as_text = [](Type type) {
-    return type.is(types::text) || type.is(types::varchar) || type.is(types::bpchar) ||
-           type.is(types::name) || type.is(types::json) || is_enum_type(type);
+    return get_descriptor(type).binary_format == &binary_formats::same_as_text;
   };
   return left.oid == right.oid || (is_sent_as_text(left) && is_sent_as_text(right));
 }

@@ -101,9 +101,6 @@ std::optional<std::string> ReplayLog::encode_commands(const CommandList& command
   encoder(ReplayHeader{environment_.get_catalog().get_version(),
                        environment_.get_evaluation().transaction_time});
   if (has_immediate_constraints_) {
-    if (environment_.get_context().transaction->get_cluster_version() < ClusterVersion::v3) {
-      return std::nullopt;
-    }
     encoder(ReplayedStatement{.text = immediate_constraints_text});
   }
   const std::string_view values = values_;

@@ -152,7 +152,7 @@ Value is_class_visible(const FunctionCall& call) {
 
 Value is_type_visible(const FunctionCall& call) {
   const Catalog& catalog = get_catalog(call);
-  if (const EnumDescriptor* enumeration = catalog.find_enum(get_oid(call, 0) & ~1U)) {
+  if (const EnumDescriptor* enumeration = catalog.find_enum(get_defining_oid(get_oid(call, 0)))) {
     return Value::from_bool(
         catalog.find_enum({{}, enumeration->name}, get_context(call).search_path) == enumeration);
   }

@@ -97,7 +97,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
       continue;
     }
     const bool is_array = is_array_type(column.type);
-    const EnumDescriptor* enumeration = scan.catalog.find_enum(column.type.oid & ~1U);
+    const EnumDescriptor* enumeration = scan.catalog.find_enum(get_defining_oid(column.type.oid));
     const TypeDimensions dimensions = get_type_dimensions(column.type);
     const Value expression = make_nullable_text(
         format_expression(relation, column.default_expression, column.type, scan.context));

@@ -29,26 +29,32 @@ void scan_schemas(SystemScan& scan) {
   }
 }
 
-void emit_type(SystemScan& scan, const TypeInfo& info, Oid schema_oid, Oid owner_oid) {
-  const Type type{info.oid};
-  const bool is_array = info.category == TypeCategory::array;
-  const char kind = info.category == TypeCategory::pseudo ? 'p' : is_enum_type(type) ? 'e' : 'b';
-  scan.emit_row({info.oid, info.name, schema_oid, owner_oid, info.length,
-                 info.length > 0 && info.length <= 8, kind, static_cast<char>(info.category),
-                 info.is_preferred, info.element_oid, info.array_oid,
+void emit_type(SystemScan& scan, Type type, const std::string& name, Oid schema_oid,
+               Oid owner_oid) {
+  const TypeDescriptor& descriptor = get_descriptor(type);
+  const bool is_array = is_array_type(type);
+  const char kind = descriptor.category == TypeCategory::pseudo ? 'p'
+                    : is_enum_type(type)                        ? 'e'
+                                                                : 'b';
+  scan.emit_row({type.oid, name, schema_oid, owner_oid, descriptor.length,
+                 descriptor.length > 0 && descriptor.length <= 8, kind,
+                 static_cast<char>(descriptor.category), descriptor.is_preferred,
+                 is_array ? get_element_type(type).oid : 0,
+                 descriptor.array_oid != 0 ? get_array_type(type).oid : 0,
                  is_array ? array_input_function_oid : 0, get_type_alignment(type),
                  get_type_storage(type), get_type_collation(type)});
 }
 
 void scan_types(SystemScan& scan) {
-  for (const TypeInfo& info : get_builtin_types()) {
-    emit_type(scan, info, pg_catalog_schema_oid, administrator_role_oid);
+  for (const TypeDescriptor& descriptor : get_builtin_types()) {
+    emit_type(scan, {descriptor.oid}, descriptor.name, pg_catalog_schema_oid,
+              administrator_role_oid);
   }
   for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
-    emit_type(scan, {oid, enumeration->name, "", 4, TypeCategory::enumeration, false, 0, oid + 1},
-              enumeration->schema_oid, enumeration->access.owner);
-    emit_type(scan, {oid + 1, "_" + enumeration->name, "", -1, TypeCategory::array, false, oid, 0},
-              enumeration->schema_oid, enumeration->access.owner);
+    const Type type = enumeration->get_type();
+    emit_type(scan, type, enumeration->name, enumeration->schema_oid, enumeration->access.owner);
+    emit_type(scan, get_array_type(type), "_" + enumeration->name, enumeration->schema_oid,
+              enumeration->access.owner);
   }
 }
 
@@ -151,8 +157,8 @@ void scan_functions(SystemScan& scan) {
 
 void scan_casts(SystemScan& scan) {
   constexpr Oid first_cast_oid = 10000;
-  for (const TypeInfo& source : get_builtin_types()) {
-    if (get_type_category({source.oid}) == TypeCategory::string && source.oid != types::text.oid) {
+  for (const TypeDescriptor& source : get_builtin_types()) {
+    if (source.category == TypeCategory::string && source.oid != types::text.oid) {
       scan.emit_row({first_cast_oid + source.oid, source.oid, types::text.oid});
     }
   }

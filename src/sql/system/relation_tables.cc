@@ -184,13 +184,14 @@ void scan_object_dependencies(SystemScan& scan) {
       {pg_namespace_oid, quorate_schema_oid, 0, pg_extension_oid, quorate_schema_oid, 0, 'e'});
   for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
     scan.emit_row({pg_type_oid, oid, 0, pg_namespace_oid, enumeration->schema_oid, 0, 'n'});
-    scan.emit_row({pg_type_oid, oid + 1, 0, pg_type_oid, oid, 0, 'i'});
+    scan.emit_row(
+        {pg_type_oid, get_array_type(enumeration->get_type()).oid, 0, pg_type_oid, oid, 0, 'i'});
   }
 }
 
 void scan_column_dependencies(SystemScan& scan, const Relation& relation, ColumnIndex index) {
   const Column& column = relation.columns[index];
-  if (column.type.oid >= first_user_oid) {
+  if (column.type.is_user_defined()) {
     scan.emit_row({pg_class_oid, relation.oid, index + 1, pg_type_oid, column.type.oid, 0, 'n'});
   }
   if (!has_shown_default(column)) {

@@ -12,10 +12,13 @@
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
+
+using Context = EvaluationContext;
 
 constexpr std::uint16_t numeric_positive = 0x0000;
 constexpr std::uint16_t numeric_negative = 0x4000;
@@ -209,87 +212,145 @@ void write_record(std::string& output, const Value& record, const EvaluationCont
   }
 }
 
-Value read_value(std::string_view& input, Type type, const EvaluationContext& context) {
-  switch (type.oid) {
-    case types::boolean.oid:
-      return Value::from_bool(read_integer<std::uint8_t>(input) != 0);
-    case types::internal_char.oid:
-      return Value::from_integer(read_integer<std::uint8_t>(input));
-    case types::int2.oid:
-      return Value::from_integer(read_integer<std::int16_t>(input));
-    case types::int4.oid:
-      return Value::from_integer(read_integer<std::int32_t>(input));
-    case types::int8.oid:
-      return Value::from_integer(read_integer<std::int64_t>(input));
-    case types::float4.oid:
-      return Value::from_double(std::bit_cast<float>(read_integer<std::uint32_t>(input)));
-    case types::float8.oid:
-      return Value::from_double(std::bit_cast<double>(read_integer<std::uint64_t>(input)));
-    case types::numeric.oid:
-      return read_numeric(input);
-    case types::date.oid: {
-      const std::int64_t date = read_integer<std::int32_t>(input);
-      return Value::from_integer(is_finite_date(date) ? check_date_range(date) : date);
-    }
-    case types::time.oid: {
-      const auto time = read_integer<std::int64_t>(input);
-      if (time < 0 || time > microseconds_per_day) {
-        throw_sql_error(SqlState::datetime_field_overflow, "time out of range");
-      }
-      return Value::from_integer(time);
-    }
-    case types::timestamp.oid:
-    case types::timestamptz.oid: {
-      const auto timestamp = read_integer<std::int64_t>(input);
-      return Value::from_integer(is_finite_timestamp(timestamp) ? check_timestamp_range(timestamp)
-                                                                : timestamp);
-    }
-    case types::interval.oid:
-      return Value::from_interval({read_integer<std::int64_t>(input),
-                                   read_integer<std::int32_t>(input),
-                                   read_integer<std::int32_t>(input)});
-    case types::uuid.oid:
-      return Value::from_string(read_bytes(input, uuid_size));
-    case types::bytea.oid:
-      return Value::from_string(std::exchange(input, {}));
-    case types::jsonb.oid:
-      if (!consume_character(input, jsonb_version)) {
-        throw_invalid_binary("unsupported jsonb version number");
-      }
-      break;
-    default:
-      if (is_oid_type(type) || type.is(types::xid)) {
-        return Value::from_integer(read_integer<Oid>(input));
-      }
-      if (is_array_type(type)) {
-        return read_array(input, type, context);
-      }
+Value read_signed_integer(std::string_view& input, Type type, const Context&) {
+  const std::int16_t length = get_type_length(type);
+  return Value::from_integer(length == 2   ? read_integer<std::int16_t>(input)
+                             : length == 4 ? read_integer<std::int32_t>(input)
+                                           : read_integer<std::int64_t>(input));
+}
+
+Value read_date(std::string_view& input, Type, const Context&) {
+  const std::int64_t date = read_integer<std::int32_t>(input);
+  return Value::from_integer(is_finite_date(date) ? check_date_range(date) : date);
+}
+
+Value read_time(std::string_view& input, Type, const Context&) {
+  const auto time = read_integer<std::int64_t>(input);
+  if (time < 0 || time > microseconds_per_day) {
+    throw_sql_error(SqlState::datetime_field_overflow, "time out of range");
   }
+  return Value::from_integer(time);
+}
+
+Value read_timestamp(std::string_view& input, Type, const Context&) {
+  const auto timestamp = read_integer<std::int64_t>(input);
+  return Value::from_integer(is_finite_timestamp(timestamp) ? check_timestamp_range(timestamp)
+                                                            : timestamp);
+}
+
+Value read_text(std::string_view& input, Type type, const Context& context) {
   return parse_text_value(std::exchange(input, {}), type.drop_typmod(), context);
 }
 
-void write_integer_kind(std::string& output, std::int64_t value, Type type,
-                        const EvaluationContext& context) {
-  if (is_enum_type(type)) {
-    output += get_enum_label(value, type, context);
-    return;
-  }
+void write_sized_integer(std::string& output, const Value& value, Type type, const Context&) {
   switch (get_type_length(type)) {
     case 1:
-      return write_integer<std::uint8_t>(output, value);
+      return write_integer<std::uint8_t>(output, value.get_integer());
     case 2:
-      return write_integer<std::uint16_t>(output, value);
+      return write_integer<std::uint16_t>(output, value.get_integer());
     case 4:
-      return write_integer<std::uint32_t>(output, value);
+      return write_integer<std::uint32_t>(output, value.get_integer());
     default:
-      return write_integer<std::uint64_t>(output, value);
+      return write_integer<std::uint64_t>(output, value.get_integer());
   }
+}
+
+void write_string(std::string& output, const Value& value, Type, const Context&) {
+  output += value.get_string();
 }
 
 }  // namespace
 
+namespace binary_formats {
+
+constexpr BinaryFormat array{read_array, write_array};
+
+constexpr BinaryFormat boolean{[](std::string_view& input, Type, const Context&) {
+                                 return Value::from_bool(read_integer<std::uint8_t>(input) != 0);
+                               },
+                               write_sized_integer};
+
+constexpr BinaryFormat bytea{[](std::string_view& input, Type, const Context&) {
+                               return Value::from_string(std::exchange(input, {}));
+                             },
+                             write_string};
+
+constexpr BinaryFormat date{read_date, write_sized_integer};
+
+constexpr BinaryFormat float4{
+    [](std::string_view& input, Type, const Context&) {
+      return Value::from_double(std::bit_cast<float>(read_integer<std::uint32_t>(input)));
+    },
+    [](std::string& output, const Value& value, Type, const Context&) {
+      write_integer<std::uint32_t>(
+          output, std::bit_cast<std::uint32_t>(static_cast<float>(value.get_double())));
+    }};
+
+constexpr BinaryFormat float8{
+    [](std::string_view& input, Type, const Context&) {
+      return Value::from_double(std::bit_cast<double>(read_integer<std::uint64_t>(input)));
+    },
+    [](std::string& output, const Value& value, Type, const Context&) {
+      write_integer<std::uint64_t>(output, std::bit_cast<std::uint64_t>(value.get_double()));
+    }};
+
+constexpr BinaryFormat interval{[](std::string_view& input, Type, const Context&) {
+                                  return Value::from_interval({read_integer<std::int64_t>(input),
+                                                               read_integer<std::int32_t>(input),
+                                                               read_integer<std::int32_t>(input)});
+                                },
+                                [](std::string& output, const Value& value, Type, const Context&) {
+                                  write_integer<std::int64_t>(output,
+                                                              value.get_interval().microseconds);
+                                  write_integer<std::int32_t>(output, value.get_interval().days);
+                                  write_integer<std::int32_t>(output, value.get_interval().months);
+                                }};
+
+constexpr BinaryFormat jsonb{[](std::string_view& input, Type type, const Context& context) {
+                               if (!consume_character(input, jsonb_version)) {
+                                 throw_invalid_binary("unsupported jsonb version number");
+                               }
+                               return read_text(input, type, context);
+                             },
+                             [](std::string& output, const Value& value, Type, const Context&) {
+                               (output += jsonb_version) += value.get_string();
+                             }};
+
+constexpr BinaryFormat numeric{
+    [](std::string_view& input, Type, const Context&) { return read_numeric(input); },
+    [](std::string& output, const Value& value, Type, const Context&) {
+      write_numeric(output, value);
+    }};
+
+constexpr BinaryFormat record{
+    read_text, [](std::string& output, const Value& value, Type, const Context& context) {
+      write_record(output, value, context);
+    }};
+
+constexpr BinaryFormat same_as_text{read_text, append_text_value};
+
+constexpr BinaryFormat signed_integer{read_signed_integer, write_sized_integer};
+
+constexpr BinaryFormat time{read_time, write_sized_integer};
+
+constexpr BinaryFormat timestamp{read_timestamp, write_sized_integer};
+
+constexpr BinaryFormat unsigned_integer{
+    [](std::string_view& input, Type type, const Context&) {
+      return Value::from_integer(get_type_length(type) == 1 ? read_integer<std::uint8_t>(input)
+                                                            : read_integer<std::uint32_t>(input));
+    },
+    write_sized_integer};
+
+constexpr BinaryFormat uuid{[](std::string_view& input, Type, const Context&) {
+                              return Value::from_string(read_bytes(input, uuid_size));
+                            },
+                            write_string};
+
+}  // namespace binary_formats
+
 Value parse_binary_value(std::string_view bytes, Type type, const EvaluationContext& context) {
-  Value value = read_value(bytes, type, context);
+  Value value = get_descriptor(type).binary_format->read_value(bytes, type, context);
   if (!bytes.empty()) {
     throw_invalid_binary(fmt::format("{} trailing bytes", bytes.size()));
   }
@@ -298,31 +359,7 @@ Value parse_binary_value(std::string_view bytes, Type type, const EvaluationCont
 
 void append_binary_value(std::string& output, const Value& value, Type type,
                          const EvaluationContext& context) {
-  switch (value.get_kind()) {
-    case ValueKind::integer:
-      return write_integer_kind(output, value.get_integer(), type, context);
-    case ValueKind::floating:
-      if (type.is(types::float4)) {
-        return write_integer<std::uint32_t>(
-            output, std::bit_cast<std::uint32_t>(static_cast<float>(value.get_double())));
-      }
-      return write_integer<std::uint64_t>(output, std::bit_cast<std::uint64_t>(value.get_double()));
-    case ValueKind::numeric:
-      return write_numeric(output, value);
-    case ValueKind::interval:
-      write_integer<std::int64_t>(output, value.get_interval().microseconds);
-      write_integer<std::int32_t>(output, value.get_interval().days);
-      return write_integer<std::int32_t>(output, value.get_interval().months);
-    case ValueKind::array:
-      return write_array(output, value, type, context);
-    case ValueKind::record:
-      return write_record(output, value, context);
-    case ValueKind::jsonb:
-      output += jsonb_version;
-      [[fallthrough]];
-    default:
-      output += value.get_string();
-  }
+  get_descriptor(type).binary_format->append_value(output, value, type, context);
 }
 
 }  // namespace quorate::sql

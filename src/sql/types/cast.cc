@@ -11,6 +11,7 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/type_modifiers.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -24,20 +25,12 @@ struct Conversion {
   Volatility volatility = Volatility::immutable;
 };
 
-bool is_float_type(Type type) {
-  return type.is(types::float4) || type.is(types::float8);
-}
-
 bool is_string_type(Type type) {
   return get_type_category(type) == TypeCategory::string;
 }
 
-// A number converts implicitly to a type of higher rank. 0 for other types.
 int get_number_rank(Type type) {
-  static constexpr Type ranked_types[] = {types::int2,    types::int4,   types::int8,
-                                          types::numeric, types::float4, types::float8};
-  const auto* match = std::ranges::find(ranked_types, type.oid, &Type::oid);
-  return match == std::end(ranked_types) ? 0 : static_cast<int>(match - ranked_types) + 1;
+  return get_descriptor(type).number_rank;
 }
 
 Value convert_number(const Value& value, Type source_type, Type target_type) {
@@ -261,10 +254,9 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
   if (is_string_type(target)) {
     const bool is_implicit = target.is(types::text) &&
                              (source.is(types::internal_char) || source.is(types::pg_node_tree));
-    const bool is_float = source.is(types::float4) || source.is(types::float8);
     return Conversion{is_implicit ? implicit : assignment, cast_to_string,
                       is_text_form_context_dependent(source) ? Volatility::stable
-                      : is_float                             ? Volatility::setting_dependent
+                      : is_float_type(source)                ? Volatility::setting_dependent
                                                              : Volatility::immutable};
   }
   if (!is_string_type(source) && !source.is(types::unknown)) {
@@ -324,25 +316,6 @@ std::optional<Conversion> find_conversion(Type source, Type target) {
     }
   }
   return std::nullopt;
-}
-
-Value apply_length_typmod(Value value, Type type, bool is_explicit) {
-  const auto max_length = static_cast<std::size_t>(type.typmod - typmod_offset);
-  const std::string_view text = value.get_string();
-  if (const std::size_t cut_offset = find_character_offset(text, max_length);
-      cut_offset < text.size()) {
-    if (!is_explicit && trim_padding(text).size() > cut_offset) {
-      throw_sql_error(SqlState::string_data_right_truncation, "value too long for type {}",
-                      format_type(type));
-    }
-    return Value::from_string(text.substr(0, cut_offset), value.get_kind());
-  }
-  if (type.is(types::bpchar)) {
-    if (const std::size_t padding_size = max_length - count_characters(text)) {
-      return make_string(std::string(text).append(padding_size, ' '), type);
-    }
-  }
-  return value;
 }
 
 // The candidate for a common type, and the first input of another category, if there is one.
@@ -417,28 +390,15 @@ Value apply_typmod(Value value, Type type, bool is_explicit) {
   if (type.typmod < 0 || value.is_null()) {
     return value;
   }
-  switch (type.oid) {
-    case types::varchar.oid:
-    case types::bpchar.oid:
-      return apply_length_typmod(std::move(value), type, is_explicit);
-    case types::numeric.oid:
-      return apply_numeric_typmod(value, type.typmod);
-    case types::time.oid:
-    case types::timestamp.oid:
-    case types::timestamptz.oid:
-      return is_finite_timestamp(value.get_integer())
-                 ? Value::from_integer(round_microseconds(value.get_integer(), type.typmod))
-                 : value;
-    case types::interval.oid:
-      return Value::from_interval(apply_interval_typmod(value.get_interval(), type.typmod));
-    default:
-      if (!is_array_type(type)) {
-        return value;
-      }
-      return transform_elements(value, [&](const Value& element) {
-        return apply_typmod(element, get_element_type(type), is_explicit);
-      });
+  if (is_array_type(type)) {
+    return transform_elements(value, [&](const Value& element) {
+      return apply_typmod(element, get_element_type(type), is_explicit);
+    });
   }
+  if (const TypeModifier* modifier = get_descriptor(type).modifier) {
+    return modifier->constrain_value(value, type, is_explicit);
+  }
+  return value;
 }
 
 Type select_common_type(std::span<const Type> input_types, std::string_view construct,

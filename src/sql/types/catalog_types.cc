@@ -34,9 +34,11 @@ std::optional<Oid> find_catalog_oid(std::string_view name, Type reference_type,
   if (oid || !reference_type.is(types::regtype) || !object_name.starts_with('_')) {
     return oid;
   }
-  const std::optional<Oid> enum_oid =
+  const std::optional<Oid> element_oid =
       context.catalog->find_object_oid(reference_type, schema_name, object_name.substr(1));
-  return enum_oid ? std::optional(get_array_type(Type{*enum_oid}).oid) : std::nullopt;
+  return element_oid
+             ? std::optional(get_array_type(resolve_type({*element_oid}, context.catalog)).oid)
+             : std::nullopt;
 }
 
 std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext& context) {
@@ -52,20 +54,20 @@ std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext&
       {"int", types::int4},    {"float", types::float8}, {"decimal", types::numeric},
       {"dec", types::numeric}, {"char", types::bpchar},  {"char varying", types::varchar}};
   const std::string lower_case_name = convert_to_lower_case(base_name);
-  const std::span<const TypeInfo> builtin_types = get_builtin_types();
+  const std::span<const TypeDescriptor> builtin_types = get_builtin_types();
   std::optional<Oid> oid;
   if (const auto* alias =
           std::ranges::find(aliases, lower_case_name, &std::pair<std::string_view, Type>::first);
       alias != std::end(aliases)) {
     oid = alias->second.oid;
   } else if (const auto info =
-                 std::ranges::find(builtin_types, lower_case_name, &TypeInfo::sql_name);
+                 std::ranges::find(builtin_types, lower_case_name, &TypeDescriptor::sql_name);
              info != builtin_types.end()) {
     oid = info->oid;
   } else {
     oid = find_catalog_oid(base_name, types::regtype, context);
   }
-  return oid && is_array ? get_array_type(Type{*oid}).oid : oid;
+  return oid && is_array ? get_array_type(resolve_type({*oid}, context.catalog)).oid : oid;
 }
 
 }  // namespace
@@ -149,15 +151,13 @@ std::string format_object_reference(Oid oid, Type reference_type,
   if (oid == array_input_function_oid && is_function_reference(reference_type)) {
     return reference_type.is(types::regproc) ? "array_in" : "array_in(cstring,oid,integer)";
   }
-  const bool is_type = reference_type.is(types::regtype);
-  if (is_type && find_builtin_type(oid) != nullptr) {
-    return format_type(Type{oid});
-  }
-  const bool is_enum_array = is_type && is_array_type(Type{oid});
-  if (context.catalog != nullptr) {
-    if (const std::optional<std::string> name =
-            context.catalog->find_object_name(reference_type, is_enum_array ? oid - 1 : oid)) {
-      return is_enum_array ? *name + "[]" : *name;
+  if (reference_type.is(types::regtype)) {
+    if (const Type type = resolve_type({oid}, context.catalog); get_descriptor(type).oid != 0) {
+      return format_type(type, context.catalog);
+    }
+  } else if (context.catalog != nullptr) {
+    if (std::optional<std::string> name = context.catalog->find_object_name(reference_type, oid)) {
+      return *std::move(name);
     }
   }
   return std::to_string(oid);

@@ -32,6 +32,8 @@ struct EnumLabel {
 class TypeCatalog {
  public:
   virtual ~TypeCatalog() = default;
+  // A user-defined type or its array type.
+  [[nodiscard]] virtual std::optional<Type> find_type(Oid oid) const = 0;
   // Ordered by sort_key; empty if there is no such enum. Valid until the statement ends.
   [[nodiscard]] virtual std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const = 0;
   // `reference_type` is regclass, regtype (asked for enums only, not their arrays), regnamespace or

@@ -235,18 +235,8 @@ void append_key(std::string& output, const Value& value, KeyOrder order) {
 }
 
 bool is_key_decodable(Type type) {
-  switch (type.oid) {
-    case types::float4.oid:
-    case types::float8.oid:
-    case types::bpchar.oid:
-    case types::numeric.oid:
-    case types::interval.oid:
-    case types::jsonb.oid:
-    case types::record.oid:
-      return false;
-    default:
-      return !is_array_type(type);
-  }
+  const ValueKind kind = get_descriptor(type).value_kind;
+  return kind == ValueKind::integer || kind == ValueKind::string;
 }
 
 Value read_key(std::string_view& input, KeyOrder order) {

@@ -14,10 +14,13 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
+
+using Context = EvaluationContext;
 
 std::int64_t parse_internal_char(std::string_view text) {
   const bool is_octal = text.size() == 4 && text[0] == '\\' && text[1] <= '3' &&
@@ -27,134 +30,155 @@ std::int64_t parse_internal_char(std::string_view text) {
              : static_cast<unsigned char>(is_octal ? decode_escaped_bytes(text)[0] : text[0]);
 }
 
-Value parse_unconstrained_value(std::string_view text, Type type,
-                                const EvaluationContext& context) {
-  switch (type.oid) {
-    case types::text.oid:
-    case types::varchar.oid:
-    case types::unknown.oid:
-    case types::pg_node_tree.oid:
-    case types::aclitem.oid:
-      return Value::from_string(text);
-    case types::bpchar.oid:
-      return Value::from_string(text, ValueKind::padded_string);
-    case types::name.oid:
-      return Value::from_string(truncate_name(text));
-    case types::void_type.oid:
-      return Value::from_string("");
-    case types::int2.oid:
-    case types::int4.oid:
-    case types::int8.oid:
-    case types::oid.oid:
-    case types::xid.oid:
-      return Value::from_integer(parse_integer(text, type));
-    case types::boolean.oid:
-      return Value::from_bool(parse_boolean(text));
-    case types::internal_char.oid:
-      return Value::from_integer(parse_internal_char(text));
-    case types::float4.oid:
-    case types::float8.oid:
-      return Value::from_double(parse_float(text, type));
-    case types::numeric.oid:
-      return parse_numeric(text);
-    case types::date.oid:
-    case types::time.oid:
-    case types::timestamp.oid:
-    case types::timestamptz.oid:
-      return Value::from_integer(parse_datetime(text, type, context));
-    case types::interval.oid:
-      return Value::from_interval(parse_interval(text, type.typmod));
-    case types::bytea.oid:
-      return Value::from_string(parse_bytea(text));
-    case types::uuid.oid:
-      return Value::from_string(parse_uuid(text));
-    case types::json.oid:
-      validate_json(text);
-      return Value::from_string(text);
-    case types::jsonb.oid:
-      return parse_jsonb(text);
-    default:
-      break;
+void append_internal_char(std::string& output, const Value& value, Type, const Context&) {
+  if (const std::int64_t byte = value.get_integer(); byte >= 0x80) {
+    output += fmt::format("\\{:o}", byte);
+  } else if (byte != 0) {
+    output += static_cast<char>(byte);
   }
-  if (is_enum_type(type)) {
-    return Value::from_integer(parse_enum(text, type, context));
-  }
-  if (is_array_type(type)) {
-    return parse_array_text(text, type, context);
-  }
-  if (is_oid_type(type)) {
-    return Value::from_integer(parse_object_reference(text, type, context));
-  }
-  throw_unsupported(fmt::format("input of type {} (OID {})", format_type(type), type.oid));
 }
 
-void append_integer_kind(std::string& output, std::int64_t value, Type type,
-                         const EvaluationContext& context) {
-  switch (type.oid) {
-    case types::int2.oid:
-    case types::int4.oid:
-    case types::int8.oid:
-    case types::oid.oid:
-    case types::xid.oid:
-      return append_integer(output, value);
-    case types::boolean.oid:
-      return output.push_back(value != 0 ? 't' : 'f');
-    case types::internal_char.oid:
-      if (value >= 0x80) {
-        output += fmt::format("\\{:o}", value);
-      } else if (value != 0) {
-        output += static_cast<char>(value);
-      }
-      return;
-    case types::date.oid:
-    case types::time.oid:
-    case types::timestamp.oid:
-    case types::timestamptz.oid:
-      return append_datetime(output, value, type, context.get_settings().time_zone);
-    default:
-      if (is_enum_type(type)) {
-        output += get_enum_label(value, type, context);
-      } else {
-        output += format_object_reference(static_cast<Oid>(value), type, context);
-      }
+void append_interval_value(std::string& output, const Value& value, Type, const Context& context) {
+  if (context.get_settings().prints_iso_intervals) {
+    append_iso_interval(output, value.get_interval());
+  } else {
+    append_interval(output, value.get_interval());
   }
+}
+
+void append_string(std::string& output, const Value& value, Type, const Context&) {
+  output += value.get_string();
+}
+
+Value refuse_input(std::string_view, Type type, const Context&) {
+  throw_unsupported(fmt::format("input of type {} (OID {})", format_type(type), type.oid));
 }
 
 }  // namespace
 
+namespace text_formats {
+
+constexpr TextFormat array{parse_array_text, append_array_text};
+
+constexpr TextFormat boolean{[](std::string_view text, Type, const Context&) {
+                               return Value::from_bool(parse_boolean(text));
+                             },
+                             [](std::string& output, const Value& value, Type, const Context&) {
+                               output.push_back(value.get_bool() ? 't' : 'f');
+                             }};
+
+constexpr TextFormat bytea{[](std::string_view text, Type, const Context&) {
+                             return Value::from_string(parse_bytea(text));
+                           },
+                           [](std::string& output, const Value& value, Type, const Context&) {
+                             append_hex(output.append("\\x"), value.get_string());
+                           }};
+
+constexpr TextFormat datetime{
+    [](std::string_view text, Type type, const Context& context) {
+      return Value::from_integer(parse_datetime(text, type, context));
+    },
+    [](std::string& output, const Value& value, Type type, const Context& context) {
+      append_datetime(output, value.get_integer(), type, context.get_settings().time_zone);
+    },
+    /*is_input_context_dependent=*/true};
+
+constexpr TextFormat enumeration{
+    [](std::string_view text, Type type, const Context& context) {
+      return Value::from_integer(parse_enum(text, type, context));
+    },
+    [](std::string& output, const Value& value, Type type, const Context& context) {
+      output += get_enum_label(value.get_integer(), type, context);
+    },
+    /*is_input_context_dependent=*/true};
+
+constexpr TextFormat floating{
+    [](std::string_view text, Type type, const Context&) {
+      return Value::from_double(parse_float(text, type));
+    },
+    [](std::string& output, const Value& value, Type type, const Context& context) {
+      append_float(output, value.get_double(), type, context.get_settings().extra_float_digits);
+    }};
+
+constexpr TextFormat integer{[](std::string_view text, Type type, const Context&) {
+                               return Value::from_integer(parse_integer(text, type));
+                             },
+                             [](std::string& output, const Value& value, Type, const Context&) {
+                               append_integer(output, value.get_integer());
+                             }};
+
+constexpr TextFormat internal_char{[](std::string_view text, Type, const Context&) {
+                                     return Value::from_integer(parse_internal_char(text));
+                                   },
+                                   append_internal_char};
+
+constexpr TextFormat interval{[](std::string_view text, Type type, const Context&) {
+                                return Value::from_interval(parse_interval(text, type.typmod));
+                              },
+                              append_interval_value};
+
+constexpr TextFormat json{[](std::string_view text, Type, const Context&) {
+                            validate_json(text);
+                            return Value::from_string(text);
+                          },
+                          append_string};
+
+constexpr TextFormat jsonb{
+    [](std::string_view text, Type, const Context&) { return parse_jsonb(text); }, append_string};
+
+constexpr TextFormat name{[](std::string_view text, Type, const Context&) {
+                            return Value::from_string(truncate_name(text));
+                          },
+                          append_string};
+
+constexpr TextFormat numeric{
+    [](std::string_view text, Type, const Context&) { return parse_numeric(text); },
+    [](std::string& output, const Value& value, Type, const Context&) {
+      append_numeric(output, value);
+    }};
+
+constexpr TextFormat object_reference{
+    [](std::string_view text, Type type, const Context& context) {
+      return Value::from_integer(parse_object_reference(text, type, context));
+    },
+    [](std::string& output, const Value& value, Type type, const Context& context) {
+      output += format_object_reference(static_cast<Oid>(value.get_integer()), type, context);
+    },
+    /*is_input_context_dependent=*/true};
+
+constexpr TextFormat record{
+    refuse_input, [](std::string& output, const Value& value, Type, const Context& context) {
+      append_record_text(output, value, context);
+    }};
+
+constexpr TextFormat string{[](std::string_view text, Type type, const Context&) {
+                              return Value::from_string(text, get_descriptor(type).value_kind);
+                            },
+                            append_string};
+
+constexpr TextFormat unsupported{refuse_input, append_string};
+
+constexpr TextFormat uuid{[](std::string_view text, Type, const Context&) {
+                            return Value::from_string(parse_uuid(text));
+                          },
+                          [](std::string& output, const Value& value, Type, const Context&) {
+                            append_uuid(output, value.get_string());
+                          }};
+
+constexpr TextFormat void_type{
+    [](std::string_view, Type, const Context&) { return Value::from_string(""); }, append_string};
+
+}  // namespace text_formats
+
 Value parse_text_value(std::string_view text, Type type, const EvaluationContext& context) {
   validate_utf8(text);
-  Value value = parse_unconstrained_value(text, type, context);
+  Value value = get_descriptor(type).text_format->parse_value(text, type, context);
   return type.typmod < 0 ? value : apply_typmod(std::move(value), type, false);
 }
 
 void append_text_value(std::string& output, const Value& value, Type type,
                        const EvaluationContext& context) {
-  switch (value.get_kind()) {
-    case ValueKind::integer:
-      return append_integer_kind(output, value.get_integer(), type, context);
-    case ValueKind::floating:
-      return append_float(output, value.get_double(), type,
-                          context.get_settings().extra_float_digits);
-    case ValueKind::numeric:
-      return append_numeric(output, value);
-    case ValueKind::interval:
-      return context.get_settings().prints_iso_intervals
-                 ? append_iso_interval(output, value.get_interval())
-                 : append_interval(output, value.get_interval());
-    case ValueKind::array:
-      return append_array_text(output, value, type, context);
-    case ValueKind::record:
-      return append_record_text(output, value, context);
-    default:
-      if (type.is(types::bytea)) {
-        append_hex(output.append("\\x"), value.get_string());
-      } else if (type.is(types::uuid)) {
-        append_uuid(output, value.get_string());
-      } else {
-        output += value.get_string();
-      }
-  }
+  get_descriptor(type).text_format->append_value(output, value, type, context);
 }
 
 std::string format_value(const Value& value, Type type, const EvaluationContext& context) {
@@ -168,11 +192,7 @@ std::string format_value(const Value& value, Type type, const EvaluationContext&
 }
 
 bool is_input_context_dependent(Type type) {
-  if (is_array_type(type)) {
-    return is_input_context_dependent(get_element_type(type));
-  }
-  return get_type_category(type) == TypeCategory::datetime || is_enum_type(type) ||
-         (is_oid_type(type) && !type.is(types::oid));
+  return get_descriptor(get_scalar_type(type)).text_format->is_input_context_dependent;
 }
 
 }  // namespace quorate::sql

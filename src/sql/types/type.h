@@ -9,27 +9,64 @@
 namespace quorate::sql {
 
 class TypeCatalog;
+struct BinaryFormat;
+struct TextFormat;
+struct TypeModifier;
+enum class ValueKind : std::uint8_t;
 
 using Oid = std::uint32_t;
 
-// Enums are the only user-defined types. An enum has an even OID of at least `first_user_oid`, and
-// its array type has the next OID, so classifying a type never needs the catalog.
+// A user-defined type takes two OIDs from here on. The second is that of its array type.
 inline constexpr Oid first_user_oid = 16384;
+// The OID of the catalog object that defines a user-defined type, or the elements of one.
+[[nodiscard]] constexpr Oid get_defining_oid(Oid type_oid) {
+  return type_oid & ~Oid{1};
+}
+// The descriptors that all enums, and their arrays, share. No type has these OIDs.
+inline constexpr Oid enum_descriptor_oid = first_user_oid - 2;
+inline constexpr Oid enum_array_descriptor_oid = first_user_oid - 1;
 
 // The typmod of varchar(n) and char(n) is n plus this offset, and numeric's includes it too.
 inline constexpr std::int32_t typmod_offset = 4;
 
-// A PostgreSQL type OID and type modifier, exactly as they appear on the wire.
+// A PostgreSQL type OID and type modifier, exactly as they appear on the wire. A user-defined type
+// must come from the catalog: Type{oid} alone is undefined for it.
 struct Type {
   Oid oid = 0;
   std::int32_t typmod = -1;
+  // For a user-defined type, the TypeDescriptor by which its values behave, so that no use of a
+  // value needs the catalog to classify it. Zero for other types.
+  Oid descriptor_oid = 0;
 
   // Compares the OID only.
   [[nodiscard]] constexpr bool is(Type other) const { return oid == other.oid; }
-  [[nodiscard]] constexpr Type drop_typmod() const { return Type{oid}; }
+  [[nodiscard]] constexpr bool is_user_defined() const { return oid >= first_user_oid; }
+  [[nodiscard]] constexpr Type replace_typmod(std::int32_t new_typmod) const {
+    return {oid, new_typmod, descriptor_oid};
+  }
+  [[nodiscard]] constexpr Type drop_typmod() const { return replace_typmod(-1); }
   // Compares the modifier too.
-  friend constexpr bool operator==(Type, Type) = default;
-  void serialize(auto& archive) { archive(oid, typmod); }
+  friend constexpr bool operator==(Type left, Type right) {
+    return left.oid == right.oid && left.typmod == right.typmod;
+  }
+
+  // Earlier releases had only enums, with even OIDs, and stored no descriptor. Any other descriptor
+  // is stored in the upper half of the OID, which those releases refuse.
+  void serialize(auto& archive) {
+    const auto get_default_descriptor = [this]() -> Oid {
+      return is_user_defined() ? enum_descriptor_oid + oid % 2 : 0;
+    };
+    const std::uint64_t stored_descriptor =
+        descriptor_oid == get_default_descriptor() ? 0 : descriptor_oid;
+    const std::uint64_t own_bits = (stored_descriptor << 32U) | oid;
+    std::uint64_t bits = own_bits;
+    archive(bits, typmod);
+    // Encoding must not write to a type, which threads may share.
+    if (bits != own_bits) {
+      oid = static_cast<Oid>(bits);
+      descriptor_oid = bits == oid ? get_default_descriptor() : static_cast<Oid>(bits >> 32U);
+    }
+  }
 };
 
 // In a switch: `case types::int4.oid:`.
@@ -110,29 +147,49 @@ enum class TypeCategory : char {
   internal = 'Z',
 };
 
-// A row of pg_type.
-struct TypeInfo {
-  Oid oid;
-  std::string name;      // pg_type.typname: "int4", "_int4".
-  std::string sql_name;  // "integer", "integer[]".
-  std::int16_t length;   // pg_type.typlen.
-  TypeCategory category;
-  bool is_preferred;
-  Oid element_oid;  // 0 unless an array, int2vector or oidvector.
-  Oid array_oid;    // 0 if there is no array type.
+// Everything that distinguishes the values of a type, except for its casts and functions. To add a
+// built-in type, add one to builtin_types.cc. See journal/type-descriptor.md for user-defined ones.
+struct TypeDescriptor {
+  Oid oid = 0;
+  std::string name;          // pg_type.typname: "int4", "_int4".
+  std::string sql_name;      // "integer", "integer[]".
+  std::int16_t length = -1;  // pg_type.typlen.
+  Oid array_oid = 0;         // 0 if there is no array type.
+  Oid element_oid = 0;       // 0 unless an array, int2vector or oidvector.
+  TypeCategory category = TypeCategory::user;
+  ValueKind value_kind{};
+  const TextFormat* text_format = nullptr;
+  const BinaryFormat* binary_format = nullptr;
+  // Null if the type takes none, and for an array, which takes that of its elements.
+  const TypeModifier* modifier = nullptr;
+  // A number converts implicitly to a type of higher rank. 0 for other types.
+  int number_rank = 0;
+  bool is_preferred = false;
+  // Whether it can be sorted, grouped and indexed.
+  bool is_comparable = true;
+  bool is_collatable = false;
+  // oid and the reg* types.
+  bool is_object_identifier = false;
+  // Whether a schema change can change what a value means, or how it is written.
+  bool depends_on_catalog = false;
 };
 
+// For an undefined type, a descriptor with the OID 0 that accepts no value.
+[[nodiscard]] const TypeDescriptor& get_descriptor(Type type);
 // Includes array types and pseudo-types.
-[[nodiscard]] std::span<const TypeInfo> get_builtin_types();
-// Returns null for an enum, an enum array or an OID that is not implemented.
-[[nodiscard]] const TypeInfo* find_builtin_type(Oid oid);
+[[nodiscard]] std::span<const TypeDescriptor> get_builtin_types();
+// Returns null for a user-defined type, or an OID that is not implemented.
+[[nodiscard]] const TypeDescriptor* find_builtin_type(Oid oid);
 // `name` is a pg_type.typname, as the parser produces. Throws 0A000 for a PostgreSQL type that is
 // not implemented, such as inet.
 [[nodiscard]] std::optional<Type> find_builtin_type(std::string_view name);
 
-[[nodiscard]] constexpr bool is_enum_type(Type type) {
-  return type.oid >= first_user_oid && type.oid % 2 == 0;
-}
+// Completes a type of which only the OID and the modifier are known. It stays undefined if
+// `catalog`, which may be null, lacks it.
+[[nodiscard]] Type resolve_type(Type type, const TypeCatalog* catalog);
+
+[[nodiscard]] bool is_enum_type(Type type);
+[[nodiscard]] bool is_float_type(Type type);
 [[nodiscard]] constexpr bool is_integer_type(Type type) {
   return type.is(types::int4) || type.is(types::int8) || type.is(types::int2);
 }
@@ -149,11 +206,15 @@ struct TypeInfo {
 [[nodiscard]] bool is_array_type(Type type);
 // Precondition: is_array_type(array_type). Keeps the modifier.
 [[nodiscard]] Type get_element_type(Type array_type);
+// The element type of an array, and otherwise `type`.
+[[nodiscard]] Type get_scalar_type(Type type);
 // Keeps the modifier. Throws 0A000 for an array of arrays, and 42704 if there is no array type.
 [[nodiscard]] Type get_array_type(Type element_type);
 // Whether the type can be sorted, grouped and indexed. False for json, xid and void.
 [[nodiscard]] bool is_comparable_type(Type type);
 [[nodiscard]] bool is_collatable_type(Type type);
+// See TypeDescriptor. True for every user-defined type.
+[[nodiscard]] bool depends_on_catalog(Type type);
 
 // Validates the parser's modifier list, such as {10, 2} for numeric(10, 2), and returns `type` with
 // the resulting typmod. An empty list gives -1.

@@ -1,0 +1,269 @@
+// The table of type descriptors, and the look-ups of type.h in it.
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include "sql/types/sql_error.h"
+#include "sql/types/type_modifiers.h"
+#include "sql/types/value_formats.h"
+
+namespace quorate::sql {
+namespace {
+
+namespace binary = binary_formats;
+namespace text = text_formats;
+
+constexpr std::string_view unimplemented_type_names[] = {
+    "bit",     "box",          "cid",           "cidr",        "circle",       "daterange",
+    "inet",    "int4range",    "int8range",     "jsonpath",    "line",         "lseg",
+    "macaddr", "macaddr8",     "money",         "numrange",    "path",         "pg_lsn",
+    "point",   "polygon",      "refcursor",     "regconfig",   "tid",          "timetz",
+    "tsquery", "tsrange",      "tstzrange",     "tsvector",    "varbit",       "xid8",
+    "xml",     "regcollation", "regdictionary", "pg_snapshot", "txid_snapshot"};
+
+// Descriptors, except those of array types.
+struct DescriptorList {
+  // `family` has the remaining fields. The result is valid until the next call.
+  TypeDescriptor& add_type(TypeDescriptor family, Type type, std::string name, std::string sql_name,
+                           std::int16_t length, Oid array_oid) {
+    family.oid = type.oid;
+    family.name = std::move(name);
+    family.sql_name = std::move(sql_name);
+    family.length = length;
+    family.array_oid = array_oid;
+    return descriptors.emplace_back(std::move(family));
+  }
+
+  std::vector<TypeDescriptor> descriptors;
+};
+
+TypeDescriptor make_family(TypeCategory category, ValueKind value_kind,
+                           const TextFormat& text_format,
+                           const BinaryFormat& binary_format = binary::same_as_text,
+                           const TypeModifier* modifier = nullptr) {
+  return {.category = category,
+          .value_kind = value_kind,
+          .text_format = &text_format,
+          .binary_format = &binary_format,
+          .modifier = modifier,
+          .is_collatable = category == TypeCategory::string};
+}
+
+void add_number_types(DescriptorList& list) {
+  constexpr TypeCategory category = TypeCategory::numeric;
+  const auto integer =
+      make_family(category, ValueKind::integer, text::integer, binary::signed_integer);
+  const auto numeric = make_family(category, ValueKind::numeric, text::numeric, binary::numeric,
+                                   &type_modifiers::numeric_precision);
+  const auto float4 = make_family(category, ValueKind::floating, text::floating, binary::float4);
+  auto float8 = make_family(category, ValueKind::floating, text::floating, binary::float8);
+  float8.is_preferred = true;
+  list.add_type(integer, types::int2, "int2", "smallint", 2, 1005).number_rank = 1;
+  list.add_type(integer, types::int4, "int4", "integer", 4, 1007).number_rank = 2;
+  list.add_type(integer, types::int8, "int8", "bigint", 8, 1016).number_rank = 3;
+  list.add_type(numeric, types::numeric, "numeric", "numeric", -1, 1231).number_rank = 4;
+  list.add_type(float4, types::float4, "float4", "real", 4, 1021).number_rank = 5;
+  list.add_type(float8, types::float8, "float8", "double precision", 8, 1022).number_rank = 6;
+}
+
+void add_identifier_types(DescriptorList& list) {
+  auto identifier =
+      make_family(TypeCategory::user, ValueKind::integer, text::integer, binary::unsigned_integer);
+  list.add_type(identifier, types::xid, "xid", "xid", 4, 1011).is_comparable = false;
+  identifier.category = TypeCategory::numeric;
+  identifier.is_object_identifier = true;
+  list.add_type(identifier, types::oid, "oid", "oid", 4, 1028).is_preferred = true;
+  identifier.text_format = &text::object_reference;
+  list.add_type(identifier, types::regproc, "regproc", "regproc", 4, 1008);
+  list.add_type(identifier, types::regprocedure, "regprocedure", "regprocedure", 4, 2207);
+  list.add_type(identifier, types::regoper, "regoper", "regoper", 4, 2208);
+  list.add_type(identifier, types::regoperator, "regoperator", "regoperator", 4, 2209);
+  identifier.depends_on_catalog = true;
+  list.add_type(identifier, types::regclass, "regclass", "regclass", 4, 2210);
+  list.add_type(identifier, types::regtype, "regtype", "regtype", 4, 2211);
+  list.add_type(identifier, types::regnamespace, "regnamespace", "regnamespace", 4, 4090);
+  list.add_type(identifier, types::regrole, "regrole", "regrole", 4, 4097);
+}
+
+void add_string_types(DescriptorList& list) {
+  auto string = make_family(TypeCategory::string, ValueKind::string, text::string);
+  list.add_type(string, types::text, "text", "text", -1, 1009).is_preferred = true;
+  list.add_type(string, types::name, "name", "name", 64, 1003).text_format = &text::name;
+  list.add_type(string, types::pg_node_tree, "pg_node_tree", "pg_node_tree", -1, 0).category =
+      TypeCategory::internal;
+  string.modifier = &type_modifiers::character_length;
+  list.add_type(string, types::varchar, "varchar", "character varying", -1, 1015);
+  string.value_kind = ValueKind::padded_string;
+  list.add_type(string, types::bpchar, "bpchar", "character", -1, 1014);
+}
+
+void add_time_types(DescriptorList& list) {
+  auto datetime =
+      make_family(TypeCategory::datetime, ValueKind::integer, text::datetime, binary::date);
+  list.add_type(datetime, types::date, "date", "date", 4, 1182);
+  datetime.modifier = &type_modifiers::time_precision;
+  datetime.binary_format = &binary::time;
+  list.add_type(datetime, types::time, "time", "time without time zone", 8, 1183);
+  datetime.binary_format = &binary::timestamp;
+  list.add_type(datetime, types::timestamp, "timestamp", "timestamp without time zone", 8, 1115);
+  datetime.is_preferred = true;
+  list.add_type(datetime, types::timestamptz, "timestamptz", "timestamp with time zone", 8, 1185);
+  const auto interval = make_family(TypeCategory::timespan, ValueKind::interval, text::interval,
+                                    binary::interval, &type_modifiers::interval_fields);
+  list.add_type(interval, types::interval, "interval", "interval", 16, 1187).is_preferred = true;
+}
+
+void add_other_scalar_types(DescriptorList& list) {
+  constexpr TypeCategory user = TypeCategory::user;
+  const auto boolean =
+      make_family(TypeCategory::boolean, ValueKind::integer, text::boolean, binary::boolean);
+  list.add_type(boolean, types::boolean, "bool", "boolean", 1, 1000).is_preferred = true;
+  const auto byte = make_family(TypeCategory::internal, ValueKind::integer, text::internal_char,
+                                binary::unsigned_integer);
+  list.add_type(byte, types::internal_char, "char", "\"char\"", 1, 1002);
+  const auto bytea = make_family(user, ValueKind::string, text::bytea, binary::bytea);
+  list.add_type(bytea, types::bytea, "bytea", "bytea", -1, 1001);
+  const auto uuid = make_family(user, ValueKind::string, text::uuid, binary::uuid);
+  list.add_type(uuid, types::uuid, "uuid", "uuid", 16, 2951);
+  const auto json = make_family(user, ValueKind::string, text::json);
+  list.add_type(json, types::json, "json", "json", -1, 199).is_comparable = false;
+  const auto jsonb = make_family(user, ValueKind::jsonb, text::jsonb, binary::jsonb);
+  list.add_type(jsonb, types::jsonb, "jsonb", "jsonb", -1, 3807);
+  auto string = make_family(user, ValueKind::string, text::string);
+  list.add_type(string, types::aclitem, "aclitem", "aclitem", 12, 1034);
+  string.category = TypeCategory::unknown;
+  list.add_type(string, types::unknown, "unknown", "unknown", -2, 0);
+}
+
+void add_pseudo_types(DescriptorList& list) {
+  const auto record =
+      make_family(TypeCategory::pseudo, ValueKind::record, text::record, binary::record);
+  list.add_type(record, types::record, "record", "record", -1, 2287).depends_on_catalog = true;
+  auto pseudo = make_family(TypeCategory::pseudo, ValueKind::string, text::void_type);
+  list.add_type(pseudo, types::void_type, "void", "void", 4, 0).is_comparable = false;
+  pseudo.text_format = &text::unsupported;
+  list.add_type(pseudo, types::any, "any", "\"any\"", 4, 0);
+  list.add_type(pseudo, types::anyarray, "anyarray", "anyarray", -1, 0);
+  list.add_type(pseudo, types::anyelement, "anyelement", "anyelement", 4, 0);
+  list.add_type(pseudo, types::anynonarray, "anynonarray", "anynonarray", 4, 0);
+  list.add_type(pseudo, types::anyenum, "anyenum", "anyenum", 4, 0);
+  list.add_type(pseudo, types::anycompatible, "anycompatible", "anycompatible", 4, 0);
+  list.add_type(pseudo, types::anycompatiblearray, "anycompatiblearray", "anycompatiblearray", -1,
+                0);
+}
+
+TypeDescriptor make_array_family() {
+  return make_family(TypeCategory::array, ValueKind::array, text::array, binary::array);
+}
+
+void add_vector_types(DescriptorList& list) {
+  const TypeDescriptor vector = make_array_family();
+  list.add_type(vector, types::int2vector, "int2vector", "int2vector", -1, 1006).element_oid =
+      types::int2.oid;
+  list.add_type(vector, types::oidvector, "oidvector", "oidvector", -1, 1013).element_oid =
+      types::oid.oid;
+}
+
+class TypeTable {
+ public:
+  TypeTable() {
+    descriptors_.push_back(make_family(TypeCategory::user, ValueKind::string, text::unsupported));
+    descriptors_.back().sql_name = "???";
+
+    auto enumeration =
+        make_family(TypeCategory::enumeration, ValueKind::integer, text::enumeration);
+    enumeration.depends_on_catalog = true;
+    add_with_array(DescriptorList().add_type(enumeration, {enum_descriptor_oid}, "", "enum", 4,
+                                             enum_array_descriptor_oid));
+    first_builtin_index_ = descriptors_.size();
+
+    DescriptorList list;
+    for (const auto add_types :
+         {add_number_types, add_identifier_types, add_string_types, add_time_types,
+          add_other_scalar_types, add_pseudo_types, add_vector_types}) {
+      add_types(list);
+    }
+    std::ranges::sort(list.descriptors, {}, &TypeDescriptor::oid);
+    for (const TypeDescriptor& descriptor : list.descriptors) {
+      add_with_array(descriptor);
+    }
+    for (const TypeDescriptor& descriptor : get_builtin_descriptors()) {
+      oids_by_name_.emplace(descriptor.name, descriptor.oid);
+    }
+  }
+
+  [[nodiscard]] const TypeDescriptor& get_descriptor(Type type) const {
+    const Oid oid = type.is_user_defined() ? type.descriptor_oid : type.oid;
+    const std::size_t index = oid < first_user_oid ? indexes_by_oid_[oid] : 0;
+    return descriptors_[type.is_user_defined() || index >= first_builtin_index_ ? index : 0];
+  }
+  [[nodiscard]] std::span<const TypeDescriptor> get_builtin_descriptors() const {
+    return std::span(descriptors_).subspan(first_builtin_index_);
+  }
+  [[nodiscard]] std::optional<Type> find_type(std::string_view name) const {
+    const auto entry = oids_by_name_.find(std::string(name));
+    return entry != oids_by_name_.end() ? std::optional(Type{entry->second}) : std::nullopt;
+  }
+
+ private:
+  void add_descriptor(TypeDescriptor descriptor) {
+    indexes_by_oid_[descriptor.oid] = static_cast<std::uint16_t>(descriptors_.size());
+    descriptors_.push_back(std::move(descriptor));
+  }
+
+  void add_with_array(const TypeDescriptor& element) {
+    add_descriptor(element);
+    if (element.array_oid == 0) {
+      return;
+    }
+    TypeDescriptor array = make_array_family();
+    array.oid = element.array_oid;
+    array.name = "_" + element.name;
+    array.sql_name = element.sql_name + "[]";
+    array.element_oid = element.oid;
+    array.is_comparable = element.is_comparable;
+    array.is_collatable = element.is_collatable;
+    array.depends_on_catalog = element.depends_on_catalog;
+    add_descriptor(std::move(array));
+  }
+
+  // That of undefined types, those that user-defined types share, and those of built-in types.
+  std::vector<TypeDescriptor> descriptors_;
+  std::size_t first_builtin_index_ = 0;
+  std::array<std::uint16_t, first_user_oid> indexes_by_oid_{};
+  absl::flat_hash_map<std::string, Oid> oids_by_name_;
+};
+
+const TypeTable& get_type_table() {
+  static const TypeTable table;
+  return table;
+}
+
+}  // namespace
+
+const TypeDescriptor& get_descriptor(Type type) {
+  return get_type_table().get_descriptor(type);
+}
+
+std::span<const TypeDescriptor> get_builtin_types() {
+  return get_type_table().get_builtin_descriptors();
+}
+
+const TypeDescriptor* find_builtin_type(Oid oid) {
+  const TypeDescriptor& descriptor = get_descriptor({oid});
+  return descriptor.oid != 0 ? &descriptor : nullptr;
+}
+
+std::optional<Type> find_builtin_type(std::string_view name) {
+  const std::optional<Type> type = get_type_table().find_type(name);
+  if (!type && std::ranges::count(unimplemented_type_names, name) != 0) {
+    throw_unsupported(fmt::format("type {}", name));
+  }
+  return type;
+}
+
+}  // namespace quorate::sql
