@@ -105,4 +105,49 @@ std::string_view Relation::get_kind_name() const {
   }
 }
 
+std::vector<std::string> Relation::list_key_names(const Index& index) const {
+  std::vector<std::string> names;
+  for (const IndexKey& key : index.keys) {
+    const std::string base_name = !key.name.empty() ? key.name
+                                  : key.column      ? columns[*key.column].name
+                                                    : "expr";
+    std::string key_name = base_name;
+    for (int number = 1; std::ranges::count(names, key_name) != 0; ++number) {
+      key_name = base_name + std::to_string(number);
+    }
+    names.push_back(std::move(key_name));
+  }
+  return names;
+}
+
+ElementAttributes ElementAttributes::from_table(const Relation& table) {
+  ElementAttributes attributes;
+  for (const Index& index : table.indexes) {
+    for (const IndexKey& key : index.keys) {
+      attributes.key_names.push_back(key.name);
+    }
+  }
+  if (std::ranges::all_of(attributes.key_names, &std::string::empty)) {
+    attributes.key_names.clear();
+  }
+  for (const Constraint& constraint : table.constraints) {
+    if (constraint.is_no_inherit) {
+      attributes.no_inherit_oids.push_back(constraint.oid);
+    }
+  }
+  return attributes;
+}
+
+void ElementAttributes::assign_to_table(Relation& table) const {
+  auto key_name = key_names.begin();
+  for (Index& index : table.indexes) {
+    for (IndexKey& key : index.keys) {
+      key.name = key_name != key_names.end() ? *key_name++ : std::string();
+    }
+  }
+  for (Constraint& constraint : table.constraints) {
+    constraint.is_no_inherit = std::ranges::count(no_inherit_oids, constraint.oid) != 0;
+  }
+}
+
 }  // namespace quorate::sql

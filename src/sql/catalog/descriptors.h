@@ -130,6 +130,8 @@ struct IndexKey {
   StoredDefinition expression;
   Type type;
   KeyOrder order;
+  // Empty for the present name of `column`, or "expr". Stored in ElementAttributes.
+  std::string name;
 
   void serialize(auto& archive) { archive(column, expression, type, order); }
 };
@@ -188,6 +190,8 @@ struct Constraint {
   bool is_validated = true;
   PendingValidation pending_validation = PendingValidation::none;
   std::string comment;
+  // CHECK ... NO INHERIT. Stored in ElementAttributes.
+  bool is_no_inherit = false;
 
   [[nodiscard]] bool has_own_index() const {
     return kind == ConstraintKind::primary_key || kind == ConstraintKind::unique;
@@ -273,6 +277,19 @@ enum class RelationKind : std::uint8_t { table, view, sequence, virtual_table };
 using VirtualRowProducer = std::function<void(
     StatementContext& context, absl::FunctionRef<void(std::span<const Value>)> emit_row)>;
 
+struct Relation;
+
+// The fields of a table's indexes and constraints that exist from cluster version 4 on.
+struct ElementAttributes {
+  // Of all keys of all indexes. Empty if none has a name.
+  std::vector<std::string> key_names;
+  std::vector<Oid> no_inherit_oids;
+
+  [[nodiscard]] static ElementAttributes from_table(const Relation& table);
+  void assign_to_table(Relation& table) const;
+  friend bool operator==(const ElementAttributes&, const ElementAttributes&) = default;
+};
+
 struct Relation {
   Oid oid = 0;
   Oid schema_oid = 0;
@@ -326,6 +343,8 @@ struct Relation {
   // itself while it is being reclustered by a complete primary key.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
   [[nodiscard]] bool has_provisional_index(Oid index_oid) const;
+  // The distinct names that pg_attribute gives the keys of an index on this table.
+  [[nodiscard]] std::vector<std::string> list_key_names(const Index& index) const;
   // The visible columns, as the fields of a whole row.
   [[nodiscard]] RecordShape make_row_shape() const;
   // "table", "view" or "sequence", for messages.
@@ -336,9 +355,18 @@ struct Relation {
     archive(oid, schema_oid, name, kind, access, columns, comment, indexes, constraints,
             referencing_table_oids, expiry, column_rewrite, completed_rewrite_oid, options,
             view_query, view_text_dependencies, sequence);
-    if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty())) {
+    const ElementAttributes own_attributes = ElementAttributes::from_table(*this);
+    ElementAttributes attributes = own_attributes;
+    if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty() ||
+                                    attributes != ElementAttributes{})) {
       archive(pending_expiry);
-      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks));
+      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
+                                       tag_field<30>(attributes.key_names),
+                                       tag_field<31>(attributes.no_inherit_oids));
+    }
+    // Only decoding changes them.
+    if (attributes != own_attributes) {
+      attributes.assign_to_table(*this);
     }
   }
 };

@@ -127,12 +127,14 @@ void add_check_constraint(DdlContext& ddl, const Relation& table,
   if (columns.size() == 1) {
     column_names.push_back(table.columns[columns[0]].name);
   }
-  add_checked_constraint(ddl, table.oid,
-                         {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
-                          .kind = ConstraintKind::check,
-                          .columns = columns,
-                          .check_expression = store_expression(*condition, table, ddl.context)},
-                         syntax.skip_validation != 0);
+  add_checked_constraint(
+      ddl, table.oid,
+      {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
+       .kind = ConstraintKind::check,
+       .columns = columns,
+       .check_expression = store_expression(*condition, table, ddl.context),
+       .is_no_inherit = syntax.is_no_inherit != 0 && can_store_element_attributes(ddl)},
+      syntax.skip_validation != 0);
 }
 
 ReferentialAction get_referential_action(char code) {

@@ -160,9 +160,8 @@ class TableCreator {
           throw_sql_error(SqlState::invalid_table_definition,
                           "multiple primary keys for table \"{}\" are not allowed", table_.name);
         }
-        std::vector<std::string> names;
+        const std::vector<std::string> names = source->list_key_names(index);
         for (IndexKey& key : index.keys) {
-          names.push_back(key.column ? source->columns[*key.column].name : "expr");
           map_expression(*source, key.expression, std::nullopt);
           key.column = key.column ? std::optional(map_column(*source, *key.column)) : std::nullopt;
         }

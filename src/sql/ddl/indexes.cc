@@ -56,25 +56,16 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
   return key;
 }
 
-std::string choose_index_name(const DdlContext& ddl, const Relation& table, NodeList elements) {
-  std::vector<std::string> names;
-  for (const Node* node : elements) {
-    const PgQuery__IndexElem& element = *node->index_elem;
-    std::string base_name =
-        is_present(element.expr) ? derive_column_name(*element.expr) : element.name;
-    if (base_name == "?column?") {
-      base_name = "expr";
-    }
-    std::string name = base_name;
-    for (int number = 1; std::ranges::count(names, name) != 0; ++number) {
-      name = base_name + std::to_string(number);
-    }
-    names.push_back(std::move(name));
-  }
-  return ddl.choose_name(table, names, "idx");
+std::string derive_key_name(const PgQuery__IndexElem& element) {
+  const std::string name = is_present(element.expr) ? derive_column_name(*element.expr) : "";
+  return name == "?column?" ? "" : name;
 }
 
 }  // namespace
+
+bool can_store_element_attributes(const DdlContext& ddl) {
+  return ddl.context.transaction->get_cluster_version() >= ClusterVersion::v4;
+}
 
 void require_indexable_type(Type type, const StatementContext& context) {
   if (!is_comparable_type(type)) {
@@ -131,12 +122,18 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
     throw_sql_error(SqlState::too_many_columns, "cannot use more than {} columns in an index",
                     max_index_key_count);
   }
-  Index index{.name = *statement.idxname != '\0' ? statement.idxname
-                                                 : choose_index_name(ddl, table, elements),
+  Index index{.name = statement.idxname,
               .is_unique = statement.unique != 0,
               .has_distinct_nulls = statement.nulls_not_distinct == 0};
   for (const Node* element : elements) {
     index.keys.push_back(make_index_key(ddl, table, *element->index_elem));
+    index.keys.back().name = derive_key_name(*element->index_elem);
+  }
+  if (index.name.empty()) {
+    index.name = ddl.choose_name(table, table.list_key_names(index), "idx");
+  }
+  if (!can_store_element_attributes(ddl)) {
+    std::ranges::for_each(index.keys, [](IndexKey& key) { key.name.clear(); });
   }
   if (is_present(statement.where_clause)) {
     index.predicate = store_expression(

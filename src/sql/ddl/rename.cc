@@ -69,6 +69,13 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
   reject_system_column_name(relation, name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.columns[column].name = name;
+    for (Index& index : edited.indexes) {
+      for (IndexKey& key : index.keys) {
+        if (key.column == column && key.name.empty() && can_store_element_attributes(ddl)) {
+          key.name = old_name;
+        }
+      }
+    }
     if (edited.expiry && edited.expiry->column == column) {
       edited.options["ttl_column"] = name;
     }

@@ -56,6 +56,8 @@ void require_compatible_key_types(const Relation& child, const Relation& parent,
 // indexes.cc
 [[nodiscard]] IndexKey make_column_key(const Relation& table, ColumnIndex column,
                                        const StatementContext& context);
+// False while a node may be unable to decode ElementAttributes, which must then stay empty.
+[[nodiscard]] bool can_store_element_attributes(const DdlContext& ddl);
 void require_indexable_type(Type type, const StatementContext& context);
 // Assigns the OID and storage of `index`, adds it with its `constraint`, if any, and builds it.
 void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constraint> constraint);

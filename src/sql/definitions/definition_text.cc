@@ -108,7 +108,8 @@ std::string format_index_definition(const Relation& table, const Index& index,
 
 std::string format_constraint_definition(const Relation& table, const Constraint& constraint,
                                          StatementContext& context, bool is_pretty) {
-  const std::string_view suffix = constraint.is_validated ? "" : " NOT VALID";
+  const std::string suffix = std::string(constraint.is_no_inherit ? " NO INHERIT" : "") +
+                             (constraint.is_validated ? "" : " NOT VALID");
   switch (constraint.kind) {
     case ConstraintKind::primary_key:
       return fmt::format("PRIMARY KEY ({})", quote_column_names(table, constraint.columns));

@@ -48,9 +48,8 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
     const ScopedAssignment placeholders(placeholders_, source.columns);
     rows.push_back(lower_insert_row(row, table, columns, action.overriding));
   }
-  LoweredQuery input = rows.size() > 1
-                           ? make_values(std::move(rows))
-                           : LoweredQuery{add_set_function_nodes(source.root), std::move(rows[0])};
+  LoweredQuery input = rows.size() > 1 ? make_values(rows)
+                                       : LoweredQuery{add_set_function_nodes(source.root), rows[0]};
   // The select list is evaluated in its own order, before any column default.
   ProjectNode projection;
   for (ExpressionPtr& value : input.columns) {
@@ -59,6 +58,14 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
     }
   }
   target.node.actions.push_back(make_insert_action(table, columns, input.columns));
+  // An error in a constant must not consume a value of a sequence.
+  if (body_.has_nextval_call) {
+    for (const ExpressionList& row : rows) {
+      for (const ExpressionPtr& value : row) {
+        record_constant_parts(value);
+      }
+    }
+  }
 
   if (const std::optional<ConflictClause>& conflict = modification.conflict) {
     target.node.conflict_arbiters = infer_arbiters(*conflict, target);

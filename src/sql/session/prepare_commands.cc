@@ -51,10 +51,12 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
     statement = classify_statement(query, text, type_hints);
     environment.plan_named_statement(statement);
   });
-  PreparedStatement prepared{.statement = std::move(statement),
-                             .is_used = true,
-                             .is_from_sql = true,
-                             .preparation_time = environment.get_evaluation().statement_time};
+  PreparedStatement prepared{
+      .statement = std::move(statement),
+      .is_used = true,
+      .command_text = std::make_shared<const std::string>(
+          session.has_multiple_statements ? parsed.text : parsed.source_text),
+      .preparation_time = environment.get_evaluation().statement_time};
   refresh_query_parameters(session, prepared);
   session.prepared_statements.replace_statement(command.name, std::move(prepared));
   return "PREPARE";

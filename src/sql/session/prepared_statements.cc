@@ -99,7 +99,8 @@ void PreparedStatementSet::charge_last_statement() {
   }
   auto& [name, prepared] = *std::exchange(last_entry_, nullptr);
   StatementPointer& statement = prepared.statement;
-  std::size_t size = sizeof(*last_entry_) + name.size();
+  std::size_t size = sizeof(*last_entry_) + name.size() +
+                     (prepared.command_text ? prepared.command_text->size() : 0);
   if ((name.empty() && statement->memory_size > max_unnamed_plan_size) ||
       !statement->charge.try_charge(memory_.plans, statement->memory_size)) {
     if (statement->plan && statement->plan->body) {

@@ -29,7 +29,8 @@ struct PreparedStatement {
   // It selects only columns of tables, and has been described, and either has never been bound or
   // has may_have_outdated_types.
   bool is_table_description = false;
-  bool is_from_sql = false;
+  // The whole PREPARE statement. Null for a Parse message.
+  std::shared_ptr<const std::string> command_text;
   WallTime preparation_time;
   // Its part of the size of its PreparedStatementSet.
   std::size_t memory_size = 0;

@@ -77,12 +77,15 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
   environment.get_evaluation().record_effect = [this](Effect effect) { record_effect(effect); };
 }
 
-void Session::State::begin_work() {
+void Session::State::begin_work(std::optional<WallTime> statement_time) {
   if (online_change) [[unlikely]] {
     complete_online_change(*this);
   }
   monitor.begin_work();
   transaction.request_refresh();
+  if (statement_time) {
+    environment.get_evaluation().statement_time = *statement_time;
+  }
   if (!transaction.is_active()) {
     statement_count = 0;
     effects = {};

@@ -29,8 +29,9 @@ struct Session::State {
   State(Engine::State& engine, ClientChannel& client_channel);
 
   // Starts timing a message or statement, and an implicit transaction if none is active. First
-  // completes `online_change`, which is then not alone.
-  void begin_work();
+  // completes `online_change`, which is then not alone. A later statement of a Query message passes
+  // that message's statement_time.
+  void begin_work(std::optional<WallTime> statement_time = std::nullopt);
   // Sends a WARNING for SQLSTATE classes 01 and 25, otherwise a NOTICE, if the settings allow.
   void send_notice(const SqlError& notice);
   void send_command_complete(std::string_view tag);

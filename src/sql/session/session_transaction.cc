@@ -29,7 +29,7 @@ void SessionTransaction::begin_rerun(SequenceNumber barrier_sequence_number) {
 void SessionTransaction::fail_block(const TransactionSettings::Checkpoint* savepoint) {
   status_ = TransactionStatus::failed;
   if (savepoint != nullptr) {
-    settings_.restore_checkpoint(*savepoint);
+    settings_.roll_back_to(*savepoint);
     return;
   }
   failed_settings_ = share_mode_settings();

@@ -51,10 +51,11 @@ void list_prepared_statements(StatementContext& context, RowSink emit_row) {
     for (const Type type : prepared.statement->get_parameter_types()) {
       parameter_types.push_back(Value::from_integer(type.oid));
     }
-    emit_row(std::array{make_text(name), make_text(prepared.statement->text),
-                        make_timestamp(prepared.preparation_time),
-                        Value::from_array(std::move(parameter_types)),
-                        Value::from_bool(prepared.is_from_sql)});
+    emit_row(std::array{
+        make_text(name),
+        make_text(prepared.command_text ? *prepared.command_text : prepared.statement->text),
+        make_timestamp(prepared.preparation_time), Value::from_array(std::move(parameter_types)),
+        Value::from_bool(prepared.command_text != nullptr)});
   }
 }
 

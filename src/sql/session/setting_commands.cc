@@ -152,11 +152,7 @@ void reset_all_settings(SessionState& session) {
     for (const std::string_view name : {"role", "session_authorization", "is_superuser"}) {
       assign_setting(settings, name, *find_setting_value(current, name));
     }
-    for (const auto& [name, value] : current.values) {
-      if (find_setting_definition(name) == nullptr) {
-        settings.values.try_emplace(name);
-      }
-    }
+    inherit_custom_names(settings, current);
   });
   copy_transaction_modes(session, *previous);
 }

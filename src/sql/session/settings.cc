@@ -180,6 +180,14 @@ void assign_setting(Settings& settings, std::string_view name, std::string_view 
   std::string(value).swap(settings.values[std::string(name)]);
 }
 
+void inherit_custom_names(Settings& settings, const Settings& source) {
+  for (const auto& [name, value] : source.values) {
+    if (find_setting_definition(name) == nullptr) {
+      settings.values.try_emplace(name);
+    }
+  }
+}
+
 std::optional<std::string_view> find_setting_value(const Settings& settings,
                                                    std::string_view name) {
   if (const auto position = settings.values.find(name); position != settings.values.end()) {

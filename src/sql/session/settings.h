@@ -109,6 +109,9 @@ struct SettingDefinition {
 [[nodiscard]] std::string normalize_setting(std::string_view name, std::string_view value);
 // `value` is canonical.
 void assign_setting(Settings& settings, std::string_view name, std::string_view value);
+// Gives the empty value to the custom settings that only `source` has. As in PostgreSQL, one that
+// has been assigned exists until the session ends.
+void inherit_custom_names(Settings& settings, const Settings& source);
 // Nullopt if there is no such setting.
 [[nodiscard]] std::optional<std::string_view> find_setting_value(const Settings& settings,
                                                                  std::string_view name);

@@ -147,7 +147,7 @@ void run_statements(SessionState& session, std::string_view text) {
     if (index != first_index) {
       session.restart_point.advance_point(index);
       session.monitor.end_work();
-      session.begin_work();
+      session.begin_work(session.environment.get_evaluation().statement_time);
     }
     StatementPointer statement =
         classify_statement(parsed, session.has_multiple_statements ? parsed.text : text, {});

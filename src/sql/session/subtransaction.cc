@@ -25,7 +25,7 @@ void Subtransaction::discard_work(SessionState& session) const {
 void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes) const {
   session.portals.close_portals_if(
       [this](const Portal& portal) { return portal.creation_index >= portal_count_; });
-  session.transaction.get_settings().restore_checkpoint(settings_);
+  session.transaction.get_settings().roll_back_to(settings_);
   SchemaSession& schema = session.environment.get_schema();
   schema.constraint_timing = constraint_timing_;
   if (Transaction* attempt = session.transaction.find_attempt()) {

@@ -1,5 +1,6 @@
 #include "sql/session/transaction_settings.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "sql/session/settings_memory.h"
@@ -29,6 +30,21 @@ void TransactionSettings::restore_checkpoint(const Checkpoint& checkpoint) {
   environment_.use_settings(checkpoint.current);
   initial_settings_ = checkpoint.initial;
   post_commit_settings_ = checkpoint.post_commit;
+}
+
+void TransactionSettings::roll_back_to(const Checkpoint& checkpoint) {
+  const std::shared_ptr<const Settings> discarded = environment_.share_settings();
+  restore_checkpoint(checkpoint);
+  const auto is_new_custom_setting = [&](const auto& entry) {
+    return !find_setting_value(*checkpoint.current, entry.first);
+  };
+  if (discarded != checkpoint.current &&
+      std::ranges::any_of(discarded->values, is_new_custom_setting)) {
+    auto settings = std::make_shared<Settings>(*checkpoint.current);
+    inherit_custom_names(*settings, *discarded);
+    environment_.use_settings(
+        charge_settings(environment_.get_engine().memory, std::move(settings)));
+  }
 }
 
 }  // namespace quorate::sql

@@ -25,9 +25,11 @@ class TransactionSettings {
     return {environment_.share_settings(), initial_settings_, post_commit_settings_};
   }
   void restore_checkpoint(const Checkpoint& checkpoint);
+  // The same, but the custom settings that were added since stay defined.
+  void roll_back_to(const Checkpoint& checkpoint);
   void finish_transaction(bool is_committed) {
     if (initial_settings_) {
-      restore_checkpoint({.current = is_committed ? post_commit_settings_ : initial_settings_});
+      roll_back_to({.current = is_committed ? post_commit_settings_ : initial_settings_});
     }
   }
 

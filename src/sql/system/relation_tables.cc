@@ -107,11 +107,10 @@ void scan_attributes(SystemScan& scan, const Relation& relation) {
     emit_attribute(scan, relation.oid, ++number, column);
   }
   for (const Index& index : list_named_indexes(relation)) {
-    number = 0;
-    for (const IndexKey& key : index.keys) {
-      emit_attribute(
-          scan, index.oid, ++number,
-          {.name = key.column ? relation.columns[*key.column].name : "expr", .type = key.type});
+    const std::vector<std::string> names = relation.list_key_names(index);
+    for (std::size_t key_index = 0; key_index < names.size(); ++key_index) {
+      emit_attribute(scan, index.oid, key_index + 1,
+                     {.name = names[key_index], .type = index.keys[key_index].type});
     }
   }
 }
@@ -171,7 +170,8 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
                    !is_foreign                ? ' '
                    : constraint.is_match_full ? 'f'
                                               : 's',
-                   !is_being_added, constraint.kind != ConstraintKind::check,
+                   !is_being_added,
+                   constraint.kind != ConstraintKind::check || constraint.is_no_inherit,
                    make_column_numbers(constraint.columns),
                    make_column_numbers(constraint.referenced_columns),
                    make_node_tree(constraint.check_expression, types::boolean)});

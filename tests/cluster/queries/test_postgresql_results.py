@@ -244,10 +244,6 @@ POSTGRESQL_RESULTS = {
         "SELECT (SELECT max(min(n))) FROM (VALUES (1)) t(n)",
         "42803",
     ),
-}
-# Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
-# in journal/bugs.
-KNOWN_DIFFERENCES = {
     "like_index_name_after_column_rename": (
         """CREATE TABLE t (a int); CREATE INDEX ON t (a); ALTER TABLE t RENAME a TO b;
            CREATE TABLE u (LIKE t INCLUDING ALL);
@@ -262,6 +258,10 @@ KNOWN_DIFFERENCES = {
         "SELECT pg_sleep(0.001); SELECT statement_timestamp() = transaction_timestamp()",
         [(True,)],
     ),
+}
+# Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
+# in journal/bugs.
+KNOWN_DIFFERENCES = {
     "character_octet_length": (
         "SELECT character_octet_length FROM information_schema.columns WHERE false",
         [],

@@ -31,6 +31,21 @@ SCRIPTS = [
     ),
     "SELECT name, setting FROM pg_settings WHERE name LIKE 'enable%' ORDER BY 1",
     "SELECT to_regproc('no_such_function')",
+    """CREATE TABLE t (a int CHECK (a > 0) NO INHERIT, b int CHECK (b > 0));
+       ALTER TABLE t ADD CHECK (a < b) NO INHERIT NOT VALID;
+       SELECT connoinherit, pg_get_constraintdef(oid) FROM pg_constraint
+       WHERE conrelid = 't'::regclass ORDER BY conname""",
+    """CREATE TABLE t (a int); CREATE INDEX ON t (abs(a), abs(-a), (a + 1), a, a);
+       ALTER TABLE t RENAME a TO b; CREATE TABLE u (LIKE t INCLUDING ALL);
+       SELECT attrelid::regclass::text, attname FROM pg_attribute JOIN pg_index
+       ON attrelid = indexrelid WHERE indrelid IN ('t'::regclass, 'u'::regclass)
+       ORDER BY 1, attnum""",
+    """SAVEPOINT s; SET LOCAL app.route = 'north'; ROLLBACK TO s;
+       SELECT current_setting('app.route', true), current_setting('app.other', true)""",
+    """CREATE TYPE size AS ENUM ('small');
+       SELECT format_type(typarray, -1), typarray::regtype::text, '_size'::regtype = typarray,
+       format_type(4000000, -1), format_type(4000001, -1), 4000001::regtype::text
+       FROM pg_type WHERE typname = 'size'""",
 ]
 
 
@@ -51,3 +66,21 @@ def test_results_match_postgresql(compared_connections):
 
 def test_builtin_function_is_not_reported_as_absent(compared_connections):
     assert run_script(compared_connections[0], "SELECT to_regproc('now')") == ("0A000", [])
+
+
+def test_separate_statements_match_postgresql(compared_connections):
+    statements = [
+        "CREATE TABLE labels (id serial, size smallint)",
+        "INSERT INTO labels (size) VALUES (70000)",
+        "INSERT INTO labels (size) VALUES (1), (70000)",
+        "INSERT INTO labels (size) VALUES (1) RETURNING id",
+        "DROP TABLE labels",
+        "PREPARE labels AS SELECT 1;",
+        "SELECT statement, from_sql FROM pg_prepared_statements WHERE name = 'labels'",
+        "DEALLOCATE labels",
+        "SELECT set_config('app.label', 'fragile', true)",
+        "SHOW app.label",
+    ]
+    for statement in statements:
+        actual, expected = (try_execute(each, statement) for each in compared_connections)
+        assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), statement

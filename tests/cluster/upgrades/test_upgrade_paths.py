@@ -172,3 +172,22 @@ def test_node_of_previous_release_takes_snapshot_from_this_release(start_cluster
     query = "SELECT count(*) FROM labels"
     assert read_linearizable(cluster, 2, query) == connection.execute(query).fetchall()
     run_command(cluster, "verify")
+
+
+@pytest.mark.parametrize(
+    ("upgraded_nodes", "expected_row"),
+    [([0], ("expr", False)), ([0, 1, 2], ("abs", True))],
+    ids=["mixed", "upgraded"],
+)
+def test_new_catalog_fields_are_stored_from_version_4_on(
+    start_cluster, upgraded_nodes, expected_row
+):
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
+    upgrade_nodes(cluster, upgraded_nodes)
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int PRIMARY KEY CHECK (id > 0) NO INHERIT)",
+        "CREATE INDEX magnitudes ON parcels (abs(id)); ALTER TABLE parcels RENAME id TO code",
+    )
+    query = """SELECT attname, connoinherit FROM pg_attribute, pg_constraint
+               WHERE attrelid = 'magnitudes'::regclass AND contype = 'c'"""
+    assert read_linearizable(cluster, 1, query) == [expected_row]
