@@ -10,7 +10,6 @@ void StatementContext::confirm_statement() {
     transaction->lock_statement_writes(is_snapshot_current   ? StatementValidation::none
                                        : has_negative_answer ? StatementValidation::always
                                                              : StatementValidation::if_rows_read);
-    is_snapshot_current = true;
   } else if (is_in_block && std::exchange(has_unconfirmed_answer, false) && !is_snapshot_current) {
     transaction->validate_reads(ReadScope::statement);
   }

@@ -174,6 +174,8 @@ class FrameRunner final : public RetryController {
          (is_utility() && attempt.has_writes()))) {
       context.has_unconfirmed_answer = true;
       context.confirm_statement();
+      // The connection would otherwise validate the error again.
+      context.is_snapshot_current = true;
     } else if (portal_ != nullptr) {
       transaction_.confirm_error(error);
     }
@@ -287,6 +289,10 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
   session.transaction.open_attempt({.is_for_write = is_for_write});
+  run_in_frame(session, is_for_write, action);
+}
+
+void run_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
   FrameRunner(session, is_for_write, nullptr).run_action(action);
 }
 

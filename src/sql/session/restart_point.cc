@@ -56,8 +56,10 @@ void RestartPoint::record_replacement(std::string_view name,
 void RestartPoint::discard_point() {
   has_point_ = false;
   statement_index_ = 0;
-  portals_ = std::vector<BoundPortal>();
-  replacements_ = std::vector<Replacement>();
+  if (portals_.capacity() > 0 || replacements_.capacity() > 0) {
+    portals_ = std::vector<BoundPortal>();
+    replacements_ = std::vector<Replacement>();
+  }
 }
 
 void RestartPoint::finish_request() {

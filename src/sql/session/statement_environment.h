@@ -39,6 +39,10 @@ class StatementEnvironment {
 
   // The following need an attached transaction and a statement that needs a plan.
 
+  [[nodiscard]] bool has_current_plan(const CompiledStatement& statement) const {
+    return statement.plan && statement.catalog_version == catalog_version_ &&
+           statement.search_path_key == search_path_key_;
+  }
   // Gives `statement` a current plan, inferring its parameter and result types anew.
   void plan_statement(StatementPointer& statement, bool allows_parameters = true);
   // Returns the types that `statement` has in another catalog, as a plan that cannot be executed.
@@ -67,10 +71,6 @@ class StatementEnvironment {
   [[nodiscard]] EngineShard& get_shard() { return shard_; }
 
  private:
-  [[nodiscard]] bool has_current_plan(const CompiledStatement& statement) const {
-    return statement.plan && statement.catalog_version == catalog_version_ &&
-           statement.search_path_key == search_path_key_;
-  }
   void update_search_path();
   // Makes the transaction depend on the privileges whose absence shortened the search path.
   void certify_skipped_schemas();

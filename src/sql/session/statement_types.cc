@@ -286,7 +286,11 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
                 [&] { session.environment.plan_statement(prepared.statement); });
     fix_types(session, name, prepared, /*are_confirmed=*/true);
   }
-  run_with_snapshot(session, prepared.statement->is_writing, [&] {
+  session.transaction.open_attempt({.is_for_write = prepared.statement->is_writing});
+  if (prepared.has_fixed_types && session.environment.has_current_plan(*prepared.statement)) {
+    return;
+  }
+  run_in_frame(session, prepared.statement->is_writing, [&] {
     if (prepared.has_fixed_types) {
       session.environment.revalidate_statement(prepared.statement,
                                                prepared.may_have_outdated_types);

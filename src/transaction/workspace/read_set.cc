@@ -71,7 +71,8 @@ void ReadSet::add(const CertifiedRead& read) {
     reads_.reserve(initial_capacity);
   }
   if (reads_.size() < linear_search_size) {
-    for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
+    const bool may_be_recorded = reads_.find(read.key) != std::string::npos;
+    for (Decoder decoder{std::string_view(reads_)}; may_be_recorded && !decoder.is_at_end();) {
       if (decode_read(decoder) == read) {
         return;
       }
