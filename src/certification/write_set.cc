@@ -15,7 +15,8 @@ std::string begin_read_set(const ReadSetHeader& header) {
   return encode(read_set_format_version, header.snapshot_sequence_number, earliest_expiry);
 }
 
-void append_read(std::string& read_set, const CertifiedRead& read) {
+// A statement calls it for each schema object and row.
+[[gnu::flatten]] void append_read(std::string& read_set, const CertifiedRead& read) {
   Encoder encoder(read_set);
   encoder(read.kind, read.key);
   if (read.kind == ReadKind::range) {
@@ -37,7 +38,7 @@ ReadSetHeader decode_read_set_header(Decoder& decoder) {
   return header;
 }
 
-CertifiedRead decode_read(Decoder& decoder) {
+[[gnu::flatten]] CertifiedRead decode_read(Decoder& decoder) {
   CertifiedRead read;
   decoder(read.kind, read.key);
   if (read.kind > ReadKind::range) {

@@ -73,8 +73,8 @@ bool Cursor::next() {
     if (state.current_row == nullptr) {
       return false;
     }
-    version = state.transaction->observe_deadline(state.current_row->key,
-                                                  state.current_row->version, state.read_set);
+    version = state.transaction->deadlines.observe_deadline(
+        state.current_row->key, state.current_row->version, state.read_set);
   }
   key_ = state.current_row->key;
   value_ = state.current_row->value;

@@ -1,4 +1,4 @@
-// How a transaction certifies the deadlines of rows, and changes them.
+#include "transaction/row_deadlines.h"
 
 #include <algorithm>
 #include <vector>
@@ -36,17 +36,17 @@ void visit_written_rows(const WriteBuffer& writes, KeyRange range, const auto& v
 
 }  // namespace
 
-RowVersion Transaction::State::observe_deadline(std::string_view key, RowVersion version,
-                                                ReadSet* read_set) const {
+RowVersion RowDeadlines::observe_deadline(std::string_view key, RowVersion version,
+                                          ReadSet* read_set) const {
   const bool is_own_write = version.sequence_number == uncommitted_version;
-  if (!is_own_write || !expiry_deferral_position) {
-    certify_expiry(*snapshot, version.expiry, read_set, is_own_write);
+  if (!is_own_write || !deferral_position_) {
+    certify_expiry(*transaction_.snapshot, version.expiry, read_set, is_own_write);
   }
   // change_ttl() has converted the transaction's own rows.
   if (!version.is_present() || is_own_write) {
     return version;
   }
-  for (const UncommittedTtlChange& uncommitted : ttl_changes) {
+  for (const UncommittedTtlChange& uncommitted : ttl_changes_) {
     if (key.starts_with(uncommitted.prefix)) {
       version.expiry = uncommitted.change.convert_deadline(version.expiry);
     }
@@ -54,48 +54,58 @@ RowVersion Transaction::State::observe_deadline(std::string_view key, RowVersion
   return version;
 }
 
-void Transaction::certify_deadline(WallTime deadline) {
-  certify_expiry(*state_->snapshot, deadline, &state_->reads, /*is_own_write=*/true);
+void RowDeadlines::certify_deadline(WallTime deadline) {
+  certify_expiry(*transaction_.snapshot, deadline, &transaction_.reads, /*is_own_write=*/true);
 }
 
-void Transaction::defer_expiry() {
-  State& state = *state_;
-  if (state.expiry_deferral_position) {
+void RowDeadlines::defer_expiry() {
+  if (deferral_position_) {
     return;
   }
   // The transaction may have relied on the absence of these rows.
-  visit_written_rows(state.writes, {first_row_key, key_space_end}, [&](const StoredRow& row) {
-    if (!row.version.is_live_at(state.snapshot->get_expiry_time())) {
-      remove(row.key);
-    }
-  });
-  state.expiry_deferral_position = state.writes.get_position();
+  visit_written_rows(transaction_.writes, {first_row_key, key_space_end},
+                     [&](const StoredRow& row) {
+                       if (!row.version.is_live_at(transaction_.snapshot->get_expiry_time())) {
+                         transaction_.add_write({.kind = MutationKind::remove, .key = row.key});
+                       }
+                     });
+  deferral_position_ = transaction_.writes.get_position();
 }
 
-void Transaction::change_ttl(std::string_view prefix, const TtlChange& change) {
-  State& state = *state_;
+void RowDeadlines::change_ttl(std::string_view prefix, const TtlChange& change) {
   defer_expiry();
   // Storage converts only the rows of earlier commits.
-  visit_written_rows(state.writes, {prefix, get_prefix_end(prefix)}, [&](const StoredRow& row) {
-    const WallTime deadline = change.convert_deadline(row.version.expiry);
-    put(row.key, row.value, deadline);
-    if (change.requires_live_writes) {
-      certify_deadline(deadline);
-    }
-  });
+  visit_written_rows(transaction_.writes, {prefix, get_prefix_end(prefix)},
+                     [&](const StoredRow& row) {
+                       const WallTime deadline = change.convert_deadline(row.version.expiry);
+                       transaction_.add_write({MutationKind::put, row.key, row.value, deadline});
+                       if (change.requires_live_writes) {
+                         certify_deadline(deadline);
+                       }
+                     });
   const bool is_continuation =
-      std::ranges::count(state.ttl_changes, prefix, &State::UncommittedTtlChange::prefix) != 0;
-  put(make_ttl_change_key(prefix, get_snapshot_sequence_number(),
-                          static_cast<std::uint32_t>(state.ttl_changes.size())),
-      encode_ttl_change(change, is_continuation));
-  state.ttl_changes.push_back({std::string(prefix), change, state.writes.get_position()});
+      std::ranges::count(ttl_changes_, prefix, &UncommittedTtlChange::prefix) != 0;
+  transaction_.add_write({MutationKind::put,
+                          make_ttl_change_key(prefix, transaction_.snapshot->get_sequence_number(),
+                                              static_cast<std::uint32_t>(ttl_changes_.size())),
+                          encode_ttl_change(change, is_continuation)});
+  ttl_changes_.push_back({std::string(prefix), change, transaction_.writes.get_position()});
 }
 
-void Transaction::repeat_ttl_changes(std::string_view source_prefix, std::string_view prefix) {
-  for (const State::UncommittedTtlChange& uncommitted : std::vector(state_->ttl_changes)) {
+void RowDeadlines::repeat_ttl_changes(std::string_view source_prefix, std::string_view prefix) {
+  for (const UncommittedTtlChange& uncommitted : std::vector(ttl_changes_)) {
     if (uncommitted.prefix == source_prefix) {
       change_ttl(prefix, uncommitted.change);
     }
+  }
+}
+
+void RowDeadlines::roll_back_to(WritePosition position) {
+  std::erase_if(ttl_changes_, [&](const UncommittedTtlChange& change) {
+    return change.position.write_count > position.write_count;
+  });
+  if (deferral_position_.value_or(position).write_count >= position.write_count) {
+    deferral_position_.reset();
   }
 }
 

@@ -1,7 +1,5 @@
 // How a transaction returns to an earlier point.
 
-#include <vector>
-
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -10,12 +8,7 @@ namespace {
 void undo_writes(Transaction::State& state, WritePosition position) {
   state.writes.roll_back_to(position);
   state.record_undone_write();
-  std::erase_if(state.ttl_changes, [&](const Transaction::State::UncommittedTtlChange& change) {
-    return change.position.write_count > position.write_count;
-  });
-  if (state.expiry_deferral_position.value_or(position).write_count >= position.write_count) {
-    state.expiry_deferral_position.reset();
-  }
+  state.deadlines.roll_back_to(position);
 }
 
 }  // namespace

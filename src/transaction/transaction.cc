@@ -57,7 +57,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
   }
-  return state.observe_deadline(key, version, read_set);
+  return state.deadlines.observe_deadline(key, version, read_set);
 }
 
 // Blocks, so it runs outside a fiber.
@@ -95,7 +95,7 @@ void charge_writes(Transaction::State& state) {
   state.has_uncharged_writes = false;
 }
 
-void add_write(Transaction::State& state, Mutation mutation) {
+void buffer_write(Transaction::State& state, Mutation mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   require_primary(state);
   // Only rows are locked.
@@ -159,6 +159,15 @@ Transaction::State::~State() {
     cursor->rows.reset();
     cursor->snapshot.reset();
   }
+}
+
+void Transaction::State::add_write(Mutation mutation) {
+  if (mutation.kind == MutationKind::remove &&
+      (reads.has_write_expiry() || query_reads.has_write_expiry() || read_committed) &&
+      writes.find(mutation.key, writes.get_position()) != nullptr) [[unlikely]] {
+    record_undone_write();
+  }
+  buffer_write(*this, mutation);
 }
 
 void Transaction::State::record_cursor_ranges() {
@@ -249,23 +258,18 @@ bool Transaction::has_own_commits() const {
 }
 
 void Transaction::put(std::string_view key, std::string_view value, WallTime expiry) {
-  add_write(*state_, {MutationKind::put, key, value, expiry});
+  state_->add_write({MutationKind::put, key, value, expiry});
 }
 
 void Transaction::remove(std::string_view key) {
-  if ((state_->reads.has_write_expiry() || state_->query_reads.has_write_expiry() ||
-       state_->read_committed) &&
-      has_written_key(key)) [[unlikely]] {
-    state_->record_undone_write();
-  }
-  add_write(*state_, {.kind = MutationKind::remove, .key = key});
+  state_->add_write({.kind = MutationKind::remove, .key = key});
 }
 
 void Transaction::discard_range(KeyRange range) {
   range.end = std::min(range.end, key_space_end);
   if (range.begin < range.end) {
     state_->record_undone_write();
-    add_write(*state_, {MutationKind::discard_range, range.begin, range.end});
+    state_->add_write({MutationKind::discard_range, range.begin, range.end});
   }
 }
 
@@ -296,6 +300,10 @@ bool Transaction::has_used_range(KeyRange range) const {
         [&](const CertifiedRead& read) { is_used |= keys.intersects(read); });
   }
   return is_used;
+}
+
+RowDeadlines& Transaction::get_deadlines() {
+  return state_->deadlines;
 }
 
 TransactionLocks& Transaction::get_locks() {

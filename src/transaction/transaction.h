@@ -21,8 +21,8 @@
 
 namespace quorate {
 
+class RowDeadlines;
 struct TransactionServices;
-struct TtlChange;
 class TransactionLocks;
 struct WriteSet;
 
@@ -113,18 +113,7 @@ class Transaction {
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
   // range. This transaction's reads do not observe the removal.
   void discard_range(KeyRange range);
-  // Changes the deadline of every row under `prefix` that has not expired at the commit, without
-  // rewriting it. This transaction's later reads report the new deadlines, which remove no row
-  // before the commit. The caller ensures, through a certified schema key, that every concurrent
-  // user of those rows conflicts.
-  void change_ttl(std::string_view prefix, const TtlChange& change);
-  // Applies this transaction's changes of the rows under `source_prefix` to those under `prefix`.
-  void repeat_ttl_changes(std::string_view source_prefix, std::string_view prefix);
-  // From now on, the rows that this transaction writes expire only after its commit. Call it before
-  // writing deadlines that a later change_ttl() may yet replace.
-  void defer_expiry();
-  // The commit conflicts unless it precedes `deadline`, or no written row has that deadline.
-  void certify_deadline(WallTime deadline);
+  [[nodiscard]] RowDeadlines& get_deadlines();
 
   [[nodiscard]] WritePosition get_write_position() const;
   // With `end`, only the writes before that position count.

@@ -10,9 +10,9 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "storage/expiry_history.h"
 #include "transaction/earlier_reads.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/row_deadlines.h"
 #include "transaction/statement_frame.h"
 #include "transaction/transaction.h"
 
@@ -77,15 +77,11 @@ struct Transaction::State final : RunningTransaction {
   }
   // The time by which the transaction's own writes expire, for a read with `visibility`.
   [[nodiscard]] WallTime get_write_expiry_time(Visibility visibility) const {
-    return expiry_deferral_position && get_visible_position(visibility).write_count >=
-                                           expiry_deferral_position->write_count
+    return deadlines.is_expiry_deferred_at(get_visible_position(visibility))
                ? WallTime::min()
                : get_visible_snapshot(visibility)->get_expiry_time();
   }
-  // Returns `version`, which a read of `key` has found, after this transaction's own changes of
-  // ttl. Adds the row's deadline to `read_set`, unless that is null.
-  [[nodiscard]] RowVersion observe_deadline(std::string_view key, RowVersion version,
-                                            ReadSet* read_set) const;
+  void add_write(Mutation mutation);
   void record_cursor_ranges() override;
   void record_undone_write() {
     reads.record_undone_write();
@@ -137,15 +133,7 @@ struct Transaction::State final : RunningTransaction {
   WriteMemoryCharge write_memory{services.write_memory};
   // Ranges in which `snapshot` has no row.
   std::vector<KeyInterval> empty_ranges;
-  struct UncommittedTtlChange {
-    std::string prefix;
-    TtlChange change;
-    // After the change.
-    WritePosition position;
-  };
-  std::vector<UncommittedTtlChange> ttl_changes;
-  // Where defer_expiry() took effect.
-  std::optional<WritePosition> expiry_deferral_position;
+  RowDeadlines deadlines{*this};
   absl::InlinedVector<Cursor::State*, 4> cursors;
   // The running statement's certified reads, once the transaction has been validated often.
   std::unique_ptr<DetachedReadSet> statement_reads;

@@ -9,6 +9,7 @@
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
+#include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
 namespace {
@@ -187,7 +188,7 @@ const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Rel
 
 void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
   for (const StorageId storage_id : list_storage_ids(table)) {
-    context_.transaction->change_ttl(make_storage_prefix(storage_id), change);
+    context_.transaction->get_deadlines().change_ttl(make_storage_prefix(storage_id), change);
     // The rows come first. A new index also has entries for those of other transactions.
     change.requires_live_writes = false;
   }

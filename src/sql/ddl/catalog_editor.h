@@ -6,6 +6,7 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/context/statement_context.h"
+#include "storage/expiry_history.h"
 
 namespace quorate::sql {
 

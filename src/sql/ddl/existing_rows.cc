@@ -10,6 +10,7 @@
 #include "sql/table/table_lock.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
+#include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
 namespace {
@@ -218,7 +219,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   }
   editor.put_descriptor(new_table);
   if (new_table.expiry) {
-    context.transaction->defer_expiry();
+    context.transaction->get_deadlines().defer_expiry();
   }
 
   std::erase_if(new_table.constraints, [&](const Constraint& constraint) {

@@ -10,6 +10,7 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
 #include "transaction/locks/transaction_locks.h"
+#include "transaction/row_deadlines.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -103,7 +104,7 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   ddl.context.transaction->ignore_own_commit(entry);
   std::ignore = ddl.context.transaction->refresh_snapshot();
   // The build has copied the committed deadlines.
-  ddl.context.transaction->repeat_ttl_changes(
+  ddl.context.transaction->get_deadlines().repeat_ttl_changes(
       make_storage_prefix(table.get_clustered_index().storage_id),
       make_storage_prefix(index.storage_id));
   const std::string progress_prefix = make_progress_key(index.oid);

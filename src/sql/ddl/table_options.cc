@@ -9,6 +9,7 @@
 #include "sql/table/table_lock.h"
 #include "sql/types/value_io.h"
 #include "storage/expiry_history.h"
+#include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
 namespace {
@@ -117,7 +118,7 @@ void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
       apply_options(table, options, false);
       derive_expiry(table, *ddl.context.evaluation);
       if (table.expiry) {
-        ddl.context.transaction->defer_expiry();
+        ddl.context.transaction->get_deadlines().defer_expiry();
       }
     });
   }

@@ -4,6 +4,7 @@
 
 #include "replication/entry.h"
 #include "storage/expiry_history.h"
+#include "transaction/row_deadlines.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -46,7 +47,7 @@ WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<
   if (!expiry->column) {
     const WallTime deadline =
         compute_deadline_from(context.evaluation->statement_time, *expiry, context);
-    context.transaction->certify_deadline(deadline);
+    context.transaction->get_deadlines().certify_deadline(deadline);
     return deadline;
   }
   const Value& start = row[*expiry->column];
