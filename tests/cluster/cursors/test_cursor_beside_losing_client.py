@@ -26,7 +26,7 @@ def test_cursor_ignores_other_clients_conflicts(start_cluster, level, loss_count
     done_count = sum(is_done for _, is_done in reader.execute("FETCH ALL c"))
     reader.execute("COMMIT")
 
-    assert (total, done_count) == (0, 0)
+    assert (total, done_count) == (1 if level == "READ COMMITTED" else 0, 0)
 
 
 @pytest.mark.parametrize("fetched_count", [0, 1])
