@@ -8,6 +8,7 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/analysis/tree_codec.h"
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/definitions/join_alias_repair.h"
 #include "sql/definitions/sql_printer.h"
@@ -119,11 +120,26 @@ const Node* unwrap_view_query(const Node* query) {
   return is_wrapper ? unwrap_view_query(source.subquery) : query;
 }
 
+bool is_version_4_function(const FunctionDefinition& function) {
+  return function.name == "pg_blocking_pids" ||
+         function.name == "pg_isolation_test_session_is_blocked" ||
+         (function.name == "pg_get_ruledef" && function.parameter_types.size() == 2);
+}
+
+bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/) {
+  if (node.call != nullptr && is_version_4_function(node.get_overload())) {
+    throw_sql_error(SqlState::undefined_function, "that release lacks function {}",
+                    node.get_overload().name);
+  }
+  return true;
+}
+
 // `resolve_text` returns a pointer to a tree.
 void require_same_tree(const auto& tree, const auto& resolve_text, const Relation& owner,
                        std::string_view text) {
   std::string problem = "has another meaning";
   try {
+    walk_expressions(tree, reject_version_4_call);
     if (encode_canonical_tree(*resolve_text()) == encode_canonical_tree(tree)) {
       return;
     }

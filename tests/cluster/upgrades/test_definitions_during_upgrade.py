@@ -1,5 +1,6 @@
 """Both releases give a definition one meaning, which it keeps when it becomes a tree."""
 
+import pytest
 from definition_samples import (
     SAMPLE_EXPRESSIONS,
     SAMPLE_RENAMES,
@@ -80,3 +81,25 @@ def test_check_is_retyped_while_nodes_need_text(start_cluster):
         assert try_execute(connection, "INSERT INTO codes VALUES (20)").sqlstate == SUCCESS
         assert try_execute(connection, "INSERT INTO codes VALUES (10)").sqlstate == "23514"
     assert fetch_value(new, "SELECT count(*) FROM codes") == 2
+
+
+def test_definition_with_new_function_waits_for_every_node(start_cluster):
+    cluster, (new, _) = start_mixed_cluster(start_cluster)
+    statement = "ALTER TABLE depots ALTER id SET DEFAULT cardinality(pg_blocking_pids(1))"
+    assert try_execute(new, statement).sqlstate == "55000"
+    assert try_execute(complete_upgrade(cluster), statement).sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        pytest.param("SELECT oid, relname FROM pg_class", id="regclass_constants"),
+        pytest.param("SELECT attrelid, attname, atttypid FROM pg_attribute", id="columns"),
+    ],
+)
+def test_system_objects_that_definitions_can_name_are_kept(start_cluster, query):
+    old_rows = (
+        start_release(start_cluster, PREVIOUS_RELEASE, node_count=1).try_execute(0, query).rows
+    )
+    assert len(old_rows) > 50
+    assert set(old_rows) - set(start_cluster(node_count=1).try_execute(0, query).rows) == set()
