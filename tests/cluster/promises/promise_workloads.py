@@ -12,8 +12,8 @@ FIRST_REPLAYED_KEY = 2
 ACCOUNT_COUNT = 12
 INITIAL_BALANCE = 100
 LEASE_SECONDS = 6
-# Those that keep one snapshot.
-ISOLATION_LEVELS = ("SERIALIZABLE", "REPEATABLE READ")
+SNAPSHOT_LEVELS = ("SERIALIZABLE", "REPEATABLE READ")
+ISOLATION_LEVELS = (*SNAPSHOT_LEVELS, "READ COMMITTED")
 # Each protects ticket queues of its own, whose writers count at a weaker level.
 TICKET_LOCKS = (
     "SELECT FROM counters WHERE key = 0 FOR UPDATE",
@@ -98,9 +98,14 @@ def increment_counter(client: Client, generator: Random) -> None:
                 client.execute_sql(f"{insert} {key}, NULL")
                 client.commit_block()
             elif kind == "block":
-                client.begin_block(generator.choice(ISOLATION_LEVELS))
-                value = client.execute_sql("SELECT n + 1 FROM counters WHERE key = %s", [key])[0][0]
-                client.execute_sql("UPDATE counters SET n = %s WHERE key = %s", [value, key])
+                level = generator.choice(ISOLATION_LEVELS)
+                client.begin_block(level)
+                if level in SNAPSHOT_LEVELS:
+                    query = "SELECT n + 1 FROM counters WHERE key = %s"
+                    value = client.execute_sql(query, [key])[0][0]
+                    client.execute_sql("UPDATE counters SET n = %s WHERE key = %s", [value, key])
+                else:
+                    value = client.execute_sql(f"{update} RETURNING n")[0][0]
                 client.execute_sql(f"{insert} {key}, {value}")
                 client.commit_block()
                 operation.values["n"] = value
@@ -130,7 +135,7 @@ def transfer_balance(client: Client, generator: Random) -> None:
     if kind == "read":
         settings = choose_read_settings(generator)
         with client.record_operation("bank", kind, False, **settings) as operation:
-            client.begin_block(generator.choice(ISOLATION_LEVELS))
+            client.begin_block(generator.choice(SNAPSHOT_LEVELS))
             operation.values["rows"] = client.execute_sql(FINAL_QUERIES["accounts"])
             time.sleep(0.05)
             operation.values["index_rows"] = client.execute_sql(
@@ -151,8 +156,12 @@ def transfer_balance(client: Client, generator: Random) -> None:
         if kind == "implicit":
             client.execute_sql(";".join(statements))
             return
-        client.begin_block(generator.choice(ISOLATION_LEVELS))
+        level = generator.choice(ISOLATION_LEVELS)
+        client.begin_block(level)
         client.execute_sql(f"SAVEPOINT s; {statements[1]}; {statements[2]}; ROLLBACK TO s")
+        if level not in SNAPSHOT_LEVELS and target < source:
+            # Each UPDATE locks its row, and ascending keys rule out a deadlock.
+            statements[:2] = statements[1], statements[0]
         for statement in statements:
             client.execute_sql(statement)
         client.commit_block()
@@ -261,10 +270,10 @@ def commit_pair(client: Client, other_client: Client, generator: Random) -> None
             time.sleep(delay)
             block_client.commit_block()
 
-    arguments = (other_client, generator.choice(ISOLATION_LEVELS), 0)
+    arguments = (other_client, generator.choice(SNAPSHOT_LEVELS), 0)
     thread = threading.Thread(target=run_block, args=arguments, daemon=True)
     thread.start()
-    run_block(client, generator.choice(ISOLATION_LEVELS), generator.choice([0, 0.01]))
+    run_block(client, generator.choice(SNAPSHOT_LEVELS), generator.choice([0, 0.01]))
     thread.join()
 
 
