@@ -5,7 +5,8 @@
 
 namespace quorate {
 
-// What a connection's fiber waits for. sql/session/activity_views.cc has the names that users see.
+// What a connection's fiber waits for. sql/session/monitoring/activity_views.cc has the names that
+// users see.
 enum class WaitEvent : std::uint8_t {
   none,
   client_read,

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "common/codec.h"
-#include "sql/session/session_registry.h"
+#include "sql/session/monitoring/session_registry.h"
 
 namespace quorate {
 namespace {

@@ -197,7 +197,7 @@ bool Transaction::contains(std::string_view key, ReadMode mode) {
   return read_visible_row(*state_, key, nullptr, mode).is_present();
 }
 
-SequenceNumber Transaction::read_committed_version(std::string_view key) {
+SequenceNumber Transaction::read_commit_sequence_number(std::string_view key) {
   certify_key(key);
   return read_row(*state_->snapshot, key, nullptr).sequence_number;
 }

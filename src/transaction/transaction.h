@@ -79,7 +79,7 @@ class Transaction {
   [[nodiscard]] bool contains(std::string_view key, ReadMode mode = {});
   // The commit that wrote the snapshot's row, or zero if it is absent. Ignores the transaction's
   // own writes. Certified at every level.
-  [[nodiscard]] SequenceNumber read_committed_version(std::string_view key);
+  [[nodiscard]] SequenceNumber read_commit_sequence_number(std::string_view key);
   // Copies the bounds of `range`.
   [[nodiscard]] Cursor scan(KeyRange range, ScanDirection direction = ScanDirection::forward,
                             ReadMode mode = {});

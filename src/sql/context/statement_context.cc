@@ -6,11 +6,11 @@ namespace quorate::sql {
 
 void StatementContext::confirm_statement() {
   if (transaction->is_read_committed()) {
-    const bool has_negative_answer = std::exchange(has_unconfirmed_answer, false);
+    const bool has_negative_answer = std::exchange(needs_read_validation, false);
     transaction->lock_statement_writes(is_snapshot_current   ? StatementValidation::none
                                        : has_negative_answer ? StatementValidation::always
                                                              : StatementValidation::if_rows_read);
-  } else if (is_in_block && std::exchange(has_unconfirmed_answer, false) && !is_snapshot_current) {
+  } else if (is_in_block && std::exchange(needs_read_validation, false) && !is_snapshot_current) {
     transaction->validate_reads(ReadScope::statement);
   }
 }

@@ -60,7 +60,7 @@ struct StatementContext {
   // SKIP LOCKED has found no row, and a cursor prevents a later snapshot.
   bool certifies_skipping_search = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
-  bool has_unconfirmed_answer = false;
+  bool needs_read_validation = false;
   // Bytes that one statement may materialize.
   std::size_t memory_limit = std::size_t{256} << 20U;
   // Optional.

@@ -46,8 +46,8 @@ SequenceNumber commit_provisional_index(DdlContext& ddl, const Relation& table, 
     return encode(relation.columns, relation.expiry, relation.get_clustered_index());
   };
   if (committed == nullptr || encode_row_format(*committed) != encode_row_format(table) ||
-      separate.transaction.read_committed_version(header_key) !=
-          ddl.context.transaction->read_committed_version(header_key) ||
+      separate.transaction.read_commit_sequence_number(header_key) !=
+          ddl.context.transaction->read_commit_sequence_number(header_key) ||
       !try_lock_index(*ddl.context.transaction, index.oid)) {
     return {};
   }

@@ -136,7 +136,7 @@ class LockOperator final : public Operator {
       return;
     }
     if (skipping_table_indexes_.empty()) {
-      instance.get_context().has_unconfirmed_answer = true;
+      instance.get_context().needs_read_validation = true;
     } else {
       // The search is not certified, so nothing else would show that it has missed a row.
       instance.require_current_snapshot();

@@ -90,9 +90,9 @@ class ModifyOperator final : public Operator {
         has_changed_row_ = true;
         return true;
       }
-      instance.get_context().has_unconfirmed_answer = true;
+      instance.get_context().needs_read_validation = true;
     }
-    instance.get_context().has_unconfirmed_answer |= !has_changed_row_;
+    instance.get_context().needs_read_validation |= !has_changed_row_;
     return false;
   }
 

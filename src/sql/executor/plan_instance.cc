@@ -143,7 +143,7 @@ bool PlanInstance::next() {
   } else {
     if (std::exchange(state_, State::finished) != State::finished && may_set_sequence) {
       // NULL arguments or missing rows may have prevented the call, and so its own confirmation.
-      context_->has_unconfirmed_answer = true;
+      context_->needs_read_validation = true;
       context_->confirm_statement();
     }
     return false;
@@ -160,7 +160,7 @@ std::uint64_t PlanInstance::get_row_count() const {
 
 void PlanInstance::require_current_snapshot() const {
   if (context_->certifies_skipping_search) {
-    context_->has_unconfirmed_answer = true;
+    context_->needs_read_validation = true;
   } else if (!context_->is_snapshot_current) {
     context_->transaction->require_retry(RetryReason::uncertified_search);
   }

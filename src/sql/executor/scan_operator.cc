@@ -210,7 +210,7 @@ class IndexScanOperator final : public Operator {
   bool read_next_entry() {
     while (!has_range_ || !cursor_.read_next_entry(row_)) {
       if (std::exchange(is_key_unmatched_, false) && is_target()) {
-        instance.get_context().has_unconfirmed_answer = true;
+        instance.get_context().needs_read_validation = true;
       }
       if (!seek_next_key()) {
         return false;

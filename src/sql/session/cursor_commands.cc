@@ -5,8 +5,8 @@
 
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
+#include "sql/session/prepared/statement_types.h"
 #include "sql/session/statement_runner.h"
-#include "sql/session/statement_types.h"
 #include "sql/session/transaction_commands.h"
 
 namespace quorate::sql {

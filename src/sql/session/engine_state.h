@@ -10,10 +10,10 @@
 #include "sql/ddl/node_schema_service.h"
 #include "sql/functions/registry.h"
 #include "sql/session/engine.h"
-#include "sql/session/plan_cache.h"
-#include "sql/session/session_registry.h"
-#include "sql/session/settings.h"
-#include "sql/session/statement_statistics.h"
+#include "sql/session/monitoring/session_registry.h"
+#include "sql/session/monitoring/statement_statistics.h"
+#include "sql/session/prepared/plan_cache.h"
+#include "sql/session/settings/settings.h"
 #include "sql/upgrade/upgrade_service.h"
 
 namespace quorate::sql {

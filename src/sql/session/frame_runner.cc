@@ -172,7 +172,7 @@ class FrameRunner final : public RetryController {
     if (attempt.is_read_committed() &&
         (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
          (is_utility() && attempt.has_writes()))) {
-      context.has_unconfirmed_answer = true;
+      context.needs_read_validation = true;
       context.confirm_statement();
       // The connection would otherwise validate the error again.
       context.is_snapshot_current = true;

@@ -14,7 +14,7 @@
 
 #include "sql/executor/execution.h"
 #include "sql/session/client_channel.h"
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 #include "transaction/statement_frame.h"
 
 namespace quorate::sql {

@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "sql/session/portal.h"
-#include "sql/session/prepared_statements.h"
+#include "sql/session/prepared/prepared_statements.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
 

@@ -7,7 +7,7 @@
 #include "sql/functions/registry.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/session_state.h"
-#include "sql/session/setting_commands.h"
+#include "sql/session/settings/setting_commands.h"
 
 namespace quorate::sql {
 namespace {

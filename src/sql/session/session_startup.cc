@@ -8,8 +8,8 @@
 #include "sql/catalog/scram_primitives.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
-#include "sql/session/setting_commands.h"
-#include "sql/session/settings_memory.h"
+#include "sql/session/settings/setting_commands.h"
+#include "sql/session/settings/settings_memory.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {

@@ -11,15 +11,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "sql/session/described_catalog.h"
+#include "sql/session/monitoring/statement_monitor.h"
 #include "sql/session/portal.h"
-#include "sql/session/prepared_statements.h"
-#include "sql/session/replay_log.h"
+#include "sql/session/prepared/described_catalog.h"
+#include "sql/session/prepared/prepared_statements.h"
+#include "sql/session/replay/replay_log.h"
 #include "sql/session/restart_point.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
 #include "sql/session/statement_environment.h"
-#include "sql/session/statement_monitor.h"
 #include "sql/session/subtransaction.h"
 
 namespace quorate::sql {

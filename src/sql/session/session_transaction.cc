@@ -177,7 +177,7 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
   is_snapshot_linearizable_ = request.is_linearizable;
   is_refresh_due_ = false;
   searches_ = {};
-  has_write_statement_ = environment_.get_context().has_unconfirmed_answer = false;
+  has_write_statement_ = environment_.get_context().needs_read_validation = false;
 }
 
 void SessionTransaction::attach_attempt(SnapshotRequest request) {
@@ -208,14 +208,14 @@ void SessionTransaction::record_search(std::uint64_t fingerprint) {
 void SessionTransaction::confirm_error(const SqlError& error) {
   if (attempt_ && (has_write_statement_ || attempt_->requires_certification()) &&
       may_depend_on_snapshot(error) && !std::exchange(is_error_confirmed_, true)) {
-    environment_.get_context().has_unconfirmed_answer = true;
+    environment_.get_context().needs_read_validation = true;
     confirm_answers();
   }
 }
 
 void SessionTransaction::confirm_answers() {
   StatementContext& context = environment_.get_context();
-  if (attempt_ && std::exchange(context.has_unconfirmed_answer, false) &&
+  if (attempt_ && std::exchange(context.needs_read_validation, false) &&
       !context.is_snapshot_current) {
     attempt_->validate_reads(ReadScope::certified);
   }

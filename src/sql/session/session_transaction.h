@@ -10,8 +10,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "sql/session/credentials.h"
+#include "sql/session/settings/transaction_settings.h"
 #include "sql/session/statement_environment.h"
-#include "sql/session/transaction_settings.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 

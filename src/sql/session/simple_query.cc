@@ -5,7 +5,7 @@
 
 #include <absl/hash/hash.h>
 
-#include "sql/session/literal_template.h"
+#include "sql/session/prepared/literal_template.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 

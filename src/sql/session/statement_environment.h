@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "sql/catalog/schema_session.h"
-#include "sql/session/compiled_statement.h"
 #include "sql/session/engine_state.h"
-#include "sql/session/settings.h"
+#include "sql/session/prepared/compiled_statement.h"
+#include "sql/session/settings/settings.h"
 
 namespace quorate::sql {
 

@@ -9,12 +9,12 @@
 #include "sql/ddl/utility.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
-#include "sql/session/binary_copy_check.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
-#include "sql/session/prepare_commands.h"
-#include "sql/session/setting_commands.h"
-#include "sql/session/statement_types.h"
+#include "sql/session/prepared/binary_copy_check.h"
+#include "sql/session/prepared/prepare_commands.h"
+#include "sql/session/prepared/statement_types.h"
+#include "sql/session/settings/setting_commands.h"
 #include "sql/session/transaction_commands.h"
 
 namespace quorate::sql {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sql/session/session.h"
-#include "sql/session/transaction_settings.h"
+#include "sql/session/settings/transaction_settings.h"
 #include "transaction/options.h"
 
 namespace quorate::sql {

@@ -2,8 +2,8 @@
 
 #include "sql/parser/nodes.h"
 #include "sql/session/frame_runner.h"
-#include "sql/session/setting_commands.h"
-#include "sql/session/statement_types.h"
+#include "sql/session/prepared/statement_types.h"
+#include "sql/session/settings/setting_commands.h"
 
 namespace quorate::sql {
 namespace {

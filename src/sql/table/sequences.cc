@@ -84,12 +84,12 @@ SequenceNumber commit_separately(TransactionManager& transaction_manager, const 
   // A change that was rolled back to a savepoint may have read the counter.
   context.transaction->uncertify_key(make_sequence_counter_key(*sequence.sequence));
   const SequenceNumber expected_version =
-      context.transaction->read_committed_version(descriptor_key);
+      context.transaction->read_commit_sequence_number(descriptor_key);
   while (true) {
     Transaction transaction =
         transaction_manager.begin({.client = context.transaction->get_client()});
     transaction.require_certification();
-    if (const SequenceNumber version = transaction.read_committed_version(descriptor_key);
+    if (const SequenceNumber version = transaction.read_commit_sequence_number(descriptor_key);
         version != expected_version) {
       throw ConflictError(descriptor_key, version,
                           context.transaction->get_snapshot_sequence_number());
@@ -143,7 +143,7 @@ SequencePosition certify_latest_position(const SequenceOptions& sequence,
       SchemaSession::from_context(context).get_service().get_transaction_manager().begin(
           {.starts_with_write = true});
   const std::string counter_key = make_sequence_counter_key(sequence);
-  if (const SequenceNumber reservation = latest.read_committed_version(counter_key)) {
+  if (const SequenceNumber reservation = latest.read_commit_sequence_number(counter_key)) {
     context.transaction->ignore_own_commit(reservation);
   } else {
     context.transaction->ignore_own_removal(counter_key);

@@ -72,7 +72,7 @@ SequenceNumber CommitHistory::find_ttl_commit(const Relation& table,
     context.check_interrupts();
     return manager_.read_applied_commits(after, transaction.get_snapshot_sequence_number());
   };
-  const SequenceNumber name_commit = transaction.read_committed_version(
+  const SequenceNumber name_commit = transaction.read_commit_sequence_number(
       make_name_key({NameKind::relation, table.schema_oid, table.name}));
   std::optional<OrderedTail> tail;
   // A read succeeds only at the start of a batch.

@@ -33,9 +33,9 @@ struct DeadlineProgress {
 };
 
 DeadlineProgress make_initial_progress(Transaction& transaction, const Relation& table) {
-  return {
-      .storage_id = table.get_clustered_index().storage_id,
-      .last_unverified_commit = transaction.read_committed_version(make_descriptor_key(table.oid))};
+  return {.storage_id = table.get_clustered_index().storage_id,
+          .last_unverified_commit =
+              transaction.read_commit_sequence_number(make_descriptor_key(table.oid))};
 }
 
 void change_duration(CatalogEditor& editor, const Relation& table, Duration duration) {

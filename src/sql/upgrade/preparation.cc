@@ -43,7 +43,7 @@ bool was_created_before_release_3(Transaction& transaction) {
       transaction.scan_prefix(rescan_request_prefix).next()) {
     return true;
   }
-  const SequenceNumber commit = transaction.read_committed_version(repair_position_key);
+  const SequenceNumber commit = transaction.read_commit_sequence_number(repair_position_key);
   return has_earlier_row(transaction, {&catalog_key_prefix, 1}, commit) ||
          has_earlier_row(transaction, name_key_prefix, commit);
 }

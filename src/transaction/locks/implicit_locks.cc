@@ -157,7 +157,7 @@ void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration 
 
 // Usually the holder changes the key, and this transaction has lost anyway. So the first wait takes
 // no turn in the queue, which would cost everybody behind it a round trip.
-void ImplicitLocks::wait_for_writers_turn(std::string_view key, bool is_staged) {
+void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged) {
   const WriteBuffer& writes = transaction_.writes;
   was_blocked_ = true;
   write_turn_.reset();

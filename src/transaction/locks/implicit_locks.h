@@ -39,7 +39,7 @@ class ImplicitLocks {
   // The same, before a cursor over `table` pins the snapshot.
   void observe_cursor(KeyRange table);
   // After VerdictKind::locked for `key`. Waits until another submission is worthwhile.
-  void wait_for_writers_turn(std::string_view key, bool is_staged);
+  void wait_for_write_lock(std::string_view key, bool is_staged);
   // The commit waits for FOR UPDATE on these rows.
   [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
   // For the claim.

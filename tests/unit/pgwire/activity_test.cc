@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "sql/session/statement_statistics.h"
+#include "sql/session/monitoring/statement_statistics.h"
 #include "test_client.h"
 
 namespace quorate::pgwire {

@@ -1,11 +1,11 @@
-#include "sql/session/setting_commands.h"
+#include "sql/session/settings/setting_commands.h"
 
 #include <array>
 #include <vector>
 
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
-#include "sql/session/settings_memory.h"
+#include "sql/session/settings/settings_memory.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"

@@ -1,9 +1,9 @@
-#include "sql/session/transaction_settings.h"
+#include "sql/session/settings/transaction_settings.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "sql/session/settings_memory.h"
+#include "sql/session/settings/settings_memory.h"
 
 namespace quorate::sql {
 

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
-#include "sql/session/settings.h"
+#include "sql/session/settings/settings.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 

@@ -11,7 +11,7 @@
 
 #include "sql/session/client_channel.h"
 #include "sql/session/portal.h"
-#include "sql/session/replayed_statement.h"
+#include "sql/session/replay/replayed_statement.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/options.h"
 

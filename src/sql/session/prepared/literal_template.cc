@@ -1,4 +1,4 @@
-#include "sql/session/literal_template.h"
+#include "sql/session/prepared/literal_template.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "sql/session/statement_statistics.h"
+#include "sql/session/monitoring/statement_statistics.h"
 
 #include <algorithm>
 #include <charconv>

@@ -1,4 +1,4 @@
-#include "sql/session/replay_log.h"
+#include "sql/session/replay/replay_log.h"
 
 #include <algorithm>
 #include <utility>

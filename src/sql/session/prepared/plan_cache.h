@@ -8,7 +8,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 
 namespace quorate::sql {
 

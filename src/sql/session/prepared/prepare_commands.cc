@@ -1,4 +1,4 @@
-#include "sql/session/prepare_commands.h"
+#include "sql/session/prepared/prepare_commands.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <pg_query.h>
@@ -6,8 +6,8 @@
 #include "sql/analysis/type_names.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/session/prepared/statement_types.h"
 #include "sql/session/statement_runner.h"
-#include "sql/session/statement_types.h"
 
 namespace quorate::sql {
 namespace {

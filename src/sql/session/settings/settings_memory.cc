@@ -1,4 +1,4 @@
-#include "sql/session/settings_memory.h"
+#include "sql/session/settings/settings_memory.h"
 
 #include <utility>
 

@@ -10,7 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/time.h"
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 
 namespace quorate::sql {
 

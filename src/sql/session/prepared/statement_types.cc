@@ -1,4 +1,4 @@
-#include "sql/session/statement_types.h"
+#include "sql/session/prepared/statement_types.h"
 
 #include <algorithm>
 #include <array>

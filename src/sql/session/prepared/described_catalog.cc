@@ -1,4 +1,4 @@
-#include "sql/session/described_catalog.h"
+#include "sql/session/prepared/described_catalog.h"
 
 #include <algorithm>
 
@@ -16,7 +16,7 @@ bool have_same_binary_format(Type left, Type right) {
 bool DescribedCatalog::try_advance(Transaction& transaction,
                                    const std::shared_ptr<const Catalog>& catalog) {
   const auto is_unchanged = [&transaction](const auto& entry) {
-    return transaction.read_committed_version(entry.first) == entry.second;
+    return transaction.read_commit_sequence_number(entry.first) == entry.second;
   };
   if (catalog != catalog_ && std::ranges::all_of(versions_, is_unchanged)) {
     catalog_ = catalog;
@@ -27,7 +27,7 @@ bool DescribedCatalog::try_advance(Transaction& transaction,
 void DescribedCatalog::add_objects(Transaction& transaction, std::span<const std::string> keys) {
   for (const std::string& key : keys) {
     if (!versions_.contains(key)) {
-      versions_.emplace(key, transaction.read_committed_version(key));
+      versions_.emplace(key, transaction.read_commit_sequence_number(key));
     }
   }
 }

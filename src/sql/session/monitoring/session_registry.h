@@ -11,7 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "runtime/wait_event.h"
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 #include "sql/session/session.h"
 
 namespace quorate::sql {

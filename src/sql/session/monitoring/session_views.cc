@@ -1,4 +1,4 @@
-#include "sql/session/session_views.h"
+#include "sql/session/monitoring/session_views.h"
 
 #include <array>
 
@@ -7,7 +7,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/lock_functions.h"
-#include "sql/session/view_values.h"
+#include "sql/session/monitoring/view_values.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"

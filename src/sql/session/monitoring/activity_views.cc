@@ -1,11 +1,11 @@
-#include "sql/session/activity_views.h"
+#include "sql/session/monitoring/activity_views.h"
 
 #include <algorithm>
 #include <array>
 #include <cmath>
 
 #include "sql/catalog/privileges.h"
-#include "sql/session/view_values.h"
+#include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
 

@@ -1,4 +1,4 @@
-#include "sql/session/session_registry.h"
+#include "sql/session/monitoring/session_registry.h"
 
 #include <algorithm>
 

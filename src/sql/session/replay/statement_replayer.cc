@@ -1,4 +1,4 @@
-#include "sql/session/statement_replayer.h"
+#include "sql/session/replay/statement_replayer.h"
 
 #include <algorithm>
 #include <utility>
@@ -8,7 +8,7 @@
 #include "common/codec.h"
 #include "sql/executor/execution.h"
 #include "sql/functions/volatile_results.h"
-#include "sql/session/replayed_statement.h"
+#include "sql/session/replay/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
 #include "transaction/statement_frame.h"

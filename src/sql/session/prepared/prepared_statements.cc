@@ -1,4 +1,4 @@
-#include "sql/session/prepared_statements.h"
+#include "sql/session/prepared/prepared_statements.h"
 
 #include <algorithm>
 #include <utility>

@@ -9,7 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/context/node_memory.h"
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 
 namespace quorate::sql {
 

@@ -1,9 +1,9 @@
-#include "sql/session/binary_copy_check.h"
+#include "sql/session/prepared/binary_copy_check.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "sql/session/statement_types.h"
+#include "sql/session/prepared/statement_types.h"
 
 namespace quorate::sql {
 namespace {

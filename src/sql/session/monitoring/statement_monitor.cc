@@ -1,4 +1,4 @@
-#include "sql/session/statement_monitor.h"
+#include "sql/session/monitoring/statement_monitor.h"
 
 #include <algorithm>
 #include <charconv>

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "sql/context/node_memory.h"
-#include "sql/session/settings.h"
+#include "sql/session/settings/settings.h"
 
 namespace quorate::sql {
 

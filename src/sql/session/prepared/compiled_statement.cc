@@ -1,11 +1,11 @@
-#include "sql/session/compiled_statement.h"
+#include "sql/session/prepared/compiled_statement.h"
 
 #include <algorithm>
 
 #include <xxhash.h>
 
 #include "sql/parser/nodes.h"
-#include "sql/session/statement_statistics.h"
+#include "sql/session/monitoring/statement_statistics.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {

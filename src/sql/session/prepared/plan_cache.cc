@@ -1,4 +1,4 @@
-#include "sql/session/plan_cache.h"
+#include "sql/session/prepared/plan_cache.h"
 
 #include <algorithm>
 #include <utility>

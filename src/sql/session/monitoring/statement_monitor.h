@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "sql/session/session_registry.h"
+#include "sql/session/monitoring/session_registry.h"
 #include "sql/session/statement_environment.h"
 #include "transaction/transaction_client.h"
 
