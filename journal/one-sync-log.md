@@ -38,3 +38,26 @@ Only the sector after the last frame decides between a tail and damage. A first 
 ## Costs
 
 A copy of an archive that is made while it grows can end within a frame. The old marker was read first and hid that. `restore` now needs `--time` or `--sequence-number` for such a copy, because it cannot be told from an interrupted one.
+
+## Measurements
+
+Five nodes on one ext4 disk of an otherwise idle 32-core virtual machine, at 60,000 writes a second with 3 million parcels. The servers alternate under one client and script, and every run passed its data check. The later commits hold other work too, so the log's share was not measured alone.
+
+| `commit_stages.py slow-seconds` | 0.3.0 (6427075) | One sync |
+|---|---|---|
+| Write p99 over 50 s, ms (d5c703f) | 87.6 / 99.3 / 85.0 | 28.8 / 28.5 / 26.0 |
+| Write p99 over 40 s, ms (cede7be) | 103.9 / 103.4 / 101.9 | 27.8 / 26.1 / 27.3 |
+| Write p99.9 in the latter, ms | 170 / 169 / 167 | 55 / 38 / 39 |
+| Write p50, ms | 17.4 / 17.4 / 17.4 | 16.3 / 16.0 / 16.2 |
+| Plain read p99, ms | 43.5 / 41.2 / 42.5 | 2.1 / 1.4 / 1.7 |
+| Servers' CPU per write, us | 198 / 198 / 195 | 210 / 201 / 205 |
+
+The servers' CPU per write rose by 4%, presumably because shorter syncs make more and smaller writes. The whole machine's CPU time for a run, which includes loading and logins, fell by 4%.
+
+## Why three syncs cost 75 ms
+
+They add only 1.3 ms to a commit. We had guessed that one node at a time fell behind on its disk. **That was wrong.** In the slowest seconds of 0.3.0, with a p99 of 123 to 173 ms, every node's mean stages equalled those of the fastest seconds: 2 ms for the log and 1 ms for applying. The bytes written did not predict the slow seconds either. Requests waited before they were submitted, which also explains the slow reads.
+
+All of the disk's interrupts, 9,000 to 10,000 a second, go to one processor. In 11 of the 12 slowest seconds, the thread that slept least was one SQL loop, of changing nodes, with 96 to 183 ms of waiting for a processor. In 7 of them such a loop was on the interrupt processor at the moment of the sample, one of 24. None of the three fastest seconds showed that. This kernel does not account for interrupt time, so its scheduler takes that processor for a free one.
+
+The same pattern remains with one sync, but rarely: of 270 seconds, 9 had a p99 above 50 ms.
