@@ -109,6 +109,7 @@ DIFFERENTLY_PRINTED_QUERIES = [
     "WITH depots AS (SELECT id + 1 AS id FROM depots) SELECT id FROM depots",
     "VALUES (1), (2) ORDER BY -column1 LIMIT 1",
     "SELECT make_interval(days => id)::text FROM depots",
+    "SELECT '7 min'::interval::interval minute to second(1) AS delay",
 ]
 
 # They keep the rows of every sample query.

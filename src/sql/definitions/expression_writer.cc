@@ -284,7 +284,10 @@ void ExpressionWriter::write_cast(const ResolvedExpression& cast, Casts casts) {
   if (cast.is_implicit_cast() && (casts == Casts::hidden || style_ == SqlStyle::version_3)) {
     return write_operand(cast, 0, Casts::hidden);
   }
-  if (operand.is_constant() && (operand.type == cast.type.drop_typmod())) {
+  // PostgreSQL omits the literal's type even for an interval, which is then read with the modifier.
+  const Type literal_type =
+      style_ >= SqlStyle::portable ? get_literal_input_type(cast.type) : cast.type.drop_typmod();
+  if (operand.is_constant() && operand.type == literal_type) {
     write_literal(operand);
   } else {
     write_enclosed(style_ != SqlStyle::pretty && !operand.type.is(types::unknown),
