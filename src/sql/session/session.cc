@@ -375,6 +375,11 @@ void Session::report_current_exception() {
       session.transaction.invalidate_attempt(std::current_exception());
     }
     const Subtransaction* savepoint = session.savepoints.find_innermost();
+    // As in PostgreSQL, others need not wait for the rollback that must follow.
+    if (Transaction* attempt = session.transaction.find_attempt();
+        attempt != nullptr && savepoint != nullptr) {
+      attempt->get_locks().release_locks_after(savepoint->get_savepoint().lock_position);
+    }
     session.transaction.fail_block(savepoint != nullptr ? &savepoint->get_settings() : nullptr);
   } else {
     roll_back_transaction(session);

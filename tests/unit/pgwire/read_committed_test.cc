@@ -79,6 +79,14 @@ TEST_F(ReadCommittedTest, UndoneWriteDoesNotConflict) {
   EXPECT_THAT(client.run_query("INSERT INTO copies TABLE t; COMMIT"), EndsWith("C(COMMIT) Z(I)"));
 }
 
+TEST_F(ReadCommittedTest, ErrorReleasesTheLocksAfterTheLastSavepoint) {
+  client.run_query("BEGIN; DELETE FROM t WHERE id = 1; SAVEPOINT s; DELETE FROM t; SELECT 1 / 0");
+  commit_change("SELECT FROM t WHERE id = 2 FOR UPDATE NOWAIT");
+  EXPECT_EQ(other.run_query("SELECT FROM t WHERE id = 1 FOR UPDATE NOWAIT"), "T E(55P03) Z(I)");
+  EXPECT_EQ(client.run_query("ROLLBACK TO s; COMMIT; TABLE t"),
+            "C(ROLLBACK) C(COMMIT) T D(2,0) C(SELECT 1) Z(I)");
+}
+
 TEST_F(ReadCommittedTest, MigrationConflictsWithRowsThatItsEarlierStatementsMissed) {
   for (const std::string read :
        {"TABLE t", "INSERT INTO copies TABLE t", "DECLARE c CURSOR FOR TABLE t"}) {
