@@ -19,7 +19,12 @@ SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
 SchemaSession::~SchemaSession() = default;
 
 void SchemaSession::refresh_catalog() {
+  const std::optional<SequenceNumber> version = context_.transaction->get_catalog_version();
+  if (version && version == storage_version_ && replaced_catalogs_.empty()) {
+    return;
+  }
   std::shared_ptr<const Catalog> catalog = service_.get_catalog(*context_.transaction);
+  storage_version_ = version;
   if (catalog != catalog_ || !replaced_catalogs_.empty()) [[unlikely]] {
     catalog_ = std::move(catalog);
     context_.catalog = &certified_catalog_.emplace(Catalog(*catalog_, this));
@@ -95,10 +100,13 @@ void SchemaSession::run_cleanup_tasks() {
 }
 
 void SchemaSession::finish_rollback() {
-  deferred_checks_ = std::vector<DeferredCheck>();
-  post_commit_tasks_ = TaskList();
+  if (deferred_checks_.capacity() > 0 || post_commit_tasks_.capacity() > 0) {
+    deferred_checks_ = std::vector<DeferredCheck>();
+    post_commit_tasks_ = TaskList();
+  }
   sequence_reset_counts.clear();
-  constraint_timing = {};
+  constraint_timing.defers_all.reset();
+  constraint_timing.defers_named.clear();
   if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
     forget_freed_oids(*first_oid);
   }

@@ -120,6 +120,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   SchemaService& service_;
   StatementContext& context_;
   std::shared_ptr<const Catalog> catalog_;
+  // Transaction::get_catalog_version() at the last refresh_catalog().
+  std::optional<SequenceNumber> storage_version_;
   // A copy of *catalog_ that this object observes, as of the last refresh_catalog().
   std::optional<Catalog> certified_catalog_;
   std::vector<std::shared_ptr<const Catalog>> replaced_catalogs_;

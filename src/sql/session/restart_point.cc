@@ -64,7 +64,9 @@ void RestartPoint::discard_point() {
 
 void RestartPoint::finish_request() {
   discard_point();
-  settings_ = {};
+  settings_.current.reset();
+  settings_.initial.reset();
+  settings_.post_commit.reset();
 }
 
 bool RestartPoint::is_output_buffered() const {
