@@ -255,6 +255,11 @@ void Joiner::expire_fetches() {
   const bool is_donor_lost =
       current_time - std::max(donor_contact_time_, fetch_start_time_) >
       (group.get_service_status().is_synced ? Duration::zero() : options.transfer_timeout);
+  const bool is_donor_slow = group.get_service_status().is_synced &&
+                             current_time - fetch_start_time_ > options.group.suspicion_timeout &&
+                             select_donor([&](NodeId node, const MemberStatus& status) {
+                               return has_range(node, status);
+                             }).value_or(fetch.donor) != fetch.donor;
   // After its notice, the reply is on its way, and may only be slow.
   if (current_time >= fetch_deadline_ && fetch.last_sequence_number && !is_donor_lost &&
       current_time - fetch_start_time_ < options.pin_timeout) {
@@ -266,7 +271,8 @@ void Joiner::expire_fetches() {
     ++histories_[fetch.donor].timeout_count;
     timeout_factor_ = std::min(2 * timeout_factor_, max_timeout_factor);
     fetches_.clear();
-  } else if (fetch.request.epoch != group.get_promised_epoch() || !continues_log || is_donor_lost) {
+  } else if (fetch.request.epoch != group.get_promised_epoch() || !continues_log || is_donor_lost ||
+             is_donor_slow) {
     fetches_.clear();
   }
 }

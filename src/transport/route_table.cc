@@ -12,6 +12,8 @@ namespace {
 constexpr Duration max_hold_down_time = std::chrono::milliseconds(500);
 // Congestion control lets bulk traffic fill a link's buffer this far, on any route.
 constexpr Duration max_bulk_buffer_delay = std::chrono::milliseconds(50);
+// A link that fails this often as soon as it is used is too small even to show a queue.
+constexpr int max_brief_use_count = 2;
 
 }  // namespace
 
@@ -86,6 +88,22 @@ void RouteTable::retain_current_delay(NodeId peer, Duration extra_delay, Monoton
   }
 }
 
+void RouteTable::record_route_change(NodeId peer, NodeId next_hop, MonotonicTime now) {
+  Link& link = links_.at(peer);
+  const bool was_direct = link.next_hop == peer;
+  const bool was_brief = now - std::exchange(link.route_start_time, now) < comparison_duration;
+  // Without any route, the cause is the peer or this node, and not the link.
+  if (!next_hop || was_direct) {
+    link.brief_use_count = next_hop && was_brief ? link.brief_use_count + 1 : 0;
+  }
+  if (was_direct && link.brief_use_count >= max_brief_use_count) {
+    retain_current_delay(peer, QueueDelayMeter::max_delay - link.queue_delay, now);
+  } else if (link.faster_next_hop || (was_direct && link.queue_delay > Duration::zero())) {
+    // A queue on a relay that is left for a returning link is the backlog of that link's outage.
+    retain_current_delay(peer, Duration::zero(), now);
+  }
+}
+
 bool RouteTable::update_routes(MonotonicTime now) {
   bool has_changed = false;
   const auto update_value = [&](auto& variable, auto value) {
@@ -109,10 +127,8 @@ bool RouteTable::update_routes(MonotonicTime now) {
       link.hold_down_end_time = now + std::min(now - link.relay_start_time, max_hold_down_time);
     }
     const NodeId next_hop = choose_next_hop(peer, link, now);
-    // A queue on a relay that is left for a returning link is the backlog of that link's outage.
-    if (next_hop != link.next_hop &&
-        (link.faster_next_hop || (link.next_hop == peer && link.queue_delay > Duration::zero()))) {
-      retain_current_delay(peer, Duration::zero(), now);
+    if (next_hop != link.next_hop) {
+      record_route_change(peer, next_hop, now);
     }
     link.faster_next_hop = {};
     update_value(link.next_hop, next_hop);

@@ -85,6 +85,9 @@ class RouteTable {
     bool is_neighbor = false;
     MonotonicTime neighbor_start_time;
     NodeId next_hop;
+    MonotonicTime route_start_time;
+    // Consecutive uses of the direct link that ended within comparison_duration.
+    int brief_use_count = 0;
     MonotonicTime reachable_time;
     MonotonicTime relay_start_time;
     // While relayed: when the route may become direct again, if the link stays up.
@@ -117,6 +120,7 @@ class RouteTable {
   // Whether `next_hop` should replace the current one. Empty if either route is unmeasured.
   [[nodiscard]] std::optional<bool> is_preferable(NodeId peer, NodeId next_hop,
                                                   MonotonicTime now) const;
+  void record_route_change(NodeId peer, NodeId next_hop, MonotonicTime now);
   void retain_current_delay(NodeId peer, Duration extra_delay, MonotonicTime now);
   void find_faster_next_hop(NodeId peer, Link& link, MonotonicTime now);
   [[nodiscard]] NodeId choose_next_hop(NodeId peer, const Link& link, MonotonicTime now) const;

@@ -411,6 +411,30 @@ TEST_F(RouteTest, LimitedLinkIsBypassedAndRetriedAtGrowingIntervals) {
   EXPECT_THAT(record_next_hops(15s, 0), ElementsAre(2, 1));
 }
 
+TEST_F(RouteTest, LinkThatKeepsFailingAtOnceCountsAsCongested) {
+  for (int round = 0; round < 3; ++round) {
+    run_stream(round == 0 ? 1s : 600ms, 0);
+    get_link(0, 1).loss_probability = 1;
+    EXPECT_THAT(record_next_hops(200ms, 0), ElementsAre(1, 2));
+    get_link(0, 1).loss_probability = 0;
+  }
+  EXPECT_THAT(record_next_hops(28s, 0), ElementsAre(2));
+  EXPECT_THAT(record_next_hops(4s, 0), ElementsAre(2, 1));
+}
+
+TEST_F(RouteTest, RepeatedSilenceOfAPeerLeavesTheRouteDirect) {
+  for (Duration duration = 100ms; duration < 300ms; duration += 20ms) {
+    for (const double probability : {1, 0}) {
+      for (const std::size_t index : {0, 2, 3}) {
+        get_link(1, index).loss_probability = probability;
+      }
+      run_stream(duration, 0);
+    }
+  }
+  run_stream(500ms, 0);
+  EXPECT_THAT(record_next_hops(3s, 0), ElementsAre(1));
+}
+
 TEST_F(RouteTest, LossLateThreadsAndBulkMessagesChangeNoRoute) {
   get_link(0, 1).loss_probability = 0.001;
   get_link(0, 1).bytes_per_second = 10 * megabyte;
