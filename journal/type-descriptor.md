@@ -17,6 +17,19 @@ A descriptor says how values behave, and all enums share one. What differs betwe
 
 The encoding of enums is unchanged. Any other descriptor of a user-defined type goes into the upper half of the encoded OID.
 
+## Cost
+
+Nanoseconds of processor time per value, over `int8`, `int4`, `text` and `timestamptz`, in three alternating runs on a busy machine:
+
+| | Switches | Descriptors |
+|---|---|---|
+| Binary output and input | 21, 19, 18 | 20, 22, 19 |
+| Text output | 30, 20, 20 | 19, 18, 23 |
+
+A first version had one binary format for all integers, which looked up the width again. It took 28 to 29.
+
+Output used to follow a value's own kind, and now follows its type. A temporary check found no value whose kind differed from its descriptor's, in the query, differential and client tests and in a scan of every system table.
+
 ## Adding a type
 
 | Kind | Descriptor | Still to build |

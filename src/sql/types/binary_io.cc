@@ -212,11 +212,9 @@ void write_record(std::string& output, const Value& record, const EvaluationCont
   }
 }
 
-Value read_signed_integer(std::string_view& input, Type type, const Context&) {
-  const std::int16_t length = get_type_length(type);
-  return Value::from_integer(length == 2   ? read_integer<std::int16_t>(input)
-                             : length == 4 ? read_integer<std::int32_t>(input)
-                                           : read_integer<std::int64_t>(input));
+template <typename Integer>
+Value read_integer_value(std::string_view& input, Type, const Context&) {
+  return Value::from_integer(read_integer<Integer>(input));
 }
 
 Value read_date(std::string_view& input, Type, const Context&) {
@@ -242,18 +240,13 @@ Value read_text(std::string_view& input, Type type, const Context& context) {
   return parse_text_value(std::exchange(input, {}), type.drop_typmod(), context);
 }
 
-void write_sized_integer(std::string& output, const Value& value, Type type, const Context&) {
-  switch (get_type_length(type)) {
-    case 1:
-      return write_integer<std::uint8_t>(output, value.get_integer());
-    case 2:
-      return write_integer<std::uint16_t>(output, value.get_integer());
-    case 4:
-      return write_integer<std::uint32_t>(output, value.get_integer());
-    default:
-      return write_integer<std::uint64_t>(output, value.get_integer());
-  }
+template <typename Integer>
+void write_integer_value(std::string& output, const Value& value, Type, const Context&) {
+  write_integer<Integer>(output, value.get_integer());
 }
+
+template <typename Integer>
+constexpr BinaryFormat integer_format{read_integer_value<Integer>, write_integer_value<Integer>};
 
 void write_string(std::string& output, const Value& value, Type, const Context&) {
   output += value.get_string();
@@ -268,14 +261,14 @@ constexpr BinaryFormat array{read_array, write_array};
 constexpr BinaryFormat boolean{[](std::string_view& input, Type, const Context&) {
                                  return Value::from_bool(read_integer<std::uint8_t>(input) != 0);
                                },
-                               write_sized_integer};
+                               write_integer_value<std::uint8_t>};
 
 constexpr BinaryFormat bytea{[](std::string_view& input, Type, const Context&) {
                                return Value::from_string(std::exchange(input, {}));
                              },
                              write_string};
 
-constexpr BinaryFormat date{read_date, write_sized_integer};
+constexpr BinaryFormat date{read_date, write_integer_value<std::int32_t>};
 
 constexpr BinaryFormat float4{
     [](std::string_view& input, Type, const Context&) {
@@ -329,18 +322,15 @@ constexpr BinaryFormat record{
 
 constexpr BinaryFormat same_as_text{read_text, append_text_value};
 
-constexpr BinaryFormat signed_integer{read_signed_integer, write_sized_integer};
+constexpr BinaryFormat int2 = integer_format<std::int16_t>;
+constexpr BinaryFormat int4 = integer_format<std::int32_t>;
+constexpr BinaryFormat int8 = integer_format<std::int64_t>;
+constexpr BinaryFormat internal_char = integer_format<std::uint8_t>;
+constexpr BinaryFormat oid = integer_format<std::uint32_t>;
 
-constexpr BinaryFormat time{read_time, write_sized_integer};
+constexpr BinaryFormat time{read_time, write_integer_value<std::int64_t>};
 
-constexpr BinaryFormat timestamp{read_timestamp, write_sized_integer};
-
-constexpr BinaryFormat unsigned_integer{
-    [](std::string_view& input, Type type, const Context&) {
-      return Value::from_integer(get_type_length(type) == 1 ? read_integer<std::uint8_t>(input)
-                                                            : read_integer<std::uint32_t>(input));
-    },
-    write_sized_integer};
+constexpr BinaryFormat timestamp{read_timestamp, write_integer_value<std::int64_t>};
 
 constexpr BinaryFormat uuid{[](std::string_view& input, Type, const Context&) {
                               return Value::from_string(read_bytes(input, uuid_size));

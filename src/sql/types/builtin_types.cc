@@ -55,24 +55,24 @@ TypeDescriptor make_family(TypeCategory category, ValueKind value_kind,
 
 void add_number_types(DescriptorList& list) {
   constexpr TypeCategory category = TypeCategory::numeric;
-  const auto integer =
-      make_family(category, ValueKind::integer, text::integer, binary::signed_integer);
+  const auto int2 = make_family(category, ValueKind::integer, text::integer, binary::int2);
+  const auto int4 = make_family(category, ValueKind::integer, text::integer, binary::int4);
+  const auto int8 = make_family(category, ValueKind::integer, text::integer, binary::int8);
   const auto numeric = make_family(category, ValueKind::numeric, text::numeric, binary::numeric,
                                    &type_modifiers::numeric_precision);
   const auto float4 = make_family(category, ValueKind::floating, text::floating, binary::float4);
   auto float8 = make_family(category, ValueKind::floating, text::floating, binary::float8);
   float8.is_preferred = true;
-  list.add_type(integer, types::int2, "int2", "smallint", 2, 1005).number_rank = 1;
-  list.add_type(integer, types::int4, "int4", "integer", 4, 1007).number_rank = 2;
-  list.add_type(integer, types::int8, "int8", "bigint", 8, 1016).number_rank = 3;
+  list.add_type(int2, types::int2, "int2", "smallint", 2, 1005).number_rank = 1;
+  list.add_type(int4, types::int4, "int4", "integer", 4, 1007).number_rank = 2;
+  list.add_type(int8, types::int8, "int8", "bigint", 8, 1016).number_rank = 3;
   list.add_type(numeric, types::numeric, "numeric", "numeric", -1, 1231).number_rank = 4;
   list.add_type(float4, types::float4, "float4", "real", 4, 1021).number_rank = 5;
   list.add_type(float8, types::float8, "float8", "double precision", 8, 1022).number_rank = 6;
 }
 
 void add_identifier_types(DescriptorList& list) {
-  auto identifier =
-      make_family(TypeCategory::user, ValueKind::integer, text::integer, binary::unsigned_integer);
+  auto identifier = make_family(TypeCategory::user, ValueKind::integer, text::integer, binary::oid);
   list.add_type(identifier, types::xid, "xid", "xid", 4, 1011).is_comparable = false;
   identifier.category = TypeCategory::numeric;
   identifier.is_object_identifier = true;
@@ -123,7 +123,7 @@ void add_other_scalar_types(DescriptorList& list) {
       make_family(TypeCategory::boolean, ValueKind::integer, text::boolean, binary::boolean);
   list.add_type(boolean, types::boolean, "bool", "boolean", 1, 1000).is_preferred = true;
   const auto byte = make_family(TypeCategory::internal, ValueKind::integer, text::internal_char,
-                                binary::unsigned_integer);
+                                binary::internal_char);
   list.add_type(byte, types::internal_char, "char", "\"char\"", 1, 1002);
   const auto bytea = make_family(user, ValueKind::string, text::bytea, binary::bytea);
   list.add_type(bytea, types::bytea, "bytea", "bytea", -1, 1001);

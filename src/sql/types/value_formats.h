@@ -35,9 +35,8 @@ extern const TextFormat array, boolean, bytea, datetime, enumeration, floating, 
 }  // namespace text_formats
 
 namespace binary_formats {
-// The integers have the size of TypeDescriptor::length.
-extern const BinaryFormat array, boolean, bytea, date, float4, float8, interval, jsonb, numeric,
-    record, same_as_text, signed_integer, time, timestamp, unsigned_integer, uuid;
+extern const BinaryFormat array, boolean, bytea, date, float4, float8, int2, int4, int8,
+    internal_char, interval, jsonb, numeric, oid, record, same_as_text, time, timestamp, uuid;
 }  // namespace binary_formats
 
 }  // namespace quorate::sql
