@@ -143,6 +143,7 @@ void run_utility(SessionState& session, Portal& portal) {
       !session.transaction.has_used_snapshot && !session.is_in_statement_group();
   environment.get_context().requires_primary = portal.statement->is_writing;
   environment.get_context().has_savepoints = session.savepoints.find_innermost() != nullptr;
+  std::string tag;
   run_in_portal(session, portal, [&] {
     session.transaction.mark_snapshot_used(is_query);
     // A schema change takes no lock that would keep its tables as they are.
@@ -153,12 +154,13 @@ void run_utility(SessionState& session, Portal& portal) {
       revalidate_portal(session, portal);
     }
     SessionUtilityClient client(session);
-    session.send_command_complete(
-        execute_utility_statement(portal.statement->parsed, environment.get_context(), client,
-                                  {.is_only_statement = is_only_statement,
-                                   .parameter_types = portal.statement->get_parameter_types(),
-                                   .parameters = portal.parameters}));
+    tag = execute_utility_statement(portal.statement->parsed, environment.get_context(), client,
+                                    {.is_only_statement = is_only_statement,
+                                     .parameter_types = portal.statement->get_parameter_types(),
+                                     .parameters = portal.parameters});
   });
+  // The end of the frame may have waited for locks, or failed.
+  session.send_command_complete(tag);
   if (environment.get_schema().has_post_commit_tasks()) {
     session.online_change = portal.statement;
   }

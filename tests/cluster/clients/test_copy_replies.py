@@ -15,7 +15,6 @@ def copy_row(pgconn):
     return [result.status for result in iter(pgconn.get_result, None)]
 
 
-@pytest.mark.known_bug("COPY reports its row count before it locks its rows")
 @pytest.mark.parametrize(
     ("command", "expected_status"),
     [("COMMIT", pq.ExecStatus.FATAL_ERROR), ("ROLLBACK", pq.ExecStatus.COMMAND_OK)],
