@@ -80,6 +80,9 @@ void Portal::rewind() {
 }
 
 void Portal::reset() {
+  if (!statement) {
+    return;
+  }
   rewind();
   statement = nullptr;
   parameters = std::vector<Value>();

@@ -176,7 +176,9 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
   attempt_.emplace(std::move(attempt));
   is_snapshot_linearizable_ = request.is_linearizable;
   is_refresh_due_ = false;
-  searches_ = {};
+  if (!searches_.empty()) {
+    searches_ = {};
+  }
   has_write_statement_ = environment_.get_context().needs_read_validation = false;
 }
 

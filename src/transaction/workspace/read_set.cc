@@ -37,6 +37,12 @@ std::string compact_reads(std::string_view reads, const auto& is_redundant) {
   return compacted;
 }
 
+// The keys of one statement mostly differ in their size or last byte.
+std::uint64_t get_filter_bit(std::string_view key) {
+  const std::size_t last_byte = key.empty() ? 0 : static_cast<unsigned char>(key.back());
+  return std::uint64_t{1} << ((11 * key.size() + last_byte) % 61);
+}
+
 // No stored key is longer than max_key_size, so longer bounds are shortened without narrowing.
 CertifiedRead shorten_bounds(CertifiedRead read) {
   read.key = read.key.substr(0, max_key_size + 1);
@@ -71,7 +77,8 @@ void ReadSet::add(const CertifiedRead& read) {
     reads_.reserve(initial_capacity);
   }
   if (reads_.size() < linear_search_size) {
-    const bool may_be_recorded = reads_.find(read.key) != std::string::npos;
+    const std::uint64_t bit = get_filter_bit(read.key);
+    const bool may_be_recorded = (std::exchange(key_filter_, key_filter_ | bit) & bit) != 0;
     for (Decoder decoder{std::string_view(reads_)}; may_be_recorded && !decoder.is_at_end();) {
       if (decode_read(decoder) == read) {
         return;

@@ -103,6 +103,8 @@ class ReadSet {
   std::uint32_t generation_ = 0;
   // The offset of the last read in reads_, or npos if it is not known.
   std::size_t last_read_offset_ = std::string::npos;
+  // A Bloom filter of the keys that were added while reads_ was short.
+  std::uint64_t key_filter_ = 0;
   // By a hash of the key: the offset in reads_ of a read, or zero. Empty while reads_ is short.
   std::vector<std::uint32_t> recent_read_offsets_;
   WallTime earliest_expiry_ = no_expiry;
