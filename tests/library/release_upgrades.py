@@ -66,7 +66,8 @@ def wait_for_log_message(cluster, node, message):
 
 
 def wait_until_verified(cluster, node=0):
-    wait_for_log_message(cluster, node, "no table is left to verify")
+    """Also accepts the message with which PREVIOUS_RELEASE ends its own pass."""
+    wait_for_log_message(cluster, node, "no table is left")
 
 
 def wait_until_converted(cluster, node=0):

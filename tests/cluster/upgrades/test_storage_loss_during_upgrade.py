@@ -24,6 +24,9 @@ def test_upgraded_node_without_storage_keeps_incarnation(start_cluster, upgraded
         start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
     )
     load_keyed_rows(cluster, 70)
+    # A segment is evicted only after a flush, which otherwise takes up to 60 s.
+    signal_until_exit(cluster, 0)
+    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
     upgrade_nodes(cluster, upgraded_nodes)
     assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 30)
     expected_incarnation = cluster.get_status(0)["incarnation"]
