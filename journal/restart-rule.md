@@ -66,3 +66,7 @@ Without it, every `kill -9` in a bare quorum would need an operator.
 We planted thirteen bugs in the rule and the record. Random faults found six of them in 1,200 seeds each,
 and needed 299 seeds even for an election that ignores the rule. The scenario `targeted-rollback` scripts
 the worst case and randomizes the rest. It found each of the other seven within 62 seeds.
+
+Seed 12,736 of the mixed scenario then found a stall that joint consensus had introduced. If every
+directory is copied in the middle of a change, the unanimous election makes voters only of the new
+configuration, so the old one never has a quorum. That election now ends the change.

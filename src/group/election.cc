@@ -256,6 +256,11 @@ View Election::make_elected_view(bool is_unanimous) {
                  context_.disk.get_synced_state().promised_epoch);
   View view = get_view();
   view.sequencer = context_.identity.node;
+  // No node of the new configuration has its old vote, so the previous one has no quorum left.
+  if (is_unanimous && !view.previous_nodes.empty()) {
+    view.previous_nodes.clear();
+    view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
+  }
   std::string positions;
   for (ViewNode& node : view.nodes) {
     const auto observation = context_.nodes.observe_node(node.id);
