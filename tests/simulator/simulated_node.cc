@@ -26,7 +26,7 @@ class SkewedClock final : public Clock {
         wall_clock_skew_(draw_duration(scheduler_.get_random(), 0ms, 400ms) - 200ms) {}
 
   [[nodiscard]] MonotonicTime get_monotonic_time() const override {
-    if (reads_until_stall_ > 0 && --reads_until_stall_ == 0) {
+    if (++read_count_ == stalled_read_number_) {
       origin_ += 2500ms;
     }
     return MonotonicTime(origin_ + (scheduler_.get_time() - start_time_) * rate_percent_ / 100);
@@ -35,7 +35,7 @@ class SkewedClock final : public Clock {
     return model_.get_true_wall_time() + wall_clock_skew_ + wall_clock_error_;
   }
   // As if the process were paused just before that reading.
-  void schedule_stall(std::uint64_t read_count) { reads_until_stall_ = read_count; }
+  void schedule_stall(std::uint64_t read_count) { stalled_read_number_ = read_count_ + read_count; }
 
  private:
   Scheduler& scheduler_;
@@ -43,7 +43,8 @@ class SkewedClock final : public Clock {
   const Duration& wall_clock_error_;
   Duration start_time_;
   mutable Duration origin_;
-  mutable std::uint64_t reads_until_stall_ = 0;
+  mutable std::uint64_t read_count_ = 0;
+  std::uint64_t stalled_read_number_ = 0;
   std::int64_t rate_percent_;
   Duration wall_clock_skew_;
 };
