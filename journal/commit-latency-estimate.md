@@ -40,6 +40,7 @@ of one row were made together, so their separate gains are unknown.
 | Queues sampled per acknowledgement; a severe queue moves the role after 0.5 s | 1 of 300, 6 of 600 |
 | Stalled routes and slow forwarders are remembered; a large excess is not attributed to the sequencer's load | 0 of 1,000; 3 of 1,500 new seeds |
 | A link that keeps failing at once counts as congested; a synced node leaves a slow donor after 0.5 s | 2 of those 3 |
+| A node's flows to one site share what is remembered about that link | 0 of those 3; 1 of 1,000 new seeds, with a p95 of 105 ms against 43 |
 
 Wrong guesses:
 
@@ -66,7 +67,6 @@ Single runs on a machine with a load average of 20 to 80, with data on tmpfs.
 ## What remains
 
 - A link at its limit, on which one message in twenty is retransmitted, can have a better median than the relay and a worse p95. The estimate follows means, and may keep it.
-- On a link with a fifth of the log's rate or less, even reports are lost, and each of its eight flows finds that out separately. Seeds 2133 and 3361 needed 7 s instead of 5, and fail.
 - Each retry of a link or sequencer that is still limited costs about 2 s of slow commits.
 - The congestion window's minimum of 128 KiB per flow overfills links of a few Mbit/s, which then lose heartbeats too.
 - A sequencer of release 0.3.0 keeps the role in a congested site. Its followers ignore the request for an election, so a new sequencer needed two attempts, 4.6 s apart.

@@ -179,6 +179,16 @@ std::optional<Duration> RouteTable::estimate_transit(NodeId peer, NodeId next_ho
   return last == first ? first->delay : first->delay + last->delay;
 }
 
+Duration RouteTable::estimate_retained_queue(NodeId peer, MonotonicTime now) const {
+  const Link& link = links_.at(peer);
+  const auto retained = link.retained_delays.find(link.site);
+  const std::optional<Duration> transit = estimate_transit(peer, peer);
+  return transit && retained != link.retained_delays.end() &&
+                 retained->second.backoff.is_active(now)
+             ? std::min(retained->second.delay - *transit, QueueDelayMeter::max_delay)
+             : Duration::zero();
+}
+
 std::optional<Duration> RouteTable::estimate_delay(NodeId peer, NodeId next_hop,
                                                    MonotonicTime now) const {
   const std::optional<Duration> transit = estimate_transit(peer, next_hop);
@@ -195,6 +205,9 @@ std::optional<Duration> RouteTable::estimate_delay(NodeId peer, NodeId next_hop,
   for (const auto& [other_peer, other_link] : links_) {
     if (other_link.next_hop && get_path_site(other_peer, other_link.next_hop) == path_site) {
       queue_delay = std::max(queue_delay, other_link.queue_delay);
+    }
+    if (other_link.site == path_site && link.site == path_site && path_site != local_site_) {
+      queue_delay = std::max(queue_delay, estimate_retained_queue(other_peer, now));
     }
   }
   const auto retained = link.retained_delays.find(path_site);

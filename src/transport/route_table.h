@@ -117,6 +117,8 @@ class RouteTable {
   [[nodiscard]] std::optional<Duration> estimate_transit(NodeId peer, NodeId next_hop) const;
   [[nodiscard]] std::optional<Duration> estimate_delay(NodeId peer, NodeId next_hop,
                                                        MonotonicTime now) const;
+  // By how much the direct link to `peer` was slower when it was abandoned than it is now.
+  [[nodiscard]] Duration estimate_retained_queue(NodeId peer, MonotonicTime now) const;
   // Whether `next_hop` should replace the current one. Empty if either route is unmeasured.
   [[nodiscard]] std::optional<bool> is_preferable(NodeId peer, NodeId next_hop,
                                                   MonotonicTime now) const;
