@@ -21,6 +21,7 @@ TEST(ElectionTest, RestoredNodesEndAnInterruptedConfigurationChange) {
   GroupMember member({.node = node, .boot = BootId{1}}, {},
                      {.incarnation = {2}, .is_restored = true, .promised_epoch = position.epoch},
                      LogIndex(position, {}, position, {view}, {}), position.sequence_number, {});
+  member.confirm_process("its incarnation is new");
   for (Duration time = 0s; time < 3s; time += 5ms) {
     member.advance_clock(MonotonicTime(time), {});
     member.handle_tick();
