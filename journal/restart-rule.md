@@ -70,3 +70,8 @@ the worst case and randomizes the rest. It found each of the other seven within 
 Seed 12,736 of the mixed scenario then found a stall that joint consensus had introduced. If every
 directory is copied in the middle of a change, the unanimous election makes voters only of the new
 configuration, so the old one never has a quorum. That election now ends the change.
+
+Two of 5,000 targeted seeds stalled for another reason. A new sequencer whose quorum was still catching
+up kept handing its role to a node that reached no quorum, because the latency estimate infers unmeasured
+routes. A handover for the mean latency now needs a working quorum, and a successor whose distance shows
+no further unreachable node.

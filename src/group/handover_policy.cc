@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 // A handover pauses commits for a few round trips, so a small gain is not worth one.
 constexpr Duration min_mean_gain = 1ms;
 constexpr Duration min_distance_gain = 5ms;
+// Half of what an unreachable node adds to a distance.
+constexpr Duration max_distance_loss = std::chrono::milliseconds(500);
 // A sequencer slows a quorum if its latency exceeds another node's by a quarter and by this much.
 constexpr Duration min_quorum_gain = 10ms;
 // Queues this long soon delay heartbeats beyond suspicion_timeout. The election that follows would
@@ -203,8 +205,13 @@ bool HandoverPolicy::has_lasting_mean_gain(NodeId node, const Peer& peer) const 
   const GroupOptions& options = context_.options;
   const MemberStatus& status = peer.get_status();
   const GainTimers& timers = tenure_.gain_timers.at(node);
-  const bool is_closer =
-      status.distance + min_distance_gain < context_.nodes.get_own_status().distance;
+  const MemberStatus& own_status = context_.nodes.get_own_status();
+  // The estimate infers unmeasured routes, so it can favor a node that reaches no quorum. Its
+  // failed elections would also keep interrupting the catch-up that this epoch waits for.
+  if (!own_status.has_quorum || status.distance > own_status.distance + max_distance_loss) {
+    return false;
+  }
+  const bool is_closer = status.distance + min_distance_gain < own_status.distance;
   const bool has_just_started =
       context_.current_time - context_.start_time < options.handover_stability_period;
   // A flapping link changes the estimates without any node being lost.
