@@ -54,6 +54,15 @@ Five nodes on one ext4 disk of an otherwise idle 32-core virtual machine, at 60,
 
 The servers' CPU per write rose by 4%, presumably because shorter syncs make more and smaller writes. The whole machine's CPU time for a run, which includes loading and logins, fell by 4%.
 
+| `measure.py peak --parcels 3000000 --duration 50` | 0.2.0 (5d5bebd), with one sync and an unsynced marker | cede7be |
+|---|---|---|
+| Write p99, ms | 27.1 / 26.2 / 26.1 | 26.6 / 29.3 / 26.5 |
+| Write p99.9, ms | 38 / 37 / 34 | 51 / 41 / 37 |
+| Servers' CPU per write, us | 197 / 190 / 188 | 207 / 209 / 205 |
+| Steal, processors | 0.14 / 0.12 / 0.14 | 0.12 / 1.03 / 0.06 |
+
+The median p99 is 1.5% above that of 0.2.0, within its range. The 8% more CPU were not profiled. That 0.2.0 itself went from 51 to 95 ms down to 26 is no gain of any server: the machine differs, and the clients now avoid the interrupt processor.
+
 ## Why three syncs cost 75 ms
 
 They add only 1.3 ms to a commit. We had guessed that one node at a time fell behind on its disk. **That was wrong.** In the slowest seconds of 0.3.0, with a p99 of 123 to 173 ms, every node's mean stages equalled those of the fastest seconds: 2 ms for the log and 1 ms for applying. The bytes written did not predict the slow seconds either. Requests waited before they were submitted, which also explains the slow reads.
