@@ -111,6 +111,16 @@ def test_damaged_identity_of_log_directory_is_rewritten(start_cluster):
     assert select_ids(cluster, 0) == [1]
 
 
+@pytest.mark.known_bug("a damaged id is taken for that of another log")
+def test_node_with_damaged_log_id_rejoins(start_cluster):
+    cluster = start_with_log_directory(start_cluster, 3)
+    signal_until_exit(cluster, 0)
+    path = get_log_directory(cluster, 0) / "log" / "id"
+    path.write_bytes(bytes(path.stat().st_size))
+    cluster.run_dev("up")
+    assert select_ids(cluster, 0) == [1]
+
+
 def test_only_node_refuses_to_start_without_its_log_disk(start_cluster):
     cluster = start_with_log_directory(start_cluster, 1)
     directory = get_log_directory(cluster, 0)
