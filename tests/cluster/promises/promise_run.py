@@ -15,7 +15,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from random import Random
 
-from cluster import Cluster, wait_until
+from cluster import BINARY_DIRECTORY, Cluster, wait_until
 from promise_checks import CHECKS
 from promise_faults import FAULT_NAMES, POWER_LOSS_FAULT_NAMES, execute_with_retry
 from promise_heavy_faults import HEAVY_FAULT_NAMES, HeavyFaults
@@ -167,10 +167,12 @@ def record_run(
         cluster.initialize_cluster().nodes[0].execute_sql(schema)
         for node in cluster.nodes:
             execute_with_retry(node, FINAL_QUERIES["counters"])
+        faults = HeavyFaults(cluster, record, Random(seed), volumes)
+        # The directory of an earlier release has no quorate-bench.
+        cluster.binary_directory = BINARY_DIRECTORY
         benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
         load = Load(cluster, record, workloads, seed, is_weakened)
         stack.callback(load.stop_clients)
-        faults = HeavyFaults(cluster, record, Random(seed), volumes)
         load.wait_for_progress()
         for name in fault_names:
             record.faults.append((name, time.monotonic()))
