@@ -13,6 +13,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
+#include "sql/ddl/step_client.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/expression/expression.h"
 #include "sql/types/evaluation_scope.h"
@@ -109,9 +110,10 @@ bool is_node_failure(const std::exception& error) {
 class OnlineChange {
  public:
   OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid,
-               RequestMemory* memory = nullptr)
+               RequestMemory* memory = nullptr, TransactionClient* client = nullptr)
       : context_(context),
         memory_(memory),
+        client_(client),
         session_(SchemaSession::from_context(context)),
         table_oid_(table_oid),
         pending_oid_(pending_oid) {}
@@ -222,9 +224,10 @@ class OnlineChange {
 
   // Runs `body` and commits, if the change is still pending. Returns false after a conflict.
   bool try_transaction(absl::FunctionRef<void(const Relation&)> body) {
+    StepClient step_client(client_, context_.evaluation->check_interrupts);
     // A step must lose to the removal of an entry that it has not yet written.
-    Transaction transaction =
-        session_.get_service().get_transaction_manager().begin({.allows_revalidation = false});
+    Transaction transaction = session_.get_service().get_transaction_manager().begin(
+        {.allows_revalidation = false, .client = &step_client});
     Transaction* const outer_transaction = std::exchange(context_.transaction, &transaction);
     const absl::Cleanup restore_context = [&] { context_.transaction = outer_transaction; };
     session_.refresh_catalog();
@@ -340,6 +343,7 @@ class OnlineChange {
 
   StatementContext& context_;
   RequestMemory* memory_;
+  TransactionClient* client_;
   SchemaSession& session_;
   Oid table_oid_;
   Oid pending_oid_;
@@ -355,9 +359,10 @@ bool can_change_online(DdlContext& ddl, const Relation& table) {
 }
 
 void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
+  TransactionClient* const client = ddl.context.transaction->get_client();
   SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
     try {
-      run_online_change(context, table_oid, pending_oid);
+      run_online_change(context, table_oid, pending_oid, nullptr, client);
     } catch (const CommitOutcomeUnknownError&) {
       throw;
     } catch (const TransactionError& error) {
@@ -479,13 +484,13 @@ void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_
 }
 
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
-                       RequestMemory* memory) {
-  OnlineChange(context, table_oid, pending_oid, memory).run_to_completion();
+                       RequestMemory* memory, TransactionClient* client) {
+  OnlineChange(context, table_oid, pending_oid, memory, client).run_to_completion();
   const Relation* table = context.catalog->find_relation(table_oid);
   if (table != nullptr && is_pending(*table, table_oid)) {
     // The statement has succeeded however this ends: a reclustering changes no result.
     try {
-      OnlineChange(context, table_oid, table_oid, memory).run_to_completion();
+      OnlineChange(context, table_oid, table_oid, memory, client).run_to_completion();
     } catch (const std::exception& error) {
       spdlog::warn("reclustering was interrupted table_oid={} error={:?}", table_oid,
                    std::string_view(error.what()));

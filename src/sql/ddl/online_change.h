@@ -36,7 +36,7 @@ void await_pending_index(DdlContext& ddl, Oid class_oid);
 // rethrows. It may stay pending only after a TransactionError other than TransactionLimitError.
 // Overwrites context.catalog. Resets `memory`, unless it is null, after each step.
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
-                       RequestMemory* memory = nullptr);
+                       RequestMemory* memory = nullptr, TransactionClient* client = nullptr);
 // Does nothing unless the change is pending.
 void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_oid);
 

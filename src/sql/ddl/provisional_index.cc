@@ -98,7 +98,8 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   ddl.context.is_snapshot_current = true;
   StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
   builder.context.role_oid = ddl.context.role_oid;
-  run_online_change(builder.context, table.oid, index.oid, builder.memory.get());
+  run_online_change(builder.context, table.oid, index.oid, builder.memory.get(),
+                    ddl.context.transaction->get_client());
   // The block overwrites that entry's descriptors. A cursor may prevent the refresh, and the commit
   // then compares the snapshots instead.
   ddl.context.transaction->ignore_own_commit(entry);

@@ -6,7 +6,6 @@ import pytest
 from outcomes import poll_until, try_execute
 
 
-@pytest.mark.known_bug("the commit of the change waits for the lock without a timeout")
 @pytest.mark.parametrize(
     "ttl_action", ["SET (ttl = '1 day')", "RESET (ttl)"], ids=["ttl", "control"]
 )
