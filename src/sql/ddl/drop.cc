@@ -291,8 +291,28 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
       drop_definition(site, description);
     }
   }
+  const auto needs_column = [&](const StoredDefinition& definition, std::optional<Type> type) {
+    if (definition.empty()) {
+      return false;
+    }
+    const LoadedDefinition loaded = try_load_expression(definition, table, type, ddl_.context);
+    return loaded.error || names_column(*loaded.expression, table, column);
+  };
+  for (const Index& index : table.indexes) {
+    const auto is_key_affected = [&](const IndexKey& key) {
+      return key.column == column || needs_column(key.expression, std::nullopt);
+    };
+    if (index_oids.contains(index.oid) && !needs_column(index.predicate, types::boolean) &&
+        std::ranges::none_of(index.keys, is_key_affected)) {
+      throw_unsupported(
+          fmt::format("dropping a column while index \"{}\" reads the whole row", index.name));
+    }
+  }
   for (const Constraint& constraint : table.constraints) {
-    if (!constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0) {
+    // A check of the whole row continues with the remaining columns.
+    if (!constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0 &&
+        (constraint.kind != ConstraintKind::check ||
+         needs_column(constraint.check_expression, types::boolean))) {
       remove_constraint(table_oid, constraint.oid);
     }
   }
@@ -305,6 +325,9 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   }
   ddl_.editor.edit_relation(table_oid, [&](Relation& edited) {
     edited.columns[column] = {.type = types::int8, .is_dropped = true};
+    for (Constraint& constraint : edited.constraints) {
+      std::erase(constraint.columns, column);
+    }
   });
   for (const Relation* sequence : ddl_.list_owned_sequences(table_oid, column)) {
     drop_relation(sequence->oid);

@@ -1,5 +1,6 @@
 #include "sql/definitions/references.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -12,7 +13,8 @@ namespace {
 class ReferenceCollector final : public TreeVisitor {
  public:
   // `table` is null for a query.
-  explicit ReferenceCollector(const Relation* table) : table_(table) {
+  explicit ReferenceCollector(const Relation* table, bool expands_whole_row = true)
+      : expanded_table_(expands_whole_row ? table : nullptr) {
     if (table != nullptr) {
       relation_oids_[table_range] = table->oid;
     }
@@ -30,10 +32,10 @@ class ReferenceCollector final : public TreeVisitor {
       }
     } else if (node.kind == ResolvedKind::field_selection && node.relation_oid != 0) {
       add_column(node.relation_oid, node.index);
-    } else if (node.kind == ResolvedKind::whole_row && table_ != nullptr) {
-      for (std::size_t index = 0; index < table_->columns.size(); ++index) {
-        if (table_->columns[index].is_visible()) {
-          add_column(table_->oid, index);
+    } else if (node.kind == ResolvedKind::whole_row && expanded_table_ != nullptr) {
+      for (std::size_t index = 0; index < expanded_table_->columns.size(); ++index) {
+        if (expanded_table_->columns[index].is_visible()) {
+          add_column(expanded_table_->oid, index);
         }
       }
     } else if (node.is_constant() && is_object_name_type(node.type) && !node.value.is_null()) {
@@ -82,7 +84,7 @@ class ReferenceCollector final : public TreeVisitor {
     }
   }
 
-  const Relation* table_;
+  const Relation* expanded_table_;
   std::map<RangeId, Oid> relation_oids_;
   std::set<ObjectReference> references_;
 };
@@ -107,6 +109,12 @@ std::vector<ColumnIndex> list_read_columns(const ResolvedExpression& expression,
     }
   }
   return columns;
+}
+
+bool names_column(const ResolvedExpression& expression, const Relation& table, ColumnIndex column) {
+  return std::ranges::binary_search(
+      ReferenceCollector(&table, /*expands_whole_row=*/false).collect_from(expression),
+      ObjectReference{table.oid, column});
 }
 
 }  // namespace quorate::sql

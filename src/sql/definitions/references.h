@@ -29,4 +29,8 @@ struct ObjectReference {
 [[nodiscard]] std::vector<ColumnIndex> list_read_columns(const ResolvedExpression& expression,
                                                          const Relation& table);
 
+// False if the expression reads `column` only as part of the whole row.
+[[nodiscard]] bool names_column(const ResolvedExpression& expression, const Relation& table,
+                                ColumnIndex column);
+
 }  // namespace quorate::sql

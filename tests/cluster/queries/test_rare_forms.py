@@ -6,6 +6,11 @@ from outcomes import try_execute
 pytestmark = pytest.mark.sanitizer
 
 SCRIPTS = [
+    *(
+        f"CREATE TABLE t (a int, b int, CHECK ({condition})); ALTER TABLE t DROP a;"
+        " INSERT INTO t VALUES (NULL)"
+        for condition in ("t IS NOT NULL", "t IS NOT NULL AND a > 0")
+    ),
     "SELECT pg_size_pretty(n), pg_size_pretty(-n) FROM unnest("
     "'{0, 10.5, 10239.9, 10240, 10485247, 10485248, 1000000.5, 1e18, 1e30, NaN, Infinity}'"
     "::numeric[]) n",
@@ -84,3 +89,9 @@ def test_separate_statements_match_postgresql(compared_connections):
     for statement in statements:
         actual, expected = (try_execute(each, statement) for each in compared_connections)
         assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), statement
+
+
+def test_index_of_whole_row_is_not_dropped_with_a_column(compared_connections):
+    script = "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX ON t (b) WHERE t IS NOT NULL;"
+    assert run_script(compared_connections[0], f"{script} ALTER TABLE t DROP a")[0] == "0A000"
+    assert run_script(compared_connections[0], f"{script} ALTER TABLE t DROP b")[0] == "00000"
