@@ -1,4 +1,4 @@
-"""statement_timeout ends a schema change that waits for another session's write lock."""
+"""A timeout ends a schema change that waits for another session's write lock."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -6,10 +6,16 @@ import pytest
 from outcomes import poll_until, try_execute
 
 
+@pytest.mark.known_bug("the steps of an online change ignore lock_timeout", cases=["lock_timeout"])
 @pytest.mark.parametrize(
-    "ttl_action", ["SET (ttl = '1 day')", "RESET (ttl)"], ids=["ttl", "control"]
+    ("ttl_action", "setting"),
+    [
+        pytest.param("SET (ttl = '1 day')", "statement_timeout", id="statement_timeout"),
+        pytest.param("SET (ttl = '1 day')", "lock_timeout", id="lock_timeout"),
+        pytest.param("RESET (ttl)", "statement_timeout", id="control"),
+    ],
 )
-def test_timeout_ends_schema_change_behind_write_lock(start_cluster, ttl_action):
+def test_timeout_ends_schema_change_behind_write_lock(start_cluster, ttl_action, setting):
     cluster = start_cluster(node_count=1)
     holder = cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight int)",
@@ -19,7 +25,7 @@ def test_timeout_ends_schema_change_behind_write_lock(start_cluster, ttl_action)
         "BEGIN ISOLATION LEVEL READ COMMITTED",
         "UPDATE parcels SET weight = weight + 1 WHERE id = 1",
     )
-    migrator = cluster.execute_setup("SET statement_timeout = '2s'")
+    migrator = cluster.execute_setup(f"SET {setting} = '2s'")
     with ThreadPoolExecutor(1) as executor:
         change = "ALTER TABLE parcels ADD CHECK (weight > 0)"
         outcome = executor.submit(try_execute, migrator, change)
