@@ -69,4 +69,13 @@ They add only 1.3 ms to a commit. We had guessed that one node at a time fell be
 
 All of the disk's interrupts, 9,000 to 10,000 a second, go to one processor. In 11 of the 12 slowest seconds, the thread that slept least was one SQL loop, of changing nodes, with 96 to 183 ms of waiting for a processor. In 7 of them such a loop was on the interrupt processor at the moment of the sample, one of 24. None of the three fastest seconds showed that. This kernel does not account for interrupt time, so its scheduler takes that processor for a free one.
 
-The same pattern remains with one sync, but rarely: of 270 seconds, 9 had a p99 above 50 ms.
+An experiment confirmed it. One binary with three syncs (4baf02c) ran on 31 processors, alternately without an ordinary one and without the interrupt processor, for 20 s each:
+
+| `taskset -c` | Write p50, ms | Write p99, ms | Plain read p99, ms |
+|---|---|---|---|
+| `1-31`, with the interrupt processor | 17.8 / 17.8 / 17.8 | 108.0 / 89.6 / 87.6 | 43.5 / 32.3 / 29.4 |
+| `0-30`, without it | 17.9 / 17.5 / 18.3 | 28.8 / 27.8 / 29.8 | 1.2 / 1.0 / 1.5 |
+
+So waiting for the extra syncs cost about 2 ms of the p99, and handling their interrupts the rest. The runs of several hundred milliseconds on a busier machine were not reproduced, and may have had a further cause.
+
+The same pattern remains with one sync, but rarely: of 270 seconds, 9 had a p99 above 50 ms. Excluding that processor was not tried with one sync, and the node does not avoid it by itself.
