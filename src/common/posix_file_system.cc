@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <filesystem>
@@ -119,13 +120,20 @@ class PosixFile final : public File {
   }
 
   absl::Status resize(std::uint64_t size) override {
+    synced_size_ = 0;
     return check_result(::ftruncate(descriptor_.get(), static_cast<off_t>(size)), "resize", path_);
   }
 
   absl::Status sync() override {
     QUORATE_RETURN_IF_ERROR(check_result(::fdatasync(descriptor_.get()), "sync", path_));
-    QUORATE_DECLARE_OR_RETURN(link_count, get_link_count());
-    return link_count > 0 ? absl::OkStatus() : make_detachment_error(path_);
+    QUORATE_DECLARE_OR_RETURN(attributes, get_attributes());
+    if (const std::uint64_t previous_size = synced_size_.exchange(attributes.stx_size);
+        attributes.stx_size < previous_size) {
+      return absl::FailedPreconditionError(
+          fmt::format("\"{}\" was truncated from {} to {} bytes while it was in use", path_,
+                      previous_size, attributes.stx_size));
+    }
+    return attributes.stx_nlink > 0 ? absl::OkStatus() : make_detachment_error(path_);
   }
 
   absl::Status check_path() override { return check_descriptor_path(descriptor_, path_); }
@@ -173,6 +181,8 @@ class PosixFile final : public File {
 
   FileDescriptor descriptor_;
   std::string path_;
+  // The size at the last sync, or zero after resize().
+  std::atomic<std::uint64_t> synced_size_ = 0;
 };
 
 class PosixFileSystem final : public FileSystem {

@@ -1,5 +1,6 @@
 """Nothing reports data as saved in a file that a later start would not find."""
 
+import os
 import shutil
 
 import pytest
@@ -32,12 +33,18 @@ def move_path(path):
     path.rename(path.with_name("moved"))
 
 
-def test_node_without_data_directory_acknowledges_no_commit(start_cluster):
+def truncate_log(data_directory):
+    for path in (data_directory / "log").iterdir():
+        os.truncate(path, 0)
+
+
+@pytest.mark.parametrize("destroy_files", [remove_path, truncate_log])
+def test_node_without_its_files_acknowledges_no_commit(start_cluster, destroy_files):
     cluster = start_cluster()
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     stop_node(cluster, 2)
     assert wait_until_synced(cluster, [0, 1])
-    remove_path(get_data_directory(cluster, 1))
+    destroy_files(get_data_directory(cluster, 1))
     assert cluster.try_execute(0, "INSERT INTO t VALUES (1)").sqlstate != SUCCESS
     assert wait_for_state(cluster, 1, "exited")
 
