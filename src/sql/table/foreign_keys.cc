@@ -64,8 +64,8 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
     if (!is_clustered) {
       dependencies->add_reference(prefix, prefix + clustered_key);
     }
-    return true;
   }
+  // READ COMMITTED lists them too, because a statement may leave that level before it takes locks.
   // A written row waits for every lock that a referenced one does.
   if (!is_clustered || !transaction.has_written_key(key)) {
     ReferencedRows& references = transaction.get_locks().get_implicit_locks().get_referenced_rows();

@@ -192,6 +192,10 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
 void RowWriter::delete_row(std::span<const Value> old_row) {
   encode_old_row_key(old_row);
   context_->transaction->remove(old_row_key_);
+  // If the statement gives this primary key to another row, the write buffer shows only an update.
+  if (dependencies_ != nullptr && !plan_->row_id_column) {
+    dependencies_->require_lock(old_row_key_, LockMode::exclusive);
+  }
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     remove_index_entry(index, old_row);
   }

@@ -181,6 +181,8 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
+  // The commit need not wait for parents that the statement locks.
+  implicit_locks_.get_referenced_rows() = {};
   const bool needs_request = !acquisition.request.intervals.empty();
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
@@ -200,6 +202,7 @@ void TransactionLocks::prepare_view_change() {
   }
   LockRequest unused_request;
   WriteDependencies::Statement statement = get_write_dependencies().take_statement(unused_request);
+  implicit_locks_.get_referenced_rows() = {};
   if (statement.last_write != nullptr) {
     statement.has_unlocked_keys = true;
     write_dependencies_->add_statement(std::move(statement));
@@ -219,6 +222,10 @@ void TransactionLocks::lock_referenced_rows() {
 }
 
 void TransactionLocks::submit_reference_lock() {
+  // At this level, lock_statement_writes() requests the parents.
+  if (transaction_.isolation_level == IsolationLevel::read_committed) {
+    return;
+  }
   std::vector<KeyInterval> keys = implicit_locks_.get_referenced_rows().take_new_keys();
   if (!keys.empty() && reference_locks_.size() < max_reference_lock_count &&
       transaction_.services.channel->get_cluster_version() >= ClusterVersion::v4) {

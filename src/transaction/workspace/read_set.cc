@@ -98,8 +98,10 @@ void ReadSet::add(const CertifiedRead& read) {
   append_read(reads_, shorten_bounds(read));
   if (reads_.size() > max_read_set_size) {
     invalidate_offsets();
-    reads_ = compact_reads(
-        reads_, [this](const CertifiedRead& earlier) { return is_covered_by_write(earlier); });
+    // The write that covers a reference now may still be rolled back.
+    reads_ = compact_reads(reads_, [this](const CertifiedRead& earlier) {
+      return earlier.kind != ReadKind::existence && is_covered_by_write(earlier);
+    });
   }
 }
 

@@ -60,7 +60,7 @@ class ReadSet {
   // From now on, `copy` receives every read too.
   void set_copy(ReadSet& copy) { copy_ = &copy; }
 
-  // Calls `visit` with each read of a key that is not in the write buffer.
+  // Calls `visit` with each read that no key of the write buffer covers.
   void visit_recorded_reads(const auto& visit) const {
     for (Decoder decoder{std::string_view(reads_)}; !decoder.is_at_end();) {
       if (const CertifiedRead read = decode_read(decoder); !is_covered_by_write(read)) {
@@ -86,8 +86,12 @@ class ReadSet {
   [[nodiscard]] std::string encode(SequenceNumber snapshot_sequence_number) const;
 
  private:
+  // A rolled-back write is certified, but waits for no lock, so it does not cover a reference.
   [[nodiscard]] bool is_covered_by_write(const CertifiedRead& read) const {
-    return read.kind != ReadKind::range && writes_.contains_key(read.key);
+    if (read.kind == ReadKind::existence) {
+      return writes_.find(read.key, writes_.get_position()) != nullptr;
+    }
+    return read.kind == ReadKind::key && writes_.contains_key(read.key);
   }
 
   void invalidate_offsets();
