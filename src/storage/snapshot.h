@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -42,7 +43,13 @@ class RowIterator {
   virtual ~RowIterator() = default;
   // Returns the next row, valid until the next call, or null at the end and after an error.
   virtual const StoredRow* read_next() = 0;
-  // Check after read_next() returns null. See also NonblockingScope.
+  // Returns 1 to max_row_count of the next rows, valid until the next call of either method, or
+  // none at the end and after an error. A batch may end anywhere, such as with its block.
+  virtual std::span<const StoredRow> read_batch([[maybe_unused]] std::size_t max_row_count) {
+    const StoredRow* row = read_next();
+    return {row, row != nullptr ? 1U : 0U};
+  }
+  // Check after a read returns no row. See also NonblockingScope.
   [[nodiscard]] virtual absl::Status get_status() const = 0;
 };
 
