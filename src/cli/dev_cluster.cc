@@ -66,6 +66,7 @@ std::string format_settings(const DevClusterOptions& options) {
     const NodeResources resources = compute_resources({}, options.node_count);
     values["memory_budget"] = fmt::format("{}MiB", resources.memory_budget >> 20U);
     values["sql_thread_count"] = fmt::to_string(resources.sql_thread_count);
+    values["background_thread_count"] = fmt::to_string(resources.background_thread_count);
   }
   for (const std::string& setting : options.settings) {
     const std::size_t equals_index = setting.find('=');

@@ -177,6 +177,7 @@ void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_size("log_retention_size", settings.log_retention_size, 1);
   reader.read_size("transfer_rate_limit", settings.transfer_rate_limit, 1);
   reader.read_integer("sql_thread_count", settings.sql_thread_count, 1, 256);
+  reader.read_integer("background_thread_count", settings.background_thread_count, 1, 256);
   reader.read_integer("max_connections", settings.max_connections, 1, 1'000'000);
   reader.read_duration("slow_query_threshold", settings.slow_query_threshold);
   reader.read_duration("verify_interval", settings.verify_interval);

@@ -6,6 +6,7 @@
 
 #include "common/random.h"
 #include "group/quorum.h"
+#include "runtime/background_tasks.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
@@ -205,6 +206,7 @@ void Node::open_replica() {
 
 void Node::start_services() {
   const NodeSettings& settings = node_.settings;
+  start_background_threads(resources_.background_thread_count);
   transaction_manager_ =
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();

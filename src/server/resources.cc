@@ -8,6 +8,8 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include "common/descriptor_reserve.h"
+
 namespace quorate {
 namespace {
 
@@ -76,11 +78,16 @@ NodeResources compute_resources(const NodeSettings& settings, std::size_t host_n
   const std::uint64_t default_budget = host_node_count == 1 ? memory_size / 4 * 3 : memory_size / 2;
   const std::uint64_t memory_budget =
       settings.memory_budget.value_or(std::max(default_budget, min_memory_budget));
+  // Each has its own stacks, allocator cache and three descriptors.
+  const std::size_t max_background_thread_count =
+      std::min(memory_budget / (std::size_t{64} << 20U), DescriptorReserve().count / 32);
   return {.memory_budget = memory_budget,
           .page_cache_size = memory_size - std::min(memory_size, memory_budget),
           .sql_thread_count = settings.sql_thread_count.value_or(
               std::clamp<std::size_t>(processor_count / 2, 1, 16)),
-          .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8)};
+          .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8),
+          .background_thread_count = settings.background_thread_count.value_or(
+              std::max<std::size_t>(std::min(processor_count, max_background_thread_count), 1))};
 }
 
 }  // namespace quorate

@@ -18,6 +18,7 @@ struct NodeResources {
   std::uint64_t page_cache_size = 0;
   std::size_t sql_thread_count = 0;
   std::size_t storage_thread_count = 0;
+  std::size_t background_thread_count = 0;
 
   // The remainder of the budget is for connections, write-sets and the allocator's slack.
   [[nodiscard]] std::size_t get_storage_memory() const {
