@@ -47,6 +47,8 @@ namespace context = boost::context::detail;
 
 constexpr std::size_t guard_size = std::size_t{64} << 10U;
 constexpr std::size_t max_pooled_fiber_count = 2048;
+// After this many bodies, the pool frees one fiber if none of them needed it.
+constexpr std::size_t pool_shrink_interval = 256;
 // A pooled stack keeps at most this many bytes of memory, as far as its probe can tell.
 constexpr std::size_t retained_stack_size = std::size_t{256} << 10U;
 // The frames of a connection that waits for its commit.
@@ -242,10 +244,14 @@ class Fiber {
 
 namespace {
 
-// Last in, first out: the most recently used stack is the most likely to be cached.
+// Last in, first out: the most recently used stack is the most likely to be cached. A pause of the
+// commits gives every connection a fiber of about 20 KiB, so the pool gradually shrinks again.
 class FiberPool {
  public:
   Fiber& acquire_fiber() {
+    if (idle_fibers_.size() <= 1) {
+      release_count_ = 0;
+    }
     if (idle_fibers_.empty()) {
       return *new Fiber(created_count_++);
     }
@@ -255,7 +261,8 @@ class FiberPool {
   }
   void release_fiber(Fiber& fiber) {
     std::unique_ptr<Fiber> owner(&fiber);
-    if (idle_fibers_.size() < max_pooled_fiber_count) {
+    if (++release_count_ % pool_shrink_interval != 0 &&
+        idle_fibers_.size() < max_pooled_fiber_count) {
       fiber.trim_stack();
       idle_fibers_.push_back(std::move(owner));
     }
@@ -264,6 +271,8 @@ class FiberPool {
  private:
   std::vector<std::unique_ptr<Fiber>> idle_fibers_;
   std::size_t created_count_ = 0;
+  // Since the pool was last empty.
+  std::size_t release_count_ = 0;
 };
 
 thread_local FiberPool fiber_pool;
