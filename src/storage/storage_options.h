@@ -13,6 +13,8 @@
 
 namespace quorate {
 
+struct StorageState;
+
 // Tells storage which keys are usually scanned together. Affects only speed.
 struct KeyPrefixRule {
   // Stored with the filters that the function produced, so it must change whenever that does.
@@ -52,6 +54,9 @@ struct DiskStorageOptions {
   // before the log runs out of space.
   std::uint64_t reserved_disk_size = std::uint64_t{384} << 20U;
   KeyPrefixRule key_prefix_rule;
+  // Whether every process that may open the files at `state` or later, or receive them in a
+  // checkpoint, reads their version 2. Null: no such files are written.
+  bool (*allows_format_v2)(const StorageState& state) = nullptr;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;

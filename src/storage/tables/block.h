@@ -1,84 +1,116 @@
 #pragma once
 
-// A block holds ascending rows, padding, the offset of each group of rows, and a BlockTrailer. A
-// key omits the bytes that it shares with the previous key of its group.
+// Writes and reads blocks of either encoding: row_block.h and column_block.h.
 
 #include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
-#include <vector>
+#include <variant>
 
-#include <absl/container/inlined_vector.h>
-
-#include "storage/snapshot.h"
+#include "storage/storage_options.h"
+#include "storage/tables/column_block.h"
+#include "storage/tables/row_block.h"
 
 namespace quorate::tables {
 
-struct [[gnu::packed]] BlockTrailer {
-  // Rows store their difference from these two.
-  std::uint64_t base_sequence_number = 0;
-  std::uint64_t base_expiry = 0;
-  std::uint32_t row_count = 0;
-};
-
-// Builds the consecutive blocks of one file. A block ends at a page boundary unless that needs much
-// padding, so a point read of a narrow row takes one page and wide rows waste no space.
+// Builds the consecutive blocks of one file, and chooses the encoding of each.
 class BlockBuilder {
  public:
-  // `file_offset` is where the block will start.
-  void begin_block(std::uint64_t file_offset);
-  // Returns false if the block is full. shared_size is relative to the previous row's key.
-  // With omits_value, the block must be empty and be finished next, and the caller inserts the
-  // value after the first get_size() bytes of the contents.
-  bool try_add_row(const StoredRow& row, std::size_t shared_size, bool omits_value = false);
+  // `prefix_rule` must outlive the builder.
+  BlockBuilder(const KeyPrefixRule& prefix_rule, bool allows_compression)
+      : prefix_rule_(prefix_rule), allows_compression_(allows_compression) {}
+
+  // Starts a block at `file_offset` with `row`. shared_size is relative to the previous row's key.
+  // With omits_value, the block must be finished next, and the caller inserts the value after the
+  // first get_size() bytes of the contents.
+  void begin_block(std::uint64_t file_offset, const StoredRow& row, std::size_t shared_size,
+                   bool omits_value = false);
+  // Returns false if the block is full, and must be finished.
+  bool try_add_row(const StoredRow& row, std::size_t shared_size) {
+    return is_compressed_ ? columns_->try_add_row(row, shared_size)
+                          : rows_.try_add_row(row, shared_size, /*omits_value=*/false);
+  }
   // Returns the section's contents, valid until begin_block().
   std::string_view finish_block();
-  [[nodiscard]] std::size_t get_size() const { return size_; }
+  // Of the block's rows, without compression.
+  [[nodiscard]] std::size_t get_size() const {
+    return is_compressed_ ? columns_->get_size() : rows_.get_size();
+  }
+  [[nodiscard]] bool is_compressed() const { return is_compressed_; }
 
  private:
-  [[nodiscard]] std::uint64_t get_end_offset(std::size_t rows_size, std::size_t row_count) const;
-  char* reserve_bytes(std::size_t byte_count);
+  bool prepare_compression(const StoredRow& row, std::size_t shared_size);
 
-  std::uint64_t file_offset_ = 0;
-  // Its first size_ bytes are rows.
-  std::string buffer_;
-  std::size_t size_ = 0;
-  std::vector<std::uint32_t> group_offsets_;
-  BlockTrailer trailer_;
+  const KeyPrefixRule& prefix_rule_;
+  const bool allows_compression_;
+  RowBlockBuilder rows_;
+  std::optional<ColumnBlockBuilder> columns_;
+  bool is_compressed_ = false;
+  // The blocks for which compression is not tried, after it has failed.
+  std::size_t skipped_block_count_ = 0;
 };
 
-// A position in one block. Throws DecodeError for a malformed block.
+// A position in one block. It decodes more rows at a time the further it moves. Throws DecodeError
+// for a malformed block. Must not be moved after open_block().
 class BlockReader {
  public:
   // `contents` must stay valid. Seek before reading a row.
   void open_block(std::string_view contents);
 
+  // Nullopt if the block has neither the row nor its removal. Assigns to `*value` unless it is
+  // null. Leaves no position.
+  std::optional<RowVersion> find_row(std::string_view key, std::string* value);
+
   // Each of these returns false if there is no such row. Between seeks, move in one direction.
   bool seek_first_at_or_after(std::string_view key);
   bool seek_last_before(std::string_view key);
-  bool move_to_next();
-  bool move_to_previous();
-  void seek_first() { seek_row(0); }
-  void seek_last() { seek_row(trailer_.row_count - 1); }
+  bool move_to_next() { return try_move_within_batch() || decode_next_batch(); }
+  bool move_to_previous() { return try_move_within_batch() || decode_previous_batch(); }
+  // Only move_to_next() may follow the first, and only move_to_previous() the second.
+  void seek_first();
+  void seek_last();
 
   // Valid until the position changes.
-  [[nodiscard]] const StoredRow& get_row() const { return row_; }
+  [[nodiscard]] const StoredRow& get_row() const { return decoded_rows_.front(); }
+  // The current row, and those after it in the direction of the moves that are already decoded.
+  // Valid until a seek, or a move beyond the last of them.
+  [[nodiscard]] std::span<const StoredRow> get_decoded_rows() const { return decoded_rows_; }
+  // Precondition: row_count < get_decoded_rows().size().
+  void skip_decoded_rows(std::size_t row_count) {
+    decoded_rows_ = decoded_rows_.subspan(row_count);
+  }
 
  private:
-  void seek_row(std::size_t index);
-  [[nodiscard]] std::string_view get_group(std::size_t index) const;
+  bool try_move_within_batch() {
+    if (decoded_rows_.size() < 2) [[unlikely]] {
+      return false;
+    }
+    skip_decoded_rows(1);
+    return true;
+  }
+  bool decode_next_batch();
+  bool decode_previous_batch();
+  std::size_t grow_batch_size();
+  void decode_rows(std::size_t begin_index, std::size_t end_index);
+  // Returns the index of the first row at or after `key`, or the row count.
+  std::size_t search_rows(auto& decoder, std::string_view key);
+  void seek_row(auto& decoder, std::size_t index);
 
-  std::string_view rows_;
-  const char* group_offsets_ = nullptr;
-  BlockTrailer trailer_;
-  // The rows from next_index_ on.
-  std::string_view unread_rows_;
-  std::size_t next_index_ = 0;
-  absl::InlinedVector<char, 64> key_buffer_;
-  StoredRow row_;
-  // For moving backwards: the current group's rows before row_, and their concatenated keys.
-  std::vector<StoredRow> earlier_rows_;
-  std::string earlier_keys_;
+  std::variant<RowBlockDecoder, ColumnBlockDecoder> decoder_;
+  std::size_t row_count_ = 0;
+  // One more than the index of the decoder's row, or zero if it has none.
+  std::size_t decoder_end_index_ = 0;
+  // The rows of batch_.
+  std::size_t begin_index_ = 0;
+  std::size_t end_index_ = 0;
+  std::size_t batch_size_ = 2;
+  absl::InlinedVector<StoredRow, 4> batch_;
+  std::span<const StoredRow> decoded_rows_;
+  std::unique_ptr<char[]> buffer_;
+  std::size_t buffer_size_ = 0;
 };
 
 }  // namespace quorate::tables

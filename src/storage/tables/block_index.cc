@@ -17,13 +17,18 @@ std::uint64_t make_head(std::string_view suffix) {
 
 }  // namespace
 
-BlockIndex::BlockIndex(std::span<const std::string> separators, std::vector<std::uint32_t> offsets)
+BlockIndex::BlockIndex(std::span<const std::string> separators, std::vector<std::uint32_t> offsets,
+                       std::vector<std::uint32_t> uncompressed_offsets)
     : offsets_(std::move(offsets)) {
   if (!separators.empty()) {
     common_prefix_.assign(separators.front(), 0,
                           count_shared_bytes(separators.front(), separators.back()));
   }
   offsets_.shrink_to_fit();
+  if (uncompressed_offsets != offsets_) {
+    uncompressed_offsets_ = std::move(uncompressed_offsets);
+    uncompressed_offsets_.shrink_to_fit();
+  }
   heads_.reserve(separators.size());
   for (std::string_view suffix : separators) {
     suffix.remove_prefix(common_prefix_.size());
@@ -39,6 +44,8 @@ BlockIndex::BlockIndex(std::span<const std::string> separators, std::vector<std:
 BlockIndex BlockIndex::parse(std::string_view contents) {
   auto index = decode<BlockIndex>(contents);
   if (index.offsets_.size() != index.get_block_count() + 1 ||
+      (!index.uncompressed_offsets_.empty() &&
+       index.uncompressed_offsets_.size() != index.offsets_.size()) ||
       index.tail_offsets_.size() != index.long_indexes_.size() + 1 ||
       !std::ranges::is_sorted(index.offsets_) || !std::ranges::is_sorted(index.tail_offsets_) ||
       index.tail_offsets_.back() != index.tails_.size()) {
@@ -46,6 +53,7 @@ BlockIndex BlockIndex::parse(std::string_view contents) {
   }
   index.heads_.shrink_to_fit();
   index.offsets_.shrink_to_fit();
+  index.uncompressed_offsets_.shrink_to_fit();
   return index;
 }
 
@@ -82,7 +90,8 @@ std::string BlockIndex::get_lower_bound(std::size_t index) const {
 std::size_t BlockIndex::get_memory_size() const {
   return sizeof(*this) + common_prefix_.size() + tails_.capacity() +
          heads_.capacity() * sizeof(std::uint64_t) +
-         (offsets_.capacity() + 2 * tail_offsets_.capacity()) * sizeof(std::uint32_t);
+         (offsets_.capacity() + uncompressed_offsets_.capacity() + 2 * tail_offsets_.capacity()) *
+             sizeof(std::uint32_t);
 }
 
 }  // namespace quorate::tables

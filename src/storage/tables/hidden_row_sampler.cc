@@ -19,11 +19,12 @@ std::vector<std::string> read_sample_keys(const Extent& extent) {
   const std::shared_ptr<const BlockIndex> index = extent.file->load_index();
   const std::size_t last_block = index->find_block(extent.end);
   std::size_t block = index->find_block(extent.begin);
-  const Section bytes{index->locate_block(block).begin, index->locate_block(last_block).end};
+  const Section bytes{index->locate_uncompressed_block(block).begin,
+                      index->locate_uncompressed_block(last_block).end};
   std::vector<std::string> keys;
   for (std::size_t key_index = 0; key_index < keys_per_extent; ++key_index) {
     const std::size_t previous_block = block;
-    while (index->locate_block(block).end <=
+    while (index->locate_uncompressed_block(block).end <=
            bytes.begin + bytes.get_size() * (2 * key_index + 1) / (2 * keys_per_extent)) {
       ++block;
     }

@@ -36,10 +36,7 @@ Manifest ManifestFiles::load_manifest() {
       continue;
     }
     Decoder decoder{std::string_view(body.value())};
-    if (const std::uint64_t version = decoder.read_varint(); version != format_version) {
-      throw TableError(absl::FailedPreconditionError(
-          fmt::format("\"{}\" has format version {}, expected {}", path, version, format_version)));
-    }
+    read_format_version(decoder, path);
     if (const std::uint64_t generation = decoder.read_varint(); generation > generation_) {
       generation_ = generation;
       newest = decode<Manifest>(decoder.get_remaining());
@@ -61,7 +58,11 @@ void ManifestFiles::store_manifest(const Manifest& manifest) {
     throw_if_error(file_system_.open_file(names_.back(), OpenMode::existing).value()->sync());
     is_last_copy_synced_ = true;
   }
-  const std::string record = frame_record(encode(format_version, ++generation_, manifest));
+  FormatVersion version = FormatVersion::v1;
+  for (const TableDescriptor& file : manifest.files) {
+    version = std::max(version, file.get_format_version());
+  }
+  const std::string record = frame_record(encode(version, ++generation_, manifest));
   for (std::size_t count = 0; count < names_.size(); ++count) {
     const auto file = file_system_.open_file(names_.front(), OpenMode::create_if_missing).value();
     const bool is_new = file->get_size().value() == 0;

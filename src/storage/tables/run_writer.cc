@@ -11,7 +11,8 @@ RunWriter::~RunWriter() {
 void RunWriter::add_row(const StoredRow& row) {
   if (!table_) [[unlikely]] {
     unfinished_number_ = files_.allocate_number();
-    table_.emplace(files_.get_context(), *unfinished_number_, options_.prefix_rule, options_.pacer);
+    table_.emplace(files_.get_context(), *unfinished_number_, options_.prefix_rule, options_.pacer,
+                   options_.max_version);
   }
   table_->add_row(row);
   if (table_->get_data_size() >= options_.file_size ||

@@ -21,6 +21,7 @@ class RunWriter {
     // A file ends when it reaches either.
     std::uint64_t file_size;
     std::uint64_t row_count;
+    FormatVersion max_version = FormatVersion::v1;
   };
 
   RunWriter(FileSet& files, const Options& options) : files_(files), options_(options) {}

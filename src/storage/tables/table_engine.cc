@@ -53,6 +53,7 @@ class TableDatabase final : public Database {
       QUORATE_RETURN_IF_ERROR(tables::convert_rocksdb_directory(directory_, *file_system_, options,
                                                                 choose_thread_count(options_)));
     }
+    options.allows_format_v2 = options_.allows_format_v2;
     options.flush_pacer = &io_->flush_pacer;
     options.merge_pacer = &merge_pacer_;
     options.delete_file = [this](const std::string& name) {

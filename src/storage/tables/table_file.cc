@@ -123,10 +123,7 @@ std::unique_ptr<TableFile> TableFile::open_unlisted(TableContext& context, FileN
   const Section footer{file_size - std::min<std::uint64_t>(footer_size, file_size), file_size};
   const Chunk chunk = table.read_chunk(footer);
   Decoder decoder(table.verify_section(chunk, footer));
-  if (const std::uint64_t version = decoder.read_varint(); version != format_version) {
-    throw TableError(absl::FailedPreconditionError(fmt::format(
-        "\"{}\" has format version {}, expected {}", table.get_path(), version, format_version)));
-  }
+  read_format_version(decoder, table.get_path());
   TableDescriptor descriptor;
   decoder(descriptor);
   descriptor.file_size = file_size;
@@ -202,19 +199,13 @@ std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string*
   }
   BlockReader reader;
   reader.open_block(chunk->get_bytes({block.begin, block.end - checksum_size}));
-  if (!reader.seek_first_at_or_after(key) || reader.get_row().key != key) {
-    return std::nullopt;
-  }
-  if (value != nullptr) {
-    value->assign(reader.get_row().value);
-  }
-  return reader.get_row().version;
+  return reader.find_row(key, value);
 }
 
 std::uint64_t TableFile::measure_range(KeyRange range) const {
   const std::shared_ptr<const BlockIndex> index = load_index();
-  return index->locate_block(index->find_block(range.end)).begin -
-         index->locate_block(index->find_block(range.begin)).begin;
+  return index->locate_uncompressed_block(index->find_block(range.end)).begin -
+         index->locate_uncompressed_block(index->find_block(range.begin)).begin;
 }
 
 std::vector<RowSample> TableFile::read_samples() const {
@@ -243,8 +234,8 @@ void TableFile::verify_sections() const {
   for (std::size_t block_index = 0; block_index < index->get_block_count(); ++block_index) {
     const Section block = index->locate_block(block_index);
     if (!chunk.contains(block)) {
-      chunk = read_chunk(
-          {block.begin, std::min(block.end + read_ahead_size, descriptor_.get_data_size())});
+      chunk =
+          read_chunk({block.begin, std::min(block.end + read_ahead_size, descriptor_.index.begin)});
     }
     if (!chunk.contains(block)) {
       throw_damage(get_path(), "has a block after its data");

@@ -7,7 +7,19 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "storage/tables/table_error.h"
+
 namespace quorate::tables {
+
+FormatVersion read_format_version(Decoder& decoder, std::string_view path) {
+  const std::uint64_t version = decoder.read_varint();
+  if (constexpr auto max_version = fmt::underlying(FormatVersion::v2);
+      version == 0 || version > max_version) {
+    throw TableError(absl::FailedPreconditionError(fmt::format(
+        "\"{}\" has format version {}, expected at most {}", path, version, max_version)));
+  }
+  return static_cast<FormatVersion>(version);
+}
 
 std::string format_table_name(FileNumber number) {
   return fmt::format("{:09}.table", number);

@@ -1,7 +1,8 @@
 #pragma once
 
 // A table file is a sequence of sections, each of which ends with its checksum: the blocks, the
-// index, the row samples, the planes of two filters and the footer. See docs/formats/storage.md.
+// index, the row samples, the planes of two filters and the footer. See
+// docs/formats/table-files.md.
 
 #include <cstdint>
 #include <optional>
@@ -14,7 +15,17 @@
 
 namespace quorate::tables {
 
-inline constexpr std::uint32_t format_version = 1;
+// Of table files and manifests.
+enum class FormatVersion : std::uint8_t {
+  // All that releases 0.2 and 0.3 read.
+  v1 = 1,
+  // Adds compressed blocks.
+  v2 = 2,
+};
+
+// Throws TableError if this release cannot read the version. `path` is for the message.
+FormatVersion read_format_version(Decoder& decoder, std::string_view path);
+
 inline constexpr std::size_t checksum_size = sizeof(std::uint64_t);
 // The unit of direct I/O.
 inline constexpr std::size_t page_size = 4096;
@@ -79,12 +90,28 @@ struct TableDescriptor {
   std::uint64_t largest_table_size = 0;
   // Zero in the footer.
   std::uint64_t file_size = 0;
+  // Of the blocks. Zero if none is compressed.
+  std::uint64_t uncompressed_size = 0;
 
-  [[nodiscard]] std::uint64_t get_data_size() const { return index.begin; }
+  // Without compression, as are all sizes of rows, extents and runs.
+  [[nodiscard]] std::uint64_t get_data_size() const {
+    return uncompressed_size > 0 ? uncompressed_size : index.begin;
+  }
+  [[nodiscard]] FormatVersion get_format_version() const {
+    return uncompressed_size > 0 ? FormatVersion::v2 : FormatVersion::v1;
+  }
   void serialize(auto& archive) {
+    // Version 1 has only the first flag.
+    unsigned flags = (has_keys_equal_to_prefix ? 1U : 0U) | (uncompressed_size > 0 ? 2U : 0U);
     archive(number, sequence_number, row_count, removal_count, index, samples, key_filter,
-            prefix_filter, has_keys_equal_to_prefix, prefix_rule_id, largest_table_prefix,
-            largest_table_size, file_size);
+            prefix_filter, flags, prefix_rule_id, largest_table_prefix, largest_table_size,
+            file_size);
+    if constexpr (std::is_same_v<decltype(archive), Decoder&>) {
+      has_keys_equal_to_prefix = (flags & 1U) != 0;
+    }
+    if ((flags & 2U) != 0) {
+      archive(uncompressed_size);
+    }
   }
 };
 

@@ -94,11 +94,17 @@ std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
   return make_table_snapshot({owner, this}, flushed_, std::move(expiry));
 }
 
-RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, SequenceNumber sequence_number,
+FormatVersion TableStore::choose_format_version(const StorageState& state) const {
+  return options_.allows_format_v2 != nullptr && options_.allows_format_v2(state)
+             ? FormatVersion::v2
+             : FormatVersion::v1;
+}
+
+RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, const StorageState& state,
                                   std::uint64_t file_size) {
   return {files_,
-          {options_.key_prefix_rule, pacer, run, sequence_number, file_size,
-           options_.get_max_file_row_count()}};
+          {options_.key_prefix_rule, pacer, run, state.position.sequence_number, file_size,
+           options_.get_max_file_row_count(), choose_format_version(state)}};
 }
 
 std::shared_ptr<const Layout> TableStore::store_layout(std::vector<Extent> extents,
@@ -115,10 +121,9 @@ std::shared_ptr<const Layout> TableStore::store_layout(std::vector<Extent> exten
 
 std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
                                                   const DiscardedRanges& discarded_ranges,
-                                                  SequenceNumber sequence_number) {
+                                                  const StorageState& state) {
   const std::shared_ptr<const Layout> layout = get_layout();
-  RunWriter writer =
-      make_writer(options_.flush_pacer, ++last_run_, sequence_number, options_.max_file_size);
+  RunWriter writer = make_writer(options_.flush_pacer, ++last_run_, state, options_.max_file_size);
   const Partition* partition = layout->get_partitions().data();
   while (const StoredRow* row = rows.read_next()) {
     if (!is_key_less(row->key, partition->range.end)) {
@@ -142,8 +147,7 @@ absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discar
     return failure_.ok() ? absl::UnavailableError("merges are behind") : failure_;
   }
   absl::Status status = catch_error([&] {
-    const std::vector<Extent> new_extents =
-        write_flushed_run(rows, discarded_ranges, state.position.sequence_number);
+    const std::vector<Extent> new_extents = write_flushed_run(rows, discarded_ranges, state);
     const std::scoped_lock lock(commit_mutex_);
     std::vector<Extent> extents = get_layout()->get_extents();
     for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
@@ -193,9 +197,8 @@ std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
   const bool keeps_removals = step.layout->has_older_rows(region);
   // Equal files, with a margin so that the last rows do not get one more.
   const std::uint64_t file_count = step.plan.input_size / options_.max_file_size + 1;
-  RunWriter writer =
-      make_writer(options_.merge_pacer, region.oldest_run, get_state().position.sequence_number,
-                  step.plan.input_size / file_count + options_.max_file_size / 16);
+  RunWriter writer = make_writer(options_.merge_pacer, region.oldest_run, get_state(),
+                                 step.plan.input_size / file_count + options_.max_file_size / 16);
   MergingCursor rows(
       step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
       {.is_bulk_read = true,

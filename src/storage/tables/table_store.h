@@ -34,6 +34,8 @@ struct TableStoreOptions {
   AccessMode access_mode = AccessMode::read_write;
   RetainedEntries retained_entries;
   // The rest is optional.
+  // See DiskStorageOptions.
+  bool (*allows_format_v2)(const StorageState& state) = nullptr;
   WritePacer* flush_pacer = nullptr;
   WritePacer* merge_pacer = nullptr;
   FileSet::FileDeleter delete_file;
@@ -103,10 +105,11 @@ class TableStore final : public SnapshotSource {
   void recover();
   [[nodiscard]] std::shared_ptr<FlushedState> get_flushed_state() const;
   [[nodiscard]] ExpiryState get_expiry() const;
-  [[nodiscard]] RunWriter make_writer(WritePacer* pacer, RunNumber run,
-                                      SequenceNumber sequence_number, std::uint64_t file_size);
+  [[nodiscard]] FormatVersion choose_format_version(const StorageState& state) const;
+  [[nodiscard]] RunWriter make_writer(WritePacer* pacer, RunNumber run, const StorageState& state,
+                                      std::uint64_t file_size);
   std::vector<Extent> write_flushed_run(RowIterator& rows, const DiscardedRanges& discarded_ranges,
-                                        SequenceNumber sequence_number);
+                                        const StorageState& state);
   std::vector<Extent> write_merged_run(const MergeStep& step);
   // Requires commit_mutex_.
   std::shared_ptr<const Layout> store_layout(std::vector<Extent> extents,

@@ -65,11 +65,12 @@ std::shared_ptr<File> SectionWriter::finish_file() {
 }
 
 TableWriter::TableWriter(TableContext& context, FileNumber number, const KeyPrefixRule& prefix_rule,
-                         WritePacer* pacer)
+                         WritePacer* pacer, FormatVersion max_version)
     : context_(context),
       prefix_rule_(prefix_rule),
       descriptor_{.number = number, .prefix_rule_id = compute_prefix_rule_id(prefix_rule)},
-      sections_(context, number, pacer) {}
+      sections_(context, number, pacer),
+      block_(prefix_rule, max_version >= FormatVersion::v2) {}
 
 void TableWriter::add_row(const StoredRow& row) {
   const std::size_t shared_size = count_shared_bytes(last_key_, row.key);
@@ -86,12 +87,13 @@ void TableWriter::add_row(const StoredRow& row) {
   // A wide value is written at once, in a block of its own, instead of being copied.
   constexpr std::size_t max_copied_value_size = std::size_t{1} << 20U;
   const bool is_wide = row.version.is_present() && row.value.size() > max_copied_value_size;
-  if (is_wide || block_.get_size() == 0 || !block_.try_add_row(row, shared_size)) {
+  if (is_wide || !has_open_block_ || !block_.try_add_row(row, shared_size)) {
     write_block();
     if (key_hashes_.size() > 1) {
       separators_.emplace_back(row.key.substr(0, shared_size + 1));
     }
-    block_.try_add_row(row, shared_size, is_wide);
+    block_.begin_block(sections_.get_size(), row, shared_size, is_wide);
+    has_open_block_ = true;
     if (is_wide) {
       write_block(row.value);
     }
@@ -102,18 +104,23 @@ void TableWriter::add_row(const StoredRow& row) {
 }
 
 void TableWriter::write_block(std::string_view omitted_value) {
-  const std::size_t rows_size = block_.get_size();
-  if (rows_size == 0) {
+  if (!std::exchange(has_open_block_, false)) {
     return;
   }
+  const std::size_t rows_size = block_.get_size();
   const std::string_view contents = block_.finish_block();
-  const std::array pieces{contents.substr(0, rows_size), omitted_value, contents.substr(rows_size)};
-  const std::uint64_t end_offset =
-      (omitted_value.empty() ? sections_.append_section(contents) : sections_.append_pieces(pieces))
-          .end;
-  QUORATE_ASSERT(std::in_range<std::uint32_t>(end_offset), "end_offset={}", end_offset);
-  block_offsets_.push_back(static_cast<std::uint32_t>(end_offset));
-  block_.begin_block(end_offset);
+  const Section section =
+      omitted_value.empty()
+          ? sections_.append_section(contents)
+          : sections_.append_pieces(std::array{contents.substr(0, rows_size), omitted_value,
+                                               contents.substr(rows_size)});
+  const std::uint64_t uncompressed_end =
+      uncompressed_offsets_.back() + (block_.is_compressed() ? rows_size : section.get_size());
+  QUORATE_ASSERT(std::in_range<std::uint32_t>(std::max(section.end, uncompressed_end)),
+                 "end_offset={} uncompressed_end={}", section.end, uncompressed_end);
+  block_offsets_.push_back(static_cast<std::uint32_t>(section.end));
+  uncompressed_offsets_.push_back(static_cast<std::uint32_t>(uncompressed_end));
+  has_compressed_block_ |= block_.is_compressed();
 }
 
 void TableWriter::add_prefixes(std::string_view key, std::size_t shared_size) {
@@ -167,7 +174,7 @@ RibbonFilter TableWriter::write_filter(std::vector<KeyHash> hashes, FilterLocati
 
 void TableWriter::write_footer() {
   constexpr std::size_t ending_size = sizeof(std::uint32_t) + checksum_size;
-  std::string footer = encode(format_version, descriptor_);
+  std::string footer = encode(descriptor_.get_format_version(), descriptor_);
   const std::uint64_t offset = sections_.get_size();
   descriptor_.file_size = round_up_to_page(offset + footer.size() + ending_size);
   footer.resize(descriptor_.file_size - offset - ending_size);
@@ -180,8 +187,9 @@ Extent TableWriter::finish_table(SequenceNumber sequence_number) {
   end_current_table();
   descriptor_.sequence_number = sequence_number;
   descriptor_.row_count = get_row_count();
-  auto index =
-      std::make_shared<BlockIndex>(std::exchange(separators_, {}), std::move(block_offsets_));
+  descriptor_.uncompressed_size = has_compressed_block_ ? get_data_size() : 0;
+  auto index = std::make_shared<BlockIndex>(
+      std::exchange(separators_, {}), std::move(block_offsets_), std::move(uncompressed_offsets_));
   descriptor_.index = sections_.append_section(encode(*index));
   descriptor_.samples = sections_.append_section(encode(samples_));
   RibbonFilter key_filter = write_filter(std::move(key_hashes_), descriptor_.key_filter);

@@ -43,12 +43,12 @@ class TableWriter {
  public:
   // `prefix_rule` must outlive the writer.
   TableWriter(TableContext& context, FileNumber number, const KeyPrefixRule& prefix_rule,
-              WritePacer* pacer);
+              WritePacer* pacer, FormatVersion max_version);
 
   // Precondition: keys strictly ascend.
   void add_row(const StoredRow& row);
   [[nodiscard]] std::uint64_t get_data_size() const {
-    return sections_.get_size() + block_.get_size();
+    return uncompressed_offsets_.back() + (has_open_block_ ? block_.get_size() : 0);
   }
   [[nodiscard]] std::uint64_t get_row_count() const { return key_hashes_.size(); }
   // Returns the whole file, with its index and filters in memory. No row is newer than
@@ -69,10 +69,13 @@ class TableWriter {
   TableDescriptor descriptor_;
   SectionWriter sections_;
   BlockBuilder block_;
+  bool has_open_block_ = false;
+  bool has_compressed_block_ = false;
   std::string first_key_;
   std::string last_key_;
   std::vector<std::string> separators_;
   std::vector<std::uint32_t> block_offsets_{0};
+  std::vector<std::uint32_t> uncompressed_offsets_{0};
   std::vector<KeyHash> key_hashes_;
   std::vector<KeyHash> prefix_hashes_;
   // Of last_key_, by the two functions of prefix_rule_.

@@ -22,6 +22,9 @@ class ModelTest : public StoreFixture {
     for (std::uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
       SCOPED_TRACE(fmt::format("seed={}", seed));
       options.max_file_size = std::uint64_t{8} << (10 + seed % 4 * 2);
+      options.allows_format_v2 = [](const StorageState& state) {
+        return state.position.sequence_number.value > 30;
+      };
       create_store(seed);
       for (int count = 0; count < 300 && !HasFailure(); ++count) {
         has_faults&& random.draw_percent(8) ? run_fault() : run_operation();
