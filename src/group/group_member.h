@@ -96,6 +96,7 @@ class GroupMember {
   [[nodiscard]] Incarnation get_incarnation() const {
     return context_.disk.get_state().incarnation;
   }
+  [[nodiscard]] bool is_incarnation_synced() const { return context_.disk.is_incarnation_synced(); }
   [[nodiscard]] const ServiceStatus& get_service_status() const { return service_status_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] Epoch get_promised_epoch() const { return context_.get_promised_epoch(); }

@@ -215,7 +215,7 @@ HandshakeResult Handshake::handle_scram_message(const Message& message) {
     return HandshakeResult::incomplete;
   }
   const std::optional<std::string> reply = scram_->handle_final_message(message.body);
-  if (!reply) {
+  if (!reply || !sql::confirm_credentials(engine_, request_)) {
     throw FatalError(
         SqlState::invalid_password,
         fmt::format("password authentication failed for user \"{}\"", request_.user_name));

@@ -9,7 +9,9 @@ Channel select_channel(const PeerMessage& message) {
   if (const auto* group_message = std::get_if<GroupMessage>(&message)) {
     return std::holds_alternative<LiveBatch>(*group_message) ? Channel::stream : Channel::control;
   }
-  if (std::holds_alternative<FetchNotice>(message)) {
+  if (std::holds_alternative<FetchNotice>(message) ||
+      std::holds_alternative<PositionRequest>(message) ||
+      std::holds_alternative<PositionReply>(message)) {
     return Channel::control;
   }
   if (std::holds_alternative<SubmissionBatch>(message) ||

@@ -135,9 +135,27 @@ struct DirectMessage {
   void serialize(auto& archive) { archive(payload); }
 };
 
-using PeerMessage = std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest,
-                                 FetchReply, ManifestRequest, ManifestReply, ChunkRequest,
-                                 ChunkReply, FetchNotice, RelayedBatch, DirectMessage>;
+// Asks where the receiver's log ends, for a round of barriers. From cluster version 4 on.
+struct PositionRequest {
+  BootId boot;
+  std::uint64_t round_id = 0;
+
+  void serialize(auto& archive) { archive(boot, round_id); }
+};
+
+struct PositionReply {
+  PositionRequest request;
+  Incarnation incarnation;
+  bool is_confirmed = false;
+  LogPosition last_position;
+
+  void serialize(auto& archive) { archive(request, incarnation, is_confirmed, last_position); }
+};
+
+using PeerMessage =
+    std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
+                 ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
+                 RelayedBatch, DirectMessage, PositionRequest, PositionReply>;
 
 // One network message.
 struct Envelope {

@@ -6,24 +6,41 @@
 
 namespace quorate {
 
-void Origin::add_submissions(std::vector<LocalSubmission> submissions) {
-  std::vector<OutcomeCallback> barrier_callbacks;
-  const std::scoped_lock lock(mutex_);
+void Origin::add_submissions(std::vector<LocalSubmission> submissions, MonotonicTime current_time) {
+  std::vector<OutcomeCallback> logged_barriers;
+  std::unique_lock lock(mutex_);
   for (LocalSubmission& local : submissions) {
-    if (local.submission.kind == SubmissionKind::barrier) {
-      barrier_callbacks.push_back(std::move(local.callback));
-    } else {
+    if (local.submission.kind == SubmissionKind::marker) {
+      local.callback = barriers_.track_marker(std::move(local.callback));
+    }
+    if (local.submission.kind != SubmissionKind::barrier) {
       pending_.push_back(std::move(local));
+    } else if (barriers_.can_complete(local.barrier_scope, current_time)) {
+      barriers_.add_barrier(local.barrier_scope, std::move(local.callback));
+    } else {
+      logged_barriers.push_back(std::move(local.callback));
     }
   }
-  if (!barrier_callbacks.empty()) {
-    pending_.push_back({{.kind = SubmissionKind::barrier},
-                        [callbacks = std::move(barrier_callbacks)](const Outcome& outcome) mutable {
-                          for (OutcomeCallback& callback : callbacks) {
-                            callback(outcome);
-                          }
-                        }});
+  lock.unlock();
+  add_logged_barriers(std::move(logged_barriers));
+}
+
+void Origin::complete_barriers(const BarrierTracker::AppliedState& applied,
+                               MonotonicTime current_time) {
+  add_logged_barriers(barriers_.complete_barriers(applied, current_time));
+}
+
+void Origin::add_logged_barriers(std::vector<OutcomeCallback> callbacks) {
+  if (callbacks.empty()) {
+    return;
   }
+  const std::scoped_lock lock(mutex_);
+  pending_.push_back({{.kind = SubmissionKind::barrier},
+                      [callbacks = std::move(callbacks)](const Outcome& outcome) mutable {
+                        for (OutcomeCallback& callback : callbacks) {
+                          callback(outcome);
+                        }
+                      }});
 }
 
 std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
@@ -39,7 +56,8 @@ std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
   for (std::size_t byte_count = 0;
        send_counter_ < get_end_counter() && byte_count < options_.target_batch_size;
        ++send_counter_) {
-    auto& [submission, callback, send_time] = pending_[send_counter_ - first_counter_];
+    auto& [submission, callback, barrier_scope, send_time] =
+        pending_[send_counter_ - first_counter_];
     if (send_counter_ == unsent_counter_) {
       if (outstanding_byte_count_ >= options_.max_outstanding_byte_count) {
         break;
@@ -140,6 +158,7 @@ void Origin::set_applied_epoch(Epoch epoch) {
 }
 
 void Origin::abandon_submissions(OutcomeKind refusal) {
+  barriers_.abandon_barriers(refusal);
   const std::uint64_t sent_count = unsent_counter_ - first_counter_;
   std::deque<LocalSubmission> abandoned = take_pending();
   for (std::size_t index = 0; index < abandoned.size(); ++index) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "group/group_member.h"
+#include "replication/barrier_tracker.h"
 #include "replication/messages.h"
 #include "replication/options.h"
 #include "replication/submission.h"
@@ -16,6 +17,7 @@ namespace quorate {
 struct LocalSubmission {
   Submission submission;
   OutcomeCallback callback;
+  BarrierScope barrier_scope = BarrierScope::commits;
   MonotonicTime send_time;
 };
 
@@ -30,8 +32,9 @@ class Origin {
   Origin(const ReplicaOptions& options, const GroupMember& group, Epoch applied_epoch)
       : options_(options), group_(group), applied_epoch_(applied_epoch) {}
 
-  // Merges the barriers among `submissions` into one.
-  void add_submissions(std::vector<LocalSubmission> submissions);
+  void add_submissions(std::vector<LocalSubmission> submissions, MonotonicTime current_time);
+  [[nodiscard]] BarrierTracker& get_barrier_tracker() { return barriers_; }
+  void complete_barriers(const BarrierTracker::AppliedState& applied, MonotonicTime current_time);
   // Returns the next message for the sequencer, if one is due.
   [[nodiscard]] std::optional<SubmissionBatch> take_batch(MonotonicTime current_time);
   void handle_gap(const SubmissionGap& gap, MonotonicTime current_time);
@@ -43,12 +46,15 @@ class Origin {
   // Ends every submission: with `unknown` if it may have an effect, otherwise with `refusal`.
   void abandon_submissions(OutcomeKind refusal);
 
-  [[nodiscard]] bool is_idle() const {
+  [[nodiscard]] bool awaits_log_entry() const {
     const std::scoped_lock lock(mutex_);
-    return pending_.empty();
+    return !pending_.empty();
   }
+  [[nodiscard]] bool is_idle() const { return barriers_.is_idle() && !awaits_log_entry(); }
 
  private:
+  // They share one entry.
+  void add_logged_barriers(std::vector<OutcomeCallback> callbacks);
   [[nodiscard]] std::uint64_t get_end_counter() const { return first_counter_ + pending_.size(); }
   [[nodiscard]] std::deque<LocalSubmission> take_pending();
   // On the protocol thread. Precondition: mutex_ is held.
@@ -56,6 +62,7 @@ class Origin {
 
   const ReplicaOptions& options_;
   const GroupMember& group_;
+  BarrierTracker barriers_{group_};
   Epoch applied_epoch_;
   // The first submission that was never sent.
   std::uint64_t unsent_counter_ = 1;

@@ -134,6 +134,15 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
                 hooks_.handle_direct_message(sender, message.payload);
               }
             },
+            [&](PositionRequest& request) {
+              if (const auto reply = origin_.get_barrier_tracker().make_reply(request);
+                  reply && is_replica) {
+                sender_.send_message(sender, *reply);
+              }
+            },
+            [&](PositionReply& reply) {
+              origin_.get_barrier_tracker().handle_reply(sender, reply);
+            },
             [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
             [&](FetchRequest& request) {
               if (is_replica) {
@@ -193,6 +202,7 @@ void Replica::Implementation::run_step() {
       schedule_step_at(drain_time);
     }
   }
+  update_barriers();
   send_submissions();
   if (sequencer_) {
     // The inbox may have held submissions that followed the previous reading.
@@ -214,7 +224,7 @@ void Replica::Implementation::trace_commits() {
                                .durable = group_.get_durable_sequence_number(),
                                .stable = group_.get_stable_sequence_number(),
                                .applied = group_.get_service_status().applied_sequence_number,
-                               .has_pending_submissions = !origin_.is_idle()},
+                               .has_pending_submissions = origin_.awaits_log_entry()},
                               thread_.current_time);
   if (gap && node_state_.get_state() == NodeState::synced) {
     gap_reporter_.report_gap(*gap, thread_.current_time);
@@ -249,10 +259,11 @@ void Replica::Implementation::update_peers() {
   peer_directory_.update_peers(applier_.get_view(), node_state_.get_state() == NodeState::synced);
 }
 
-void Replica::Implementation::submit(Submission submission, OutcomeCallback callback) {
+void Replica::Implementation::submit(Submission submission, OutcomeCallback callback,
+                                     BarrierScope barrier_scope) {
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
-  if (inbox_.push({std::move(submission), std::move(callback)})) {
+  if (inbox_.push({std::move(submission), std::move(callback), barrier_scope})) {
     thread_.post_event(
         [this, time = environment_.clock.get_monotonic_time()] { inbox_time_ = time; });
   }
@@ -267,13 +278,26 @@ void Replica::Implementation::drain_inbox() {
   // A refused release of a lock is repeated only when the node is next reported as synced.
   const NodeState state = node_state_.get_reported_state();
   if (state == NodeState::synced) {
-    origin_.add_submissions(std::move(submissions));
+    origin_.add_submissions(std::move(submissions), thread_.current_time);
     return;
   }
   for (LocalSubmission& local : submissions) {
     local.callback({.kind = state == NodeState::non_primary ? OutcomeKind::not_primary
                                                             : OutcomeKind::not_synced});
   }
+}
+
+void Replica::Implementation::update_barriers() {
+  if (const auto request = origin_.get_barrier_tracker().take_request(thread_.current_time)) {
+    std::vector<NodeId> destinations;
+    for (const auto& [node, peer] : group_.get_peers()) {
+      if (peer.is_reachable()) {
+        destinations.push_back(node);
+      }
+    }
+    sender_.send_message(destinations, *request);
+  }
+  origin_.complete_barriers({applier_.get_state(), applier_.get_view()}, thread_.current_time);
 }
 
 void Replica::Implementation::send_submissions() {
@@ -384,8 +408,8 @@ void Replica::submit_marker(std::string payload, OutcomeCallback callback) {
                           std::move(callback));
 }
 
-void Replica::submit_barrier(OutcomeCallback callback) {
-  implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback));
+void Replica::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
+  implementation_->submit({.kind = SubmissionKind::barrier}, std::move(callback), scope);
 }
 
 void Replica::send_direct_message(NodeId destination, std::string payload) {

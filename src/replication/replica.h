@@ -104,9 +104,9 @@ class Replica {
   void submit_forwarded_request(std::string request, OutcomeCallback callback);
   // Orders `payload` for every node's handle_marker.
   void submit_marker(std::string payload, OutcomeCallback callback);
-  // After `committed`, the storage holds every commit acknowledged anywhere before this call.
-  // The other outcomes are not_primary and not_synced. Concurrent barriers share one entry.
-  void submit_barrier(OutcomeCallback callback);
+  // After `committed`, the storage satisfies `scope`, and this node's earlier markers have their
+  // outcomes. The other outcomes are not_primary and not_synced.
+  void submit_barrier(BarrierScope scope, OutcomeCallback callback);
   // Bypasses the log. The message may be lost, and is dropped below cluster version 4.
   void send_direct_message(NodeId destination, std::string payload);
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and

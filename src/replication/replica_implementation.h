@@ -32,7 +32,7 @@ class Replica::Implementation {
   friend class Replica;
 
   void start();
-  void submit(Submission submission, OutcomeCallback callback);
+  void submit(Submission submission, OutcomeCallback callback, BarrierScope barrier_scope = {});
   void run_event(absl::FunctionRef<void()> handle_event);
   void read_clock();
   void handle_tick();
@@ -44,6 +44,7 @@ class Replica::Implementation {
   void update_sequencer();
   void update_peers();
   void drain_inbox();
+  void update_barriers();
   void send_submissions();
   void perform_group_effects();
   void stop_replica(absl::Status status);

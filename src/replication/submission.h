@@ -63,6 +63,13 @@ struct Outcome {
 // is invoked unless the replica is destroyed first.
 using OutcomeCallback = absl::AnyInvocable<void(Outcome)>;
 
+enum class BarrierScope : std::uint8_t {
+  // The storage holds every commit that was acknowledged, on any node, before the barrier began.
+  commits,
+  // Its timestamp has also reached the cluster's time at that moment, unless it is frozen.
+  commits_and_time,
+};
+
 // A boot identifies the origin too.
 struct SubmissionId {
   BootId boot;

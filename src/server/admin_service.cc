@@ -168,7 +168,8 @@ void AdminService::serve_request(const ResumeExpiryRequest& /*request*/, AdminRe
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,
                                  AdminResponder responder) const {
-  node_.replica.submit_barrier(respond_with_sequence_number(node_.replica, std::move(responder)));
+  node_.replica.submit_barrier(BarrierScope::commits_and_time,
+                               respond_with_sequence_number(node_.replica, std::move(responder)));
 }
 
 void AdminService::serve_request(const StartVerifyRequest& request,
@@ -214,6 +215,7 @@ void AdminService::serve_request(const ReloadCertificatesRequest& /*request*/,
 void AdminService::serve_request(const BeginBackupRequest& /*request*/,
                                  const AdminConnectionToken& connection, AdminResponder responder) {
   node_.replica.submit_barrier(
+      BarrierScope::commits_and_time,
       [this, connection, responder = std::move(responder)](const Outcome& outcome) mutable {
         if (outcome.kind != OutcomeKind::committed) {
           responder(make_not_synced_error(node_.replica));

@@ -30,8 +30,8 @@ class ReplicaChannel final : public CommitChannel {
   void submit_marker(std::string payload, OutcomeCallback callback) override {
     replica_.submit_marker(std::move(payload), std::move(callback));
   }
-  void submit_barrier(OutcomeCallback callback) override {
-    replica_.submit_barrier(std::move(callback));
+  void submit_barrier(BarrierScope scope, OutcomeCallback callback) override {
+    replica_.submit_barrier(scope, std::move(callback));
   }
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(
       SequenceNumber after, SequenceNumber through) const override {

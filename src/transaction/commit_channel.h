@@ -24,7 +24,7 @@ class CommitChannel {
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;
-  virtual void submit_barrier(OutcomeCallback callback) = 0;
+  virtual void submit_barrier(BarrierScope scope, OutcomeCallback callback) = 0;
   [[nodiscard]] virtual std::optional<OrderedTail> read_applied_commits(
       SequenceNumber after, SequenceNumber through) const = 0;
   [[nodiscard]] virtual std::optional<WallTime> read_entry_timestamp(

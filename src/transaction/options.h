@@ -114,6 +114,8 @@ struct TransactionOptions {
   // If not zero, an applied entry that serves as the barrier of a linearizable transaction, in
   // place of a new one. The snapshot includes every commit acknowledged before its submission.
   SequenceNumber barrier_sequence_number;
+  // A linearizable snapshot may then hold rows whose deadline has just passed.
+  bool reads_only_catalog = false;
   // Permits reading the last consistent prefix outside the primary component.
   bool allows_stale_reads = false;
   // Outside the primary component, begin() then throws NotPrimaryError instead of NotSyncedError.

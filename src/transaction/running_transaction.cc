@@ -3,6 +3,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "transaction/barrier.h"
 #include "transaction/commit/snapshot_comparison.h"
 #include "transaction/errors.h"
 #include "transaction/interruptible_wait.h"
@@ -25,9 +26,8 @@ SequenceNumber RunningTransaction::wait_for_barrier() const {
   if (is_replay) {
     throw std::runtime_error("a replay cannot wait for a barrier");
   }
-  const Outcome outcome = wait_for_auxiliary_outcome(client, [this](OutcomeCallback callback) {
-    services.channel->submit_barrier(std::move(callback));
-  });
+  const Outcome outcome =
+      wait_for_barrier_outcome(services, client, BarrierScope::commits_and_time);
   throw_if_unavailable(outcome.kind);
   return outcome.sequence_number;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "transaction/barrier.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/replay/replay_worker.h"
 #include "transaction/transaction_services.h"
@@ -47,9 +48,9 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
   }
   SequenceNumber barrier_sequence_number = options.barrier_sequence_number;
   if (options.is_linearizable && !barrier_sequence_number) {
-    const Outcome outcome = wait_for_auxiliary_outcome(
-        options.client,
-        [&](OutcomeCallback callback) { channel.submit_barrier(std::move(callback)); });
+    const Outcome outcome = wait_for_barrier_outcome(
+        *services_, options.client,
+        options.reads_only_catalog ? BarrierScope::commits : BarrierScope::commits_and_time);
     if (outcome.kind != OutcomeKind::committed) {
       throw_refusal(outcome.kind == OutcomeKind::not_primary, options);
     }
@@ -74,6 +75,10 @@ void TransactionManager::set_write_memory_limit(std::size_t byte_count,
   services_->write_memory.spill_directory = std::move(spill_directory);
 }
 
+void TransactionManager::record_catalog_without_expiry(SequenceNumber catalog_version) {
+  services_->catalog_version_without_expiry = catalog_version;
+}
+
 bool TransactionManager::handle_marker(std::string_view payload) {
   return services_->lock_client.handle_marker(payload);
 }
@@ -89,7 +94,7 @@ void TransactionManager::abandon_lock_waits() {
 void TransactionManager::wait_for_submissions(const TransactionClient* client) {
   const WaitScope wait(WaitEvent::barrier);
   wait_for_outcome(client, outcome_grace_period, [this](OutcomeCallback callback) {
-    services_->channel->submit_barrier(std::move(callback));
+    services_->channel->submit_barrier(BarrierScope::commits, std::move(callback));
   });
 }
 

@@ -41,6 +41,8 @@ class TransactionManager {
 
   // See WriteMemoryPool. Unlimited by default. Call it before the first transaction.
   void set_write_memory_limit(std::size_t byte_count, std::filesystem::path spill_directory = {});
+  // No table has a ttl at that catalog version, so barriers need not advance the log's timestamp.
+  void record_catalog_without_expiry(SequenceNumber catalog_version);
   // Call from ReplicaHooks::handle_marker. Returns false if the marker is another module's.
   bool handle_marker(std::string_view payload);
   // Call from ReplicaHooks::handle_state_change.
@@ -48,7 +50,7 @@ class TransactionManager {
   // Call from ReplicaHooks::abandon_waits.
   void abandon_lock_waits();
 
-  // Waits until this node has applied its earlier submissions, or has given them up. An
+  // Waits until this node has applied its earlier lock commands, or has given them up. An
   // interruption of `client`, which may be null, ends the wait without an error.
   void wait_for_submissions(const TransactionClient* client);
   // Waits for a barrier, and returns the cluster's granted and waiting lock requests.

@@ -23,6 +23,8 @@ struct TransactionServices {
   SharedConflictHistories conflict_histories;
   WriteMemoryPool write_memory;
   std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();
+  // See TransactionManager::record_catalog_without_expiry(). No catalog has the initial value.
+  std::atomic<SequenceNumber> catalog_version_without_expiry{SequenceNumber{~std::uint64_t{0}}};
   TransactionCounters counters;
 };
 

@@ -265,7 +265,7 @@ void SimulatedNode::stall_submission() {
   if (!is_running()) {
     return;
   }
-  get_replica().submit_barrier([this](const Outcome& outcome) {
+  get_replica().submit_barrier(BarrierScope::commits, [this](const Outcome& outcome) {
     // A refused release of a lock is repeated only after a change of state.
     QUORATE_EXPECT(
         outcome.kind != OutcomeKind::not_primary || process_->reported_state != NodeState::synced,

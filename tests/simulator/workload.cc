@@ -119,14 +119,18 @@ void Workload::submit_marker(SimulatedNode& node) {
 }
 
 void Workload::submit_barrier(SimulatedNode& node) {
-  const SequenceNumber acknowledged = environment_.model.get_acknowledged_sequence_number();
-  node.get_replica().submit_barrier(track_request(node, [&node,
-                                                         acknowledged](const Outcome& outcome) {
-    const SequenceNumber applied = node.get_disk().storage->get_snapshot()->get_sequence_number();
-    QUORATE_EXPECT(outcome.kind != OutcomeKind::committed || applied >= acknowledged, "P4",
-                   "n{} reads at entry {}, but entry {} was acknowledged before the read",
-                   node.get_index(), applied, acknowledged);
-  }));
+  // A read on another node may have returned any applied entry, acknowledged or not.
+  const SequenceNumber decided = environment_.model.get_decided_sequence_number();
+  const BarrierScope scope =
+      next_request_id_ % 3 == 0 ? BarrierScope::commits_and_time : BarrierScope::commits;
+  node.get_replica().submit_barrier(
+      scope, track_request(node, [&node, decided](const Outcome& outcome) {
+        const SequenceNumber applied =
+            node.get_disk().storage->get_snapshot()->get_sequence_number();
+        QUORATE_EXPECT(outcome.kind != OutcomeKind::committed || applied >= decided, "P4",
+                       "n{} reads at entry {}, but a node had applied entry {} before the read",
+                       node.get_index(), applied, decided);
+      }));
 }
 
 OutcomeCallback Workload::track_request(SimulatedNode& node, OutcomeCallback callback) {

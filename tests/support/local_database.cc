@@ -177,9 +177,9 @@ class LocalChannel final : public CommitChannel {
   }
   void submit_marker(std::string payload, OutcomeCallback callback) override {
     sequencer_->order_lock_command(payload);
-    submit_barrier(std::move(callback));
+    submit_barrier({}, std::move(callback));
   }
-  void submit_barrier(OutcomeCallback callback) override {
+  void submit_barrier(BarrierScope, OutcomeCallback callback) override {
     callback({OutcomeKind::committed, sequencer_->advance_clock({})});
   }
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber,

@@ -124,6 +124,13 @@ void ChangeSupervisor::inspect_changes() {
   std::map<Oid, Observation> previous_observations = std::exchange(observations_, {});
   Transaction transaction = service_.get_transaction_manager().begin();
   const std::shared_ptr<const Catalog> catalog = service_.get_catalog(transaction);
+  const auto has_expiry = [](const auto& entry) {
+    return entry.second->expiry || entry.second->pending_expiry;
+  };
+  if (std::ranges::none_of(catalog->get_relations(), has_expiry)) {
+    service_.get_transaction_manager().record_catalog_without_expiry(
+        transaction.get_catalog_version().value());
+  }
   for (const auto& [table_oid, table] : catalog->get_relations()) {
     for (const Oid oid : table->list_pending_oids()) {
       try {

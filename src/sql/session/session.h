@@ -58,6 +58,9 @@ struct IdleTimeout {
 // the request.
 [[nodiscard]] std::optional<std::string> find_password_verifier(Engine& engine,
                                                                 StartupRequest& request);
+// Call it once the client has proved its password. False if a change that was acknowledged before
+// the call has revoked the credentials of find_password_verifier(). Waits and throws likewise.
+[[nodiscard]] bool confirm_credentials(Engine& engine, StartupRequest& request);
 
 // Cancels the running statement of the session that has `key`, if any. Thread-safe.
 void cancel_statement(Engine& engine, CancellationKey key);

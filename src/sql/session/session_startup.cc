@@ -45,7 +45,8 @@ LoginSnapshot take_login_snapshot(Engine::State& engine, const StartupRequest& r
   engine.upgrade_service.prepare_inherited_tables();
   std::optional<LoginSnapshot> snapshot;
   try {
-    snapshot = {engine.transaction_manager.begin({.is_linearizable = is_linearizable})};
+    snapshot = {engine.transaction_manager.begin(
+        {.is_linearizable = is_linearizable, .reads_only_catalog = true})};
   } catch (const NotSyncedError&) {
     snapshot = {engine.transaction_manager.begin({.allows_stale_reads = true}), true};
   }
@@ -130,6 +131,16 @@ std::optional<std::string> find_password_verifier(Engine& engine, StartupRequest
   }
   request.credentials = {role->oid, role->scram_verifier, current_time, !snapshot.is_stale};
   return role->scram_verifier;
+}
+
+bool confirm_credentials(Engine& engine, StartupRequest& request) {
+  LoginSnapshot snapshot =
+      take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/true);
+  Credentials& credentials = request.credentials.value();
+  credentials.are_confirmed = !snapshot.is_stale;
+  return credentials.are_accepted_by(engine.get_state()
+                                         .schema_service.get_catalog(snapshot.transaction)
+                                         ->find_role(request.user_name));
 }
 
 void cancel_statement(Engine& engine, CancellationKey key) {

@@ -36,15 +36,15 @@ class StalledChannel final : public CommitChannel {
   [[nodiscard]] NodeState get_state() const override { return NodeState::synced; }
   [[nodiscard]] bool can_serve_stale_reads() const override { return false; }
   void submit_write_set(WriteSet, OutcomeCallback callback) override {
-    submit_barrier(std::move(callback));
+    submit_barrier({}, std::move(callback));
   }
   void submit_forwarded_request(std::string, OutcomeCallback callback) override {
-    submit_barrier(std::move(callback));
+    submit_barrier({}, std::move(callback));
   }
   void submit_marker(std::string, OutcomeCallback callback) override {
-    submit_barrier(std::move(callback));
+    submit_barrier({}, std::move(callback));
   }
-  void submit_barrier(OutcomeCallback callback) override {
+  void submit_barrier(BarrierScope, OutcomeCallback callback) override {
     callbacks_.push_back(std::move(callback));
   }
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber,

@@ -75,7 +75,7 @@ class ContendedChannel final : public CommitChannel {
     callback({OutcomeKind::committed, append_commit({})});
   }
   void submit_forwarded_request(std::string, OutcomeCallback) override { ADD_FAILURE(); }
-  void submit_barrier(OutcomeCallback) override { ADD_FAILURE(); }
+  void submit_barrier(BarrierScope, OutcomeCallback) override { ADD_FAILURE(); }
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber) const override {
     ++log_read_count;

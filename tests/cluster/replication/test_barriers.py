@@ -1,0 +1,102 @@
+"""Linearizable reads, negative answers and logins are current without a log entry of their own."""
+
+import select
+import time
+
+import psycopg
+import pytest
+from cluster import wait_until
+from psycopg import pq
+
+LINEARIZABLE = "-c quorate.read_consistency=linearizable"
+REPETITION_COUNT = 20
+
+
+@pytest.mark.parametrize("kind", ["read", "negative_answer", "login"])
+def test_barriers_add_no_log_entries(shared_cluster, kind):
+    node = shared_cluster.find_follower()
+    with node.open_connection(options=LINEARIZABLE if kind == "read" else "") as connection:
+        connection.execute(f"CREATE TABLE {kind} (id int PRIMARY KEY)")
+        operation = {
+            "read": lambda: connection.execute(f"TABLE {kind}"),
+            "negative_answer": lambda: connection.execute(f"DELETE FROM {kind} WHERE id = 1"),
+            "login": lambda: node.open_connection().close(),
+        }[kind]
+
+        def has_logged_few_entries():
+            first = node.get_status()["durable_sequence_number"]
+            for _ in range(REPETITION_COUNT):
+                operation()
+            # The status is published periodically, and an idle sequencer logs an entry a second.
+            last = node.get_status()["durable_sequence_number"]
+            wait_until(lambda: node.get_status()["durable_sequence_number"] > last, "an entry")
+            return node.get_status()["durable_sequence_number"] - first < REPETITION_COUNT / 2
+
+        wait_until(has_logged_few_entries, "operations that log less than one entry each")
+
+
+def test_linearizable_read_sees_each_write_of_another_node(shared_cluster):
+    with (
+        shared_cluster.find_sequencer().open_connection() as writer,
+        shared_cluster.find_follower().open_connection(options=LINEARIZABLE) as reader,
+    ):
+        writer.execute("CREATE TABLE numbers (id int PRIMARY KEY)")
+        for number in range(300):
+            writer.execute("INSERT INTO numbers VALUES (%s)", [number])
+            assert reader.execute("SELECT max(id) FROM numbers").fetchone() == (number,)
+
+
+@pytest.mark.parametrize("kind", ["read", "insert"])
+def test_barrier_on_idle_cluster_expires_overdue_row(cluster, kind):
+    with (
+        cluster.find_sequencer().open_connection() as writer,
+        cluster.find_follower().open_connection(
+            options=LINEARIZABLE if kind == "read" else ""
+        ) as other,
+    ):
+        writer.execute(
+            "CREATE TABLE leases (id int PRIMARY KEY, start_time timestamptz) "
+            "WITH (ttl = '1 s', ttl_column = 'start_time')"
+        )
+        for number in range(5):
+
+            def insert_lease(number=number):
+                try:
+                    return writer.execute(
+                        "INSERT INTO leases VALUES (%s, now() - interval '0.7 s')", [number]
+                    )
+                except psycopg.errors.SerializationFailure:
+                    return None
+
+            wait_until(insert_lease, "a commit before the row's deadline")
+            # Past the deadline, but before the idle sequencer's next entry.
+            time.sleep(0.45)
+            if kind == "read":
+                assert other.execute("TABLE leases").fetchall() == []
+            else:
+                assert other.execute("INSERT INTO leases VALUES (%s)", [number]).rowcount == 1
+
+
+@pytest.mark.parametrize("change", ["PASSWORD 'new'", "NOLOGIN", "INHERIT"])
+def test_login_sees_change_that_precedes_its_proof(shared_cluster, change):
+    role_name = f"clerk_{change.split()[0].lower()}"
+    shared_cluster.nodes[0].execute_sql(f"CREATE ROLE {role_name} LOGIN PASSWORD 'old'")
+    connection = pq.PGconn.connect_start(
+        shared_cluster.nodes[1]
+        .get_connection_string(user=role_name, password="old", sslmode="disable")
+        .encode()
+    )
+    status = pq.PollingStatus.WRITING
+    has_changed = False
+    while status not in (pq.PollingStatus.OK, pq.PollingStatus.FAILED):
+        poller = select.poll()
+        is_reading = status == pq.PollingStatus.READING
+        poller.register(connection.socket, select.POLLIN if is_reading else select.POLLOUT)
+        assert poller.poll(60_000)
+        if connection.status == pq.ConnStatus.AWAITING_RESPONSE and not has_changed:
+            shared_cluster.nodes[0].execute_sql(f"ALTER ROLE {role_name} {change}")
+            has_changed = True
+        status = connection.connect_poll()
+    connection.finish()
+    assert has_changed
+    assert (status == pq.PollingStatus.OK) == (change == "INHERIT")
