@@ -16,6 +16,8 @@ enum class Effect : std::uint8_t {
   row_lock,
   setting_change,
   schema_change,
+  // It has run a user's function, procedure or trigger, which only its origin may do.
+  routine_call,
   // It has committed work in another transaction, which only the end of its own one removes.
   separate_commit,
   // It has read a view that lacks earlier statements' writes or snapshots.

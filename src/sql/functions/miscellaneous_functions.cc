@@ -206,7 +206,7 @@ void register_miscellaneous_functions(FunctionRegistry& registry) {
   registry.add_function(
       "pg_typeof", {any}, regtype,
       [](const FunctionCall& call) {
-        return Value::from_integer(call.function.argument_types[0].oid);
+        return Value::from_integer(call.function.argument_types[0].get_declared_oid());
       },
       type_only_options);
   registry.add_function("format_type", {oid, int4}, text, format_type_argument, type_only_options);

@@ -12,6 +12,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/user_types.h"
 #include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
@@ -202,6 +203,29 @@ void write_array(std::string& output, const Value& array, Type array_type,
   }
 }
 
+Value read_record(std::string_view& input, Type type, const EvaluationContext& context) {
+  RecordShape shape = resolve_record_shape(type, context);
+  if (const auto count = read_integer<std::int32_t>(input); count != std::ssize(*shape)) {
+    throw_sql_error(SqlState::datatype_mismatch, "binary record has {} fields instead of {}", count,
+                    shape->size());
+  }
+  std::vector<Value> fields;
+  for (const RecordField& field : *shape) {
+    if (const Oid oid = read_integer<Oid>(input);
+        oid != field.type.oid && std::max(oid, field.type.oid) < first_unstable_oid) {
+      throw_sql_error(SqlState::datatype_mismatch, "binary field \"{}\" has type {} instead of {}",
+                      field.name, oid, field.type.oid);
+    }
+    const auto size = read_integer<std::uint32_t>(input);
+    if (size == UINT32_MAX) {
+      check_domain_constraints(fields.emplace_back(), field.type, context);
+    } else {
+      fields.push_back(parse_binary_value(read_bytes(input, size), field.type, context));
+    }
+  }
+  return Value::from_record(std::move(fields), std::move(shape));
+}
+
 void write_record(std::string& output, const Value& record, const EvaluationContext& context) {
   const std::span<const Value> fields = record.get_elements();
   write_integer<std::int32_t>(output, fields.size());
@@ -316,7 +340,7 @@ constexpr BinaryFormat numeric{
     }};
 
 constexpr BinaryFormat record{
-    read_text, [](std::string& output, const Value& value, Type, const Context& context) {
+    read_record, [](std::string& output, const Value& value, Type, const Context& context) {
       write_record(output, value, context);
     }};
 
@@ -340,6 +364,11 @@ constexpr BinaryFormat uuid{[](std::string_view& input, Type, const Context&) {
 }  // namespace binary_formats
 
 Value parse_binary_value(std::string_view bytes, Type type, const EvaluationContext& context) {
+  if (is_domain_type(type)) [[unlikely]] {
+    Value value = parse_binary_value(bytes, type.get_base_type(), context);
+    check_domain_constraints(value, type, context);
+    return value;
+  }
   Value value = get_descriptor(type).binary_format->read_value(bytes, type, context);
   if (!bytes.empty()) {
     throw_invalid_binary(fmt::format("{} trailing bytes", bytes.size()));

@@ -179,6 +179,11 @@ class TypeTable {
     enumeration.depends_on_catalog = true;
     add_with_array(DescriptorList().add_type(enumeration, {enum_descriptor_oid}, "", "enum", 4,
                                              enum_array_descriptor_oid));
+    auto composite =
+        make_family(TypeCategory::composite, ValueKind::record, text::record, binary::record);
+    composite.depends_on_catalog = true;
+    add_with_array(DescriptorList().add_type(composite, {composite_descriptor_oid}, "", "composite",
+                                             -1, composite_array_descriptor_oid));
     first_builtin_index_ = descriptors_.size();
 
     DescriptorList list;

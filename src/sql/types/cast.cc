@@ -12,6 +12,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 #include "sql/types/type_modifiers.h"
+#include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -194,6 +195,27 @@ Value cast_array_to_vector(const Value& value, const Cast& cast, const Context& 
   return Value::from_array({elements.begin(), elements.end()}, 0);
 }
 
+Value cast_record(const Value& value, const Cast& cast, const Context& context) {
+  RecordShape shape = resolve_record_shape(cast.target_type, context);
+  const std::vector<RecordField>& source_fields = *value.get_record_shape();
+  if (source_fields.size() != shape->size()) {
+    throw SqlError(SqlState::cannot_coerce,
+                   "cannot cast type record to " + format_type(cast.target_type, context.catalog))
+        .with_detail(fmt::format("The record has {} fields, and the type has {}.",
+                                 source_fields.size(), shape->size()));
+  }
+  std::vector<Value> fields;
+  for (const Value& field : value.get_elements()) {
+    const std::size_t index = fields.size();
+    fields.push_back(
+        resolve_cast(source_fields[index].type, (*shape)[index].type,
+                     cast.is_explicit ? CastContext::explicit_cast : CastContext::assignment,
+                     context.catalog)
+            .apply(field, context));
+  }
+  return Value::from_record(std::move(fields), std::move(shape));
+}
+
 bool is_text_form_context_dependent(Type type) {
   return is_input_context_dependent(type) || is_array_type(type) || type.is(types::record) ||
          type.is(types::interval);
@@ -276,8 +298,11 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
 
 std::optional<Conversion> find_conversion(Type source, Type target) {
   using enum CastContext;
-  if (source.is(target)) {
+  if (source.is(target) || (is_composite_type(source) && target.is(types::record))) {
     return Conversion{implicit};
+  }
+  if (source.is(types::record) && is_composite_type(target)) {
+    return Conversion{implicit, cast_record, Volatility::setting_dependent};
   }
   if (source.is(types::unknown) && is_string_type(target)) {
     return find_string_conversion(types::varchar, target);
@@ -348,7 +373,9 @@ CommonTypeChoice choose_common_type(std::span<const Type> input_types) {
   if (choice.type.is(types::unknown)) {
     choice.type = types::text;
   } else if (std::ranges::count(input_types, input_types[0]) == std::ssize(input_types)) {
-    choice.type = input_types[0];
+    const bool has_one_domain = std::ranges::count(input_types, input_types[0].domain_oid,
+                                                   &Type::domain_oid) == std::ssize(input_types);
+    choice.type = has_one_domain ? input_types[0] : input_types[0].get_base_type();
   }
   return choice;
 }
@@ -356,6 +383,14 @@ CommonTypeChoice choose_common_type(std::span<const Type> input_types) {
 }  // namespace
 
 Value Cast::apply(const Value& value, const EvaluationContext& context) const {
+  if (checks_domain) [[unlikely]] {
+    Cast base_cast = *this;
+    base_cast.checks_domain = false;
+    base_cast.target_type = target_type.get_base_type();
+    Value result = base_cast.apply(value, context);
+    check_domain_constraints(result, target_type, context);
+    return result;
+  }
   if (value.is_null()) {
     return {};
   }
@@ -368,12 +403,18 @@ std::optional<Cast> find_cast(Type source_type, Type target_type, CastContext ca
   if (!conversion || conversion->required_context > cast_context) {
     return std::nullopt;
   }
+  const bool checks_domain =
+      target_type.domain_oid != 0 && target_type.domain_oid != source_type.domain_oid;
   return Cast{.source_type = source_type,
               .target_type = target_type,
               .function = conversion->function,
               .applies_typmod = target_type.typmod >= 0 && source_type != target_type,
               .is_explicit = cast_context == CastContext::explicit_cast,
-              .volatility = conversion->volatility};
+              .checks_domain = checks_domain,
+              // A constraint may call a user's function, which planning must not run.
+              .volatility = checks_domain
+                                ? std::max(conversion->volatility, Volatility::setting_dependent)
+                                : conversion->volatility};
 }
 
 Cast resolve_cast(Type source_type, Type target_type, CastContext cast_context,

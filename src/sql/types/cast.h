@@ -33,10 +33,14 @@ struct Cast {
   bool applies_typmod = false;
   // An explicit cast truncates a string that is too long; the others raise 22001.
   bool is_explicit = false;
+  // The result, even NULL, must satisfy the domain of target_type.
+  bool checks_domain = false;
   Volatility volatility = Volatility::immutable;
 
   // True for int4 to int8 or varchar to text: the planner can drop the cast and use an index.
-  [[nodiscard]] bool is_identity() const { return function == nullptr && !applies_typmod; }
+  [[nodiscard]] bool is_identity() const {
+    return function == nullptr && !applies_typmod && !checks_domain;
+  }
   // NULL gives NULL.
   [[nodiscard]] Value apply(const Value& value, const EvaluationContext& context) const;
 };

@@ -9,6 +9,7 @@
 #include "sql/types/integer.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -199,6 +200,49 @@ void append_array_text(std::string& output, const Value& array, Type array_type,
     output += '"';
   }
   output += '}';
+}
+
+Value parse_record_text(std::string_view text, Type type, const EvaluationContext& context) {
+  RecordShape shape = resolve_record_shape(type, context);
+  std::string_view remaining = trim_whitespace(text);
+  const auto require_syntax = [&](bool is_valid) {
+    if (!is_valid) {
+      throw SqlError(SqlState::invalid_text_representation,
+                     fmt::format("malformed record literal: \"{}\"", text))
+          .with_detail(fmt::format("Expected {} fields in parentheses.", shape->size()));
+    }
+  };
+  const auto read_character = [&] {
+    require_syntax(!remaining.empty());
+    return std::exchange(remaining, remaining.substr(1))[0];
+  };
+  require_syntax(read_character() == '(');
+  std::vector<Value> fields;
+  StepCounter steps;
+  for (const RecordField& field : *shape) {
+    require_syntax(fields.empty() || read_character() == ',');
+    const std::size_t initial_size = remaining.size();
+    std::string field_text;
+    bool is_quoted = false;
+    while (is_quoted || !(remaining.starts_with(',') || remaining.starts_with(')'))) {
+      steps.count_step(field_text.size());
+      const char character = read_character();
+      if (character == '\\' || (character == '"' && is_quoted && remaining.starts_with('"'))) {
+        field_text.push_back(read_character());
+      } else if (character == '"') {
+        is_quoted = !is_quoted;
+      } else {
+        field_text.push_back(character);
+      }
+    }
+    if (remaining.size() == initial_size) {
+      check_domain_constraints(fields.emplace_back(), field.type, context);
+    } else {
+      fields.push_back(parse_text_value(field_text, field.type, context));
+    }
+  }
+  require_syntax(remaining == ")");
+  return Value::from_record(std::move(fields), std::move(shape));
 }
 
 void append_record_text(std::string& output, const Value& record,

@@ -14,6 +14,8 @@ namespace quorate::sql {
                                      const EvaluationContext& context);
 void append_array_text(std::string& output, const Value& array, Type array_type,
                        const EvaluationContext& context);
+[[nodiscard]] Value parse_record_text(std::string_view text, Type type,
+                                      const EvaluationContext& context);
 void append_record_text(std::string& output, const Value& record, const EvaluationContext& context);
 
 }  // namespace quorate::sql

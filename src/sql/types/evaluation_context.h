@@ -15,6 +15,7 @@
 #include "sql/types/sql_error.h"
 #include "sql/types/time_zone.h"
 #include "sql/types/type.h"
+#include "sql/types/value.h"
 
 namespace quorate::sql {
 
@@ -34,6 +35,12 @@ class TypeCatalog {
   virtual ~TypeCatalog() = default;
   // A user-defined type or its array type.
   [[nodiscard]] virtual std::optional<Type> find_type(Oid oid) const = 0;
+  // Null if there is no such composite type.
+  [[nodiscard]] virtual RecordShape find_record_shape(Oid /*type_oid*/) const { return nullptr; }
+  // Throws unless `value`, which may be NULL, satisfies the constraints of the domain.
+  virtual void check_domain_value(const Value& /*value*/, Oid /*domain_oid*/) const {
+    throw_unsupported("a domain in this context");
+  }
   // Ordered by sort_key; empty if there is no such enum. Valid until the statement ends.
   [[nodiscard]] virtual std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const = 0;
   // `reference_type` is regclass, regtype (asked for enums only, not their arrays), regnamespace or

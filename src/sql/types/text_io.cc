@@ -14,6 +14,7 @@
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/user_types.h"
 #include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
@@ -147,9 +148,11 @@ constexpr TextFormat object_reference{
     /*is_input_context_dependent=*/true};
 
 constexpr TextFormat record{
-    refuse_input, [](std::string& output, const Value& value, Type, const Context& context) {
+    parse_record_text,
+    [](std::string& output, const Value& value, Type, const Context& context) {
       append_record_text(output, value, context);
-    }};
+    },
+    /*is_input_context_dependent=*/true};
 
 constexpr TextFormat string{[](std::string_view text, Type type, const Context&) {
                               return Value::from_string(text, get_descriptor(type).value_kind);
@@ -171,6 +174,11 @@ constexpr TextFormat void_type{
 }  // namespace text_formats
 
 Value parse_text_value(std::string_view text, Type type, const EvaluationContext& context) {
+  if (type.domain_oid != 0) [[unlikely]] {
+    Value value = parse_text_value(text, type.get_base_type(), context);
+    check_domain_constraints(value, type, context);
+    return value;
+  }
   validate_utf8(text);
   Value value = get_descriptor(type).text_format->parse_value(text, type, context);
   return type.typmod < 0 ? value : apply_typmod(std::move(value), type, false);

@@ -12,11 +12,16 @@ Type resolve_type(Type type, const TypeCatalog* catalog) {
   if (!type.is_user_defined() || catalog == nullptr) {
     return type;
   }
-  return catalog->find_type(type.oid).value_or(Type{type.oid}).replace_typmod(type.typmod);
+  const Type found = catalog->find_type(type.oid).value_or(Type{type.oid});
+  return found.domain_oid != 0 ? found : found.replace_typmod(type.typmod);
 }
 
 bool is_enum_type(Type type) {
   return get_type_category(type) == TypeCategory::enumeration;
+}
+
+bool is_polymorphic_type(Type type) {
+  return !type.is(types::any) && get_descriptor(type).name.starts_with("any");
 }
 
 bool is_float_type(Type type) {
@@ -45,8 +50,10 @@ bool is_array_type(Type type) {
 
 Type get_element_type(Type array_type) {
   const Oid element_oid = get_descriptor(array_type).element_oid;
-  return array_type.is_user_defined() ? Type{array_type.oid - 1, array_type.typmod, element_oid}
-                                      : Type{element_oid, array_type.typmod};
+  const Oid domain_oid = is_domain_type(array_type) ? 0 : get_defining_oid(array_type.domain_oid);
+  return array_type.is_user_defined()
+             ? Type{array_type.oid - 1, array_type.typmod, element_oid, domain_oid}
+             : Type{element_oid, array_type.typmod, 0, domain_oid};
 }
 
 Type get_scalar_type(Type type) {
@@ -55,9 +62,10 @@ Type get_scalar_type(Type type) {
 
 Type get_array_type(Type element_type) {
   if (const Oid array_oid = get_descriptor(element_type).array_oid; array_oid != 0) {
+    const Oid domain_oid = is_domain_type(element_type) ? element_type.domain_oid + 1 : 0;
     return element_type.is_user_defined()
-               ? Type{element_type.oid + 1, element_type.typmod, array_oid}
-               : Type{array_oid, element_type.typmod};
+               ? Type{element_type.oid + 1, element_type.typmod, array_oid, domain_oid}
+               : Type{array_oid, element_type.typmod, 0, domain_oid};
   }
   if (is_array_type(element_type)) {
     throw_unsupported("a multidimensional array");
@@ -96,6 +104,9 @@ Type apply_type_modifiers(Type type, std::span<const std::int32_t> modifiers) {
 }
 
 std::string format_type(Type type, const TypeCatalog* catalog) {
+  if (is_domain_type(type) && catalog != nullptr) {
+    return catalog->find_object_name(types::regtype, type.domain_oid).value_or("???");
+  }
   if (is_array_type(type) && !is_vector_type(type)) {
     return format_type(get_element_type(type), catalog) + "[]";
   }

@@ -25,6 +25,9 @@ inline constexpr Oid first_user_oid = 16384;
 // The descriptors that all enums, and their arrays, share. No type has these OIDs.
 inline constexpr Oid enum_descriptor_oid = first_user_oid - 2;
 inline constexpr Oid enum_array_descriptor_oid = first_user_oid - 1;
+// Likewise for composite types, which include the row types of tables and views.
+inline constexpr Oid composite_descriptor_oid = first_user_oid - 4;
+inline constexpr Oid composite_array_descriptor_oid = first_user_oid - 3;
 
 // The typmod of varchar(n) and char(n) is n plus this offset, and numeric's includes it too.
 inline constexpr std::int32_t typmod_offset = 4;
@@ -37,10 +40,22 @@ struct Type {
   // For a user-defined type, the TypeDescriptor by which its values behave, so that no use of a
   // value needs the catalog to classify it. Zero for other types.
   Oid descriptor_oid = 0;
+  // The OID of a domain, or of an array of it. The other fields are then those of its base type, or
+  // of an array of that, so only a conversion to this type needs to know. Comparisons ignore it.
+  Oid domain_oid = 0;
 
   // Compares the OID only.
   [[nodiscard]] constexpr bool is(Type other) const { return oid == other.oid; }
   [[nodiscard]] constexpr bool is_user_defined() const { return oid >= first_user_oid; }
+  // As the system tables show them.
+  [[nodiscard]] constexpr Oid get_declared_oid() const {
+    return domain_oid != 0 ? domain_oid : oid;
+  }
+  [[nodiscard]] constexpr std::int32_t get_declared_typmod() const {
+    return domain_oid != 0 ? -1 : typmod;
+  }
+  // These three remove the domain.
+  [[nodiscard]] constexpr Type get_base_type() const { return replace_typmod(typmod); }
   [[nodiscard]] constexpr Type replace_typmod(std::int32_t new_typmod) const {
     return {oid, new_typmod, descriptor_oid};
   }
@@ -56,15 +71,22 @@ struct Type {
     const auto get_default_descriptor = [this]() -> Oid {
       return is_user_defined() ? enum_descriptor_oid + oid % 2 : 0;
     };
+    constexpr std::uint64_t domain_flag = std::uint64_t{1} << 48U;
     const std::uint64_t stored_descriptor =
         descriptor_oid == get_default_descriptor() ? 0 : descriptor_oid;
-    const std::uint64_t own_bits = (stored_descriptor << 32U) | oid;
+    const std::uint64_t own_bits =
+        (domain_oid != 0 ? domain_flag : 0) | (stored_descriptor << 32U) | oid;
     std::uint64_t bits = own_bits;
     archive(bits, typmod);
     // Encoding must not write to a type, which threads may share.
     if (bits != own_bits) {
       oid = static_cast<Oid>(bits);
-      descriptor_oid = bits == oid ? get_default_descriptor() : static_cast<Oid>(bits >> 32U);
+      descriptor_oid = static_cast<Oid>((bits & ~domain_flag) >> 32U);
+      descriptor_oid = descriptor_oid != 0 ? descriptor_oid : get_default_descriptor();
+      domain_oid = 0;
+    }
+    if ((bits & domain_flag) != 0) {
+      archive(domain_oid);
     }
   }
 };
@@ -136,6 +158,7 @@ inline constexpr Type anycompatiblearray{5078};
 enum class TypeCategory : char {
   array = 'A',
   boolean = 'B',
+  composite = 'C',
   datetime = 'D',
   enumeration = 'E',
   numeric = 'N',
@@ -189,6 +212,18 @@ struct TypeDescriptor {
 [[nodiscard]] Type resolve_type(Type type, const TypeCatalog* catalog);
 
 [[nodiscard]] bool is_enum_type(Type type);
+[[nodiscard]] constexpr bool is_composite_type(Type type) {
+  return type.descriptor_oid == composite_descriptor_oid;
+}
+[[nodiscard]] constexpr bool is_row_type(Type type) {
+  return type.is(types::record) || is_composite_type(type);
+}
+// False for an array of a domain.
+[[nodiscard]] constexpr bool is_domain_type(Type type) {
+  return type.domain_oid != 0 && type.domain_oid == get_defining_oid(type.domain_oid);
+}
+// anyelement and its relatives, but not "any".
+[[nodiscard]] bool is_polymorphic_type(Type type);
 [[nodiscard]] bool is_float_type(Type type);
 [[nodiscard]] constexpr bool is_integer_type(Type type) {
   return type.is(types::int4) || type.is(types::int8) || type.is(types::int2);

@@ -95,6 +95,31 @@ std::span<const Value> Value::get_elements() const {
   return static_cast<const Composite*>(get_heap_header())->elements;
 }
 
+void Value::set_element(std::size_t index, Value element) {
+  auto* composite = static_cast<Composite*>(get_heap_header());
+  const bool is_deeper =
+      (element.get_kind() == ValueKind::array || element.get_kind() == ValueKind::record) &&
+      static_cast<const Composite*>(element.get_heap_header())->depth >= composite->depth;
+  if (is_deeper || index >= max_array_element_count ||
+      composite->reference_count.load(std::memory_order_acquire) != 1) {
+    std::vector<Value> elements = composite->elements;
+    (index < elements.size() ? elements[index] : elements.emplace_back()) = std::move(element);
+    *this = get_kind() == ValueKind::array ? from_array(std::move(elements), composite->lower_bound)
+                                           : from_record(std::move(elements), composite->shape);
+    return;
+  }
+  std::vector<Value>& elements = composite->elements;
+  const std::size_t old_size =
+      index < elements.size() ? sizeof(Value) + elements[index].get_heap_size() : 0;
+  const std::size_t byte_count =
+      composite->byte_count - old_size + sizeof(Value) + element.get_heap_size();
+  if (byte_count > max_value_size) {
+    check_value_size(byte_count);
+  }
+  (index < elements.size() ? elements[index] : elements.emplace_back()) = std::move(element);
+  composite->byte_count = byte_count;
+}
+
 std::int32_t Value::get_lower_bound() const {
   return static_cast<const Composite*>(get_heap_header())->lower_bound;
 }

@@ -48,6 +48,8 @@ struct Interval {
 struct RecordField {
   std::string name;
   Type type;
+
+  friend bool operator==(const RecordField&, const RecordField&) = default;
 };
 using RecordShape = std::shared_ptr<const std::vector<RecordField>>;
 
@@ -134,6 +136,9 @@ class Value {
   [[nodiscard]] std::span<const Value> get_elements() const;
   [[nodiscard]] std::int32_t get_lower_bound() const;
   [[nodiscard]] const RecordShape& get_record_shape() const;
+  // Replaces an element or a field, or appends an element if `index` is their count. Takes constant
+  // amortized time unless the value has copies, which stay unchanged.
+  void set_element(std::size_t index, Value element);
   template <typename Payload>
   [[nodiscard]] Payload get_inline() const {
     Payload payload;

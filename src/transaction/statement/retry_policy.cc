@@ -10,7 +10,7 @@ constexpr EffectSet replayable_effects{write, lock_grant};
 // A statement with these keeps its first execution while the others are replayed.
 constexpr EffectSet retainable_effects = replayable_effects | EffectSet{row_lock, setting_change};
 constexpr EffectSet transactional_effects =
-    retainable_effects | EffectSet{schema_change, outdated_view};
+    retainable_effects | EffectSet{schema_change, outdated_view, routine_call};
 
 bool can_retry_transaction(const RetryState& state, EffectSet effects) {
   return state.has_restart_point && state.transaction_retry_count < max_transaction_retry_count &&
