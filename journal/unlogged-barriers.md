@@ -32,6 +32,10 @@ The first guess was that a barrier only orders. It had two more effects:
 
 So an idle database that has a table with a `ttl` still logs its linearizable reads.
 
+## Commits that write nothing
+
+An error, and a missing row inside a block, are confirmed by a barrier. The commit of a write that changed no row is still certified as an entry: only the sequencer can check its locks, and it checks a range without reading the rows again.
+
 ## Logins
 
 The one barrier of a login preceded the SCRAM exchange, so a password that was changed during the exchange still passed. Moving it after the proof would refuse a password that was just set through another node, because the salt is sent earlier. A login now takes both, which costs it one more round trip to a quorum.

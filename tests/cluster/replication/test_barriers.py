@@ -17,9 +17,15 @@ def test_barriers_add_no_log_entries(shared_cluster, kind):
     node = shared_cluster.find_follower()
     with node.open_connection(options=LINEARIZABLE if kind == "read" else "") as connection:
         connection.execute(f"CREATE TABLE {kind} (id int PRIMARY KEY)")
+        connection.execute(f"INSERT INTO {kind} VALUES (1)")
+
+        def insert_duplicate():
+            with pytest.raises(psycopg.errors.UniqueViolation):
+                connection.execute(f"INSERT INTO {kind} VALUES (1)")
+
         operation = {
             "read": lambda: connection.execute(f"TABLE {kind}"),
-            "negative_answer": lambda: connection.execute(f"DELETE FROM {kind} WHERE id = 1"),
+            "negative_answer": insert_duplicate,
             "login": lambda: node.open_connection().close(),
         }[kind]
 
