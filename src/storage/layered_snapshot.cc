@@ -20,27 +20,35 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
         limit_(direction == ScanDirection::forward ? range.end : range.begin),
         rows_(snapshot.merge_layers(range, direction)) {}
 
-  const StoredRow* read_next() override {
+  const StoredRow* read_next() override { return get_first_row(read_batch(1)); }
+  std::span<const StoredRow> read_batch(std::size_t max_row_count) override {
     is_paused_ = false;
-    while (const StoredRow* row = rows_->read_next()) {
-      if (const RowVersion version = snapshot_.resolve_version(*row, overlaps_discards_);
+    while (!merged_rows_.empty() || !(merged_rows_ = rows_->read_batch(max_row_count)).empty()) {
+      const StoredRow& row = merged_rows_[0];
+      if (const RowVersion version = snapshot_.resolve_version(row, overlaps_discards_);
           version.is_present()) {
         finish_skipping();
-        return version.expiry == row->version.expiry ? row
-                                                     : &(row_ = {row->key, row->value, version});
+        if (version.expiry == row.version.expiry) {
+          return take_rows(merged_rows_, count_unchanged_rows(max_row_count));
+        }
+        row_ = {row.key, row.value, version};
+        take_rows(merged_rows_, 1);
+        return {&row_, 1};
       }
-      skip_row(row->key);
+      take_rows(merged_rows_, 1);
+      skip_row(row.key);
       if (skipped_count_ % NonblockingScope::max_skipped_row_count == 0 &&
           NonblockingScope::is_active()) {
         is_paused_ = true;
-        return nullptr;
+        return {};
       }
     }
     if (skipped_count_ > 0 && rows_->get_status().ok()) {
       finish_skipping();
     }
-    return nullptr;
+    return {};
   }
+  void expect_bulk_read() override { rows_->expect_bulk_read(); }
   [[nodiscard]] absl::Status get_status() const override {
     return is_paused_ ? NonblockingScope::make_error() : rows_->get_status();
   }
@@ -49,6 +57,19 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
   // Skipping this many rows costs about as much as a seek.
   static constexpr std::uint64_t rows_per_seek = 32;
 
+  // The leading rows of merged_rows_ that are visible as they are stored, given that the first is.
+  [[nodiscard]] std::size_t count_unchanged_rows(std::size_t max_row_count) const {
+    std::size_t row_count = 1;
+    for (const std::size_t limit = std::min(max_row_count, merged_rows_.size()); row_count < limit;
+         ++row_count) {
+      const StoredRow& row = merged_rows_[row_count];
+      const RowVersion version = snapshot_.resolve_version(row, overlaps_discards_);
+      if (!version.is_present() || version.expiry != row.version.expiry) {
+        break;
+      }
+    }
+    return row_count;
+  }
   void skip_row(std::string_view key) {
     if (skipped_count_++ == 0) {
       first_skipped_key_ = key;
@@ -59,6 +80,7 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
     last_skipped_key_ = key;
     if (const std::optional<std::string> boundary =
             empty_ranges_->find_boundary(key, direction_, snapshot_.get_sequence_number())) {
+      merged_rows_ = {};
       rows_ =
           snapshot_.merge_layers(direction_ == ScanDirection::forward ? KeyRange{*boundary, limit_}
                                                                       : KeyRange{limit_, *boundary},
@@ -79,6 +101,8 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
   bool overlaps_discards_;
   std::string limit_;
   std::unique_ptr<RowIterator> rows_;
+  // The rest of its last batch.
+  std::span<const StoredRow> merged_rows_;
   StoredRow row_;
   // Since the last visible row. The snapshot has no row from the first key through the last.
   std::uint64_t skipped_count_ = 0;
@@ -97,7 +121,8 @@ LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
                                                      : layers_->base->get_expiry_pause_time()),
       catalog_version_(catalog_version) {}
 
-RowVersion LayeredSnapshot::resolve_version(const StoredRow& row, bool may_be_discarded) const {
+[[gnu::always_inline]] inline RowVersion LayeredSnapshot::resolve_version(
+    const StoredRow& row, bool may_be_discarded) const {
   const ExpiryHistory* history = layers_->expiry_history.get();
   const RowVersion version =
       history != nullptr ? history->resolve_version(row.key, row.version) : row.version;

@@ -7,30 +7,30 @@
 namespace quorate {
 namespace {
 
-// An iterator that advances only when its row has been consumed and another is requested, so that
-// the consumed row stays valid until then.
+// An iterator that advances only when its rows have been consumed and others are requested, so that
+// the consumed rows stay valid until then.
 class PeekingIterator {
  public:
-  explicit PeekingIterator(std::unique_ptr<RowIterator> rows) : rows_(std::move(rows)) {}
+  explicit PeekingIterator(std::unique_ptr<RowIterator> source) : source_(std::move(source)) {}
 
-  const StoredRow* peek_row() {
-    if (is_consumed_) {
-      row_ = rows_->read_next();
-      has_failed_ = row_ == nullptr && !rows_->get_status().ok();
-      is_consumed_ = has_failed_;
+  std::span<const StoredRow> peek_rows(std::size_t max_row_count) {
+    if (rows_.empty() && !is_at_end_) {
+      rows_ = source_->read_batch(max_row_count);
+      is_at_end_ = rows_.empty() && source_->get_status().ok();
     }
-    return row_;
+    return rows_.first(std::min(rows_.size(), max_row_count));
   }
-  void consume_row() { is_consumed_ = true; }
-  [[nodiscard]] bool is_at_end() const { return !is_consumed_ && row_ == nullptr; }
-  [[nodiscard]] bool has_failed() const { return has_failed_; }
-  [[nodiscard]] absl::Status get_status() const { return rows_->get_status(); }
+  std::span<const StoredRow> consume_rows(std::size_t row_count) {
+    return take_rows(rows_, row_count);
+  }
+  // Call after peek_rows().
+  [[nodiscard]] bool has_failed() const { return rows_.empty() && !is_at_end_; }
+  [[nodiscard]] RowIterator& get_source() const { return *source_; }
 
  private:
-  std::unique_ptr<RowIterator> rows_;
-  const StoredRow* row_ = nullptr;
-  bool is_consumed_ = true;
-  bool has_failed_ = false;
+  std::unique_ptr<RowIterator> source_;
+  std::span<const StoredRow> rows_;
+  bool is_at_end_ = false;
 };
 
 class OverlayIterator final : public RowIterator {
@@ -42,60 +42,65 @@ class OverlayIterator final : public RowIterator {
         direction_(direction),
         timestamp_(timestamp) {}
 
-  const StoredRow* read_next() override {
-    is_paused_ = false;
-    for (int skipped_count = 0; const StoredRow* row = merge_next(); ++skipped_count) {
-      if (!timestamp_ || row->version.is_live_at(*timestamp_)) {
-        return row;
-      }
-      if (skipped_count == NonblockingScope::max_skipped_row_count &&
-          NonblockingScope::is_active()) {
-        is_paused_ = true;
-        break;
-      }
-    }
-    return nullptr;
+  const StoredRow* read_next() override { return get_first_row(read_batch(1)); }
+  std::span<const StoredRow> read_batch(std::size_t max_row_count) override {
+    return timestamp_ ? read_live_rows(max_row_count, *timestamp_) : merge_rows(max_row_count);
   }
+  void expect_bulk_read() override { lower_.get_source().expect_bulk_read(); }
   [[nodiscard]] absl::Status get_status() const override {
     if (is_paused_) {
       return NonblockingScope::make_error();
     }
-    return upper_.has_failed() ? upper_.get_status() : lower_.get_status();
+    return (upper_.has_failed() ? upper_ : lower_).get_source().get_status();
   }
 
  private:
-  const StoredRow* merge_next() {
-    if (upper_.is_at_end()) {
-      const StoredRow* row = lower_.peek_row();
-      if (row != nullptr) {
-        lower_.consume_row();
+  std::span<const StoredRow> read_live_rows(std::size_t max_row_count, WallTime timestamp) {
+    const auto is_live = [&](const StoredRow& row) { return row.version.is_live_at(timestamp); };
+    is_paused_ = false;
+    for (int skipped_count = 0; !is_paused_; ++skipped_count) {
+      if (merged_rows_.empty()) {
+        merged_rows_ = merge_rows(max_row_count);
       }
-      return row;
+      const auto live_count = static_cast<std::size_t>(
+          std::ranges::find_if_not(merged_rows_, is_live) - merged_rows_.begin());
+      if (live_count > 0 || merged_rows_.empty()) {
+        return take_rows(merged_rows_, std::min(live_count, max_row_count));
+      }
+      take_rows(merged_rows_, 1);
+      is_paused_ =
+          skipped_count == NonblockingScope::max_skipped_row_count && NonblockingScope::is_active();
     }
-    const StoredRow* upper = upper_.peek_row();
-    const StoredRow* lower = lower_.peek_row();
-    if (upper_.has_failed() || lower_.has_failed() || (upper == nullptr && lower == nullptr)) {
-      return nullptr;
-    }
-    if (upper == nullptr || (lower != nullptr && is_before(lower->key, upper->key))) {
-      lower_.consume_row();
-      return lower;
-    }
-    if (lower != nullptr && lower->key == upper->key) {
-      lower_.consume_row();
-    }
-    upper_.consume_row();
-    return upper;
+    return {};
   }
-  [[nodiscard]] bool is_before(std::string_view left, std::string_view right) const {
-    return direction_ == ScanDirection::forward ? is_key_less(left, right)
-                                                : is_key_less(right, left);
+
+  std::span<const StoredRow> merge_rows(std::size_t max_row_count) {
+    const std::span<const StoredRow> upper = upper_.peek_rows(max_row_count);
+    const std::span<const StoredRow> lower = lower_.peek_rows(max_row_count);
+    if (upper_.has_failed() || lower_.has_failed()) {
+      return {};
+    }
+    if (upper.empty()) {
+      return lower_.consume_rows(lower.size());
+    }
+    if (lower.empty()) {
+      return upper_.consume_rows(upper.size());
+    }
+    if (const std::size_t row_count = count_rows_before(lower, upper[0].key, direction_)) {
+      return lower_.consume_rows(row_count);
+    }
+    if (lower[0].key == upper[0].key) {
+      lower_.consume_rows(1);
+    }
+    return upper_.consume_rows(1);
   }
 
   PeekingIterator upper_;
   PeekingIterator lower_;
   ScanDirection direction_;
   std::optional<WallTime> timestamp_;
+  // Not yet tested against timestamp_.
+  std::span<const StoredRow> merged_rows_;
   bool is_paused_ = false;
 };
 

@@ -5,6 +5,18 @@
 
 namespace quorate {
 
+std::size_t count_rows_before(std::span<const StoredRow> rows, std::string_view key,
+                              ScanDirection direction) {
+  const auto is_before = [&](const StoredRow& row) {
+    return direction == ScanDirection::forward ? is_key_less(row.key, key)
+                                               : is_key_less(key, row.key);
+  };
+  // Either all rows precede the key, or the sources alternate and a linear search ends early.
+  return rows.empty() || is_before(rows.back())
+             ? rows.size()
+             : static_cast<std::size_t>(std::ranges::find_if_not(rows, is_before) - rows.begin());
+}
+
 absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange range) {
   DataChecksum checksum;
   const std::unique_ptr<RowIterator> rows = snapshot.scan(range, ScanDirection::forward);

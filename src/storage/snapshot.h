@@ -49,9 +49,28 @@ class RowIterator {
     const StoredRow* row = read_next();
     return {row, row != nullptr ? 1U : 0U};
   }
+  // A hint, before the first read, that the whole range will be read, as part of a long scan.
+  virtual void expect_bulk_read() {}
   // Check after a read returns no row. See also NonblockingScope.
   [[nodiscard]] virtual absl::Status get_status() const = 0;
 };
+
+// Null if there is none.
+inline const StoredRow* get_first_row(std::span<const StoredRow> rows) {
+  return rows.empty() ? nullptr : rows.data();
+}
+
+// Removes and returns the first rows of `rows`, but at most max_row_count.
+inline std::span<const StoredRow> take_rows(std::span<const StoredRow>& rows,
+                                            std::size_t max_row_count) {
+  const std::span<const StoredRow> taken = rows.first(std::min(rows.size(), max_row_count));
+  rows = rows.subspan(taken.size());
+  return taken;
+}
+
+// The number of rows that a scan in `direction` passes before `key`. `rows` are in that order.
+[[nodiscard]] std::size_t count_rows_before(std::span<const StoredRow> rows, std::string_view key,
+                                            ScanDirection direction);
 
 // The state after one log position, without the rows that have expired at its expiry time.
 // Immutable and thread-safe. Must not outlive its storage.

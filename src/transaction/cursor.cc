@@ -53,33 +53,55 @@ Cursor Transaction::scan(KeyRange range, ScanDirection direction, ReadMode mode)
   return Cursor(std::move(cursor));
 }
 
-Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Cursor::Cursor(std::unique_ptr<State> state) : state_(std::move(state)), position_(state_.get()) {}
 Cursor::Cursor(Cursor&&) noexcept = default;
 Cursor& Cursor::operator=(Cursor&&) noexcept = default;
 Cursor::~Cursor() = default;
 
-bool Cursor::next() {
+bool Cursor::observe_next_rows() {
+  constexpr int batch_size_limit = 256;
   State& state = *state_;
   QUORATE_ASSERT(state.transaction != nullptr, "cursor is used after its transaction ended");
-  if (state.is_started && state.current_row == nullptr) {
+  if (std::exchange(state.is_started, true) && state.current_row == nullptr) {
     return false;
   }
-  state.is_started = true;
-  RowVersion version;
-  while (!version.is_present()) {
+  if (state.current_row == nullptr || ++state.current_row == state.batch_end) {
     // If the read throws, the previous row is no longer valid.
     state.current_row = nullptr;
-    state.current_row = read_next_row(*state.rows, state.transaction->client);
-    if (state.current_row == nullptr) {
+    state.forget_observed_rows();
+    const std::span<const StoredRow> batch =
+        read_next_rows(*state.rows, state.max_batch_size, state.transaction->client);
+    if (batch.empty()) {
       return false;
     }
-    version = state.transaction->deadlines.observe_deadline(
-        state.current_row->key, state.current_row->version, state.read_set);
+    state.max_batch_size =
+        static_cast<std::uint16_t>(std::min(2 * state.max_batch_size, batch_size_limit));
+    state.current_row = batch.data();
+    state.batch_end = batch.data() + batch.size();
   }
-  key_ = state.current_row->key;
-  value_ = state.current_row->value;
-  expiry_ = version.expiry;
+  const StoredRow* row = state.current_row;
+  if (row->version.expiry != no_expiry) {
+    std::ignore =
+        state.transaction->deadlines.observe_deadline(row->key, row->version, state.read_set);
+    if (row->version.sequence_number != uncommitted_version) {
+      state.observed_expiry = std::min(state.observed_expiry, row->version.expiry);
+    }
+  }
+  const auto is_observed = [earliest = state.observed_expiry](const StoredRow& later) {
+    return later.version.expiry >=
+           (later.version.sequence_number == uncommitted_version ? no_expiry : earliest);
+  };
+  state.last_observed_row = std::find_if_not(row + 1, state.batch_end, is_observed) - 1;
   return true;
+}
+
+void Cursor::expect_bulk_read() {
+  state_->rows->expect_bulk_read();
+}
+
+WallTime Cursor::get_expiry() const {
+  const StoredRow& row = *state_->current_row;
+  return state_->transaction->deadlines.observe_deadline(row.key, row.version, nullptr).expiry;
 }
 
 SequenceNumber Cursor::get_sequence_number() const {

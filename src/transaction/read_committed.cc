@@ -61,6 +61,7 @@ void Transaction::State::set_isolation_level(IsolationLevel level) {
 void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target) {
   for (Cursor::State* cursor : cursors) {
     cursor->read_set = cursor->read_set == &source ? target : cursor->read_set;
+    cursor->forget_observed_rows();
   }
 }
 

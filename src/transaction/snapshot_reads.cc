@@ -36,6 +36,9 @@ constinit thread_local TransactionClient* reading_client = nullptr;
 class WideReadLock {
  public:
   explicit WideReadLock(TransactionClient* client) {
+    if (client != nullptr) {
+      client->admit_wide_read();
+    }
     get_queue().push_back(&granted_);
     if (get_queue().size() > 1 && !wait_unless_interrupted(granted_, client, Duration::zero()) &&
         get_queue().front() != &granted_) {
@@ -123,15 +126,17 @@ RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string*
   return *version;
 }
 
-const StoredRow* read_next_row(RowIterator& rows, TransactionClient* client) {
-  const StoredRow* row = read_without_blocking(client, [&] { return rows.read_next(); });
-  if (row == nullptr && absl::IsUnavailable(rows.get_status())) [[unlikely]] {
-    run_on_reader_thread([&] { row = rows.read_next(); });
+std::span<const StoredRow> read_next_rows(RowIterator& rows, std::size_t max_row_count,
+                                          TransactionClient* client) {
+  std::span<const StoredRow> batch =
+      read_without_blocking(client, [&] { return rows.read_batch(max_row_count); });
+  if (batch.empty() && absl::IsUnavailable(rows.get_status())) [[unlikely]] {
+    run_on_reader_thread([&] { batch = rows.read_batch(max_row_count); });
   }
-  if (row == nullptr) {
+  if (batch.empty()) {
     require_success(rows.get_status());
   }
-  return row;
+  return batch;
 }
 
 }  // namespace quorate

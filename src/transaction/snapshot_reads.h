@@ -14,11 +14,15 @@
 
 namespace quorate {
 
-// Both throw StorageReadError, or the interruption of `client` while they wait for other fibers'
+// All throw StorageReadError, or the interruption of `client` while they wait for other fibers'
 // reads of wide rows. `rows` is unusable after either.
 RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string* value,
                     TransactionClient* client = nullptr);
-const StoredRow* read_next_row(RowIterator& rows, TransactionClient* client = nullptr);
+std::span<const StoredRow> read_next_rows(RowIterator& rows, std::size_t max_row_count,
+                                          TransactionClient* client = nullptr);
+inline const StoredRow* read_next_row(RowIterator& rows) {
+  return get_first_row(read_next_rows(rows, 1));
+}
 
 // Runs `work`, which may block, on that pool, or directly outside a fiber. Rethrows its exception.
 void run_on_reader_thread(absl::FunctionRef<void()> work);

@@ -156,6 +156,7 @@ Transaction::State::~State() {
   detach_views();
   for (Cursor::State* cursor : cursors) {
     cursor->transaction = nullptr;
+    cursor->forget_observed_rows();
     cursor->rows.reset();
     cursor->snapshot.reset();
   }

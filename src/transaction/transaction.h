@@ -35,6 +35,12 @@ struct WriteSet;
 class Cursor {
  public:
   struct State;
+  struct Position {
+    // Null before the first row and at the end.
+    const StoredRow* current_row = nullptr;
+    // The rows of the current batch through this one need no further certification of deadlines.
+    const StoredRow* last_observed_row = nullptr;
+  };
 
   explicit Cursor(std::unique_ptr<State> state);
   Cursor(Cursor&&) noexcept;
@@ -42,19 +48,35 @@ class Cursor {
   ~Cursor();
 
   // Moves to the first row, then to each following one. Returns false at the end.
-  [[nodiscard]] bool next();
+  [[nodiscard]] bool next() {
+    if (position_->current_row == position_->last_observed_row) {
+      return observe_next_rows();
+    }
+    ++position_->current_row;
+    return true;
+  }
+  [[nodiscard]] bool has_row() const { return position_->current_row != nullptr; }
+  // See RowIterator.
+  void expect_bulk_read();
   // Valid until the next call of next().
-  [[nodiscard]] std::string_view get_key() const { return key_; }
-  [[nodiscard]] std::string_view get_value() const { return value_; }
-  [[nodiscard]] WallTime get_expiry() const { return expiry_; }
+  [[nodiscard]] std::string_view get_key() const { return position_->current_row->key; }
+  [[nodiscard]] std::string_view get_value() const { return position_->current_row->value; }
+  [[nodiscard]] WallTime get_expiry() const;
   // Of the commit that wrote the row.
   [[nodiscard]] SequenceNumber get_sequence_number() const;
 
  private:
+  bool observe_next_rows();
+
   std::unique_ptr<State> state_;
-  std::string_view key_;
-  std::string_view value_;
-  WallTime expiry_ = no_expiry;
+  // Part of *state_.
+  Position* position_;
+};
+
+// What Transaction::take_reads() passes to add_reads().
+struct RecordedReads {
+  std::string encoded_reads;
+  WallTime earliest_expiry = no_expiry;
 };
 
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
@@ -104,6 +126,16 @@ class Transaction {
   // reads.
   void ignore_own_removal(std::string_view key);
   [[nodiscard]] bool has_own_commits() const;
+
+  // Returns a transaction for another thread, which reads the snapshot of the innermost view and
+  // must not write. It lacks this one's writes. Thread-safe on a result of itself.
+  [[nodiscard]] Transaction fork_reader(TransactionClient* client) const;
+  // On such a reader: returns and forgets what it has read.
+  [[nodiscard]] RecordedReads take_reads();
+  // Has the effect of performing those reads here, so it may wait and throw RetryRequest.
+  void add_reads(const RecordedReads& reads, ReadIntent intent);
+  // Includes writes that were rolled back.
+  [[nodiscard]] bool has_written_in(KeyRange range) const;
 
   // Written keys are certified at every level. Copies the arguments, then waits
   // if large transactions have used up the memory for writes.

@@ -19,6 +19,8 @@ class TransactionClient {
 
   // Whether the connection is ending. That interrupts only waits for locks.
   [[nodiscard]] virtual bool is_abandoned() const { return false; }
+  // Called before a read of more than 1 MiB fills its buffer. May throw.
+  virtual void admit_wide_read() {}
   // Zero means none.
   [[nodiscard]] virtual Duration get_lock_timeout() const { return {}; }
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }

@@ -147,9 +147,14 @@ struct Transaction::State final : RunningTransaction {
   std::unique_ptr<ReadCommittedState> read_committed;
 };
 
-struct Cursor::State {
+struct Cursor::State : Cursor::Position {
   ~State();
   void record_passed_range() const;
+  // Makes the next step certify its row's deadline.
+  void forget_observed_rows() {
+    last_observed_row = current_row;
+    observed_expiry = no_expiry;
+  }
 
   // Null once the transaction is destroyed.
   Transaction::State* transaction = nullptr;
@@ -165,8 +170,11 @@ struct Cursor::State {
   // Otherwise the cursor itself pins the snapshot.
   bool has_view = false;
   bool is_started = false;
-  // Null at the end.
-  const StoredRow* current_row = nullptr;
+  // Doubles with each batch, so that a short scan decodes few rows in vain.
+  std::uint16_t max_batch_size = 1;
+  const StoredRow* batch_end = nullptr;
+  // The earliest deadline of a committed row that read_set has received during the current batch.
+  WallTime observed_expiry = no_expiry;
 };
 
 }  // namespace quorate
