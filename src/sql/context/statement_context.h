@@ -26,6 +26,8 @@ class FunctionRegistry;
 struct QueryMemoryPool {
   std::size_t capacity = SIZE_MAX;
   std::atomic<std::size_t> used_byte_count = 0;
+  // Reserved for the workers of parallel scans. It is separate, and at most half of `capacity`.
+  std::atomic<std::size_t> worker_byte_count = 0;
 };
 
 // What planning and running a statement use. The session owns everything that it points to, keeps
@@ -63,6 +65,8 @@ struct StatementContext {
   bool needs_read_validation = false;
   // Bytes that one statement may materialize.
   std::size_t memory_limit = std::size_t{256} << 20U;
+  // The background threads that one scan may use.
+  std::uint32_t max_worker_count = 0;
   // Optional.
   QueryMemoryPool* memory_pool = nullptr;
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.

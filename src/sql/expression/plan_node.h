@@ -354,6 +354,8 @@ struct PlanNode {
   NodeDetails details;
   std::vector<PlanNodePtr> children;
   Estimate estimate;
+  // Physical: the produced slots that later nodes read.
+  std::vector<Slot> output_slots;
 
   // Derived by make_node(), for the whole subtree.
   SlotSet produced_slots;

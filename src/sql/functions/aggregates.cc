@@ -18,6 +18,10 @@ class CountAccumulator final : public Accumulator {
     --row_count_;
     return true;
   }
+  [[nodiscard]] std::optional<Value> get_partial_state() const override { return Value(); }
+  void add_partial_state(const FunctionCall&, std::int64_t row_count) override {
+    row_count_ += row_count;
+  }
   [[nodiscard]] Value get_result() const override { return Value::from_integer(row_count_); }
 
  private:
@@ -38,6 +42,15 @@ class IntegerSumAccumulator final : public Accumulator {
     sum_ -= call.get_integer(0);
     --row_count_;
     return true;
+  }
+
+  [[nodiscard]] std::optional<Value> get_partial_state() const override {
+    return make_numeric(sum_);
+  }
+
+  void add_partial_state(const FunctionCall& call, std::int64_t row_count) override {
+    sum_ += call[0].get_inline<InlineNumeric>().coefficient;
+    row_count_ += row_count;
   }
 
   [[nodiscard]] Value get_result() const override {
@@ -63,7 +76,7 @@ using CombineFunction = void (*)(Value& state, const FunctionCall& call);
 using AverageFunction = Value (*)(const Value& sum, std::int64_t row_count);
 
 // Starts from the first value and combines the others into it.
-template <CombineFunction combine, AverageFunction compute_average = nullptr>
+template <CombineFunction combine, AverageFunction compute_average, bool is_associative>
 class FoldAccumulator final : public Accumulator {
  public:
   void add_row(const FunctionCall& call) override {
@@ -72,6 +85,15 @@ class FoldAccumulator final : public Accumulator {
     } else {
       combine(state_, call);
     }
+  }
+
+  [[nodiscard]] std::optional<Value> get_partial_state() const override {
+    return is_associative ? std::optional(state_) : std::nullopt;
+  }
+
+  void add_partial_state(const FunctionCall& call, std::int64_t row_count) override {
+    add_row(call);
+    row_count_ += row_count - 1;
   }
 
   [[nodiscard]] Value get_result() const override {
@@ -90,7 +112,12 @@ class FoldAccumulator final : public Accumulator {
 
 template <CombineFunction combine, AverageFunction compute_average = nullptr>
 constexpr AccumulatorFactory make_fold =
-    make_accumulator<FoldAccumulator<combine, compute_average>>;
+    make_accumulator<FoldAccumulator<combine, compute_average, true>>;
+
+// For sums whose rounding or overflow depends on how their terms are grouped.
+template <CombineFunction combine, AverageFunction compute_average = nullptr>
+constexpr AccumulatorFactory make_sequential_fold =
+    make_accumulator<FoldAccumulator<combine, compute_average, false>>;
 
 void add_float(Value& sum, const FunctionCall& call) {
   sum = Value::from_double(
@@ -187,13 +214,14 @@ void register_aggregates(FunctionRegistry& registry) {
     registry.add_aggregate("bit_xor", {type}, type, make_fold<combine_bits<std::bit_xor<>>>);
   }
   for (const Type type : float_types) {
-    registry.add_aggregate("sum", {type}, type, make_fold<add_float>);
-    registry.add_aggregate("avg", {type}, float8, make_fold<add_float, average_float>);
+    registry.add_aggregate("sum", {type}, type, make_sequential_fold<add_float>);
+    registry.add_aggregate("avg", {type}, float8, make_sequential_fold<add_float, average_float>);
   }
   registry.add_aggregate("sum", {numeric}, numeric, make_fold<add_numeric>);
   registry.add_aggregate("avg", {numeric}, numeric, make_fold<add_numeric, average_numeric>);
-  registry.add_aggregate("sum", {interval}, interval, make_fold<add_interval>);
-  registry.add_aggregate("avg", {interval}, interval, make_fold<add_interval, average_interval>);
+  registry.add_aggregate("sum", {interval}, interval, make_sequential_fold<add_interval>);
+  registry.add_aggregate("avg", {interval}, interval,
+                         make_sequential_fold<add_interval, average_interval>);
   for (const Type type : {int2, int4, int8, float4, float8, numeric, text, bpchar, oid, date,
                           types::time, timestamp, timestamptz, interval, anyarray, anyenum}) {
     registry.add_aggregate("min", {type}, type, make_fold<keep_extreme<std::less_equal<>>>)

@@ -49,6 +49,11 @@ class Accumulator {
   // Called once before the `row_count` rows, even if there are none, if
   // FunctionOptions::has_direct_argument.
   virtual void set_direct_argument(const Value& /*argument*/, std::size_t /*row_count*/) {}
+  // The state in a form that add_partial_state() accepts. Nullopt, also before the first row, if
+  // that would not give exactly the result of adding the rows one by one.
+  [[nodiscard]] virtual std::optional<Value> get_partial_state() const { return std::nullopt; }
+  // Adds the next `row_count` rows, at least one. The only argument of `call` is their state.
+  virtual void add_partial_state(const FunctionCall& /*call*/, std::int64_t /*row_count*/) {}
   // May be called between rows, as window frames need.
   [[nodiscard]] virtual Value get_result() const = 0;
   // Bytes that grow with the input, for memory accounting.

@@ -62,11 +62,7 @@ void prune_append(SetOperationNode& append, const SlotSet& needed_slots) {
   }
 }
 
-}  // namespace
-
-PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots) {
-  check_stack_space();
-  const SlotSet needed_slots = requested_slots.get_intersection(node.produced_slots);
+PlanNodePtr prune_node(const PlanNode& node, const SlotSet& needed_slots) {
   if (is_removable_join(node, needed_slots)) {
     return prune_columns(*node.children[0], needed_slots);
   }
@@ -135,6 +131,15 @@ PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots) 
     child_slots.insert_all(children[index]->free_slots);
   }
   return make_node(std::move(details), std::move(children), node.estimate);
+}
+
+}  // namespace
+
+PlanNodePtr prune_columns(const PlanNode& node, const SlotSet& requested_slots) {
+  check_stack_space();
+  PlanNodePtr pruned = prune_node(node, requested_slots.get_intersection(node.produced_slots));
+  pruned->output_slots = list_slots_of(requested_slots, *pruned);
+  return pruned;
 }
 
 }  // namespace quorate::sql

@@ -46,10 +46,6 @@ std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-std::uint64_t hash_bits(std::uint64_t bits, std::uint64_t seed) {
-  return hash_bytes({reinterpret_cast<const char*>(&bits), sizeof(bits)}, seed);
-}
-
 }  // namespace
 
 int compare_values_by_kind(const Value& left, const Value& right) {
@@ -106,10 +102,10 @@ bool are_values_identical(const Value& left, const Value& right) {
   }
 }
 
-std::uint64_t hash_value(const Value& value, std::uint64_t seed) {
+std::uint64_t hash_value_by_kind(const Value& value, std::uint64_t seed) {
   switch (value.get_kind()) {
-    case ValueKind::integer:
-      return hash_bits(static_cast<std::uint64_t>(value.get_integer()), seed);
+    case ValueKind::null:
+      return hash_word(0, seed);
     case ValueKind::string:
       return hash_bytes(value.get_string(), seed);
     case ValueKind::padded_string:
