@@ -5,14 +5,17 @@
 namespace quorate {
 // Layout, little-endian: checksum:8 body_size:4 version:4 body. The checksum is XXH3 of the body,
 // seeded with the version.
-std::string frame_record(std::string_view body, std::uint32_t format_version) {
-  std::string record;
-  Encoder encoder(record);
+std::string make_record_prefix(std::string_view body, std::uint32_t format_version) {
+  std::string prefix;
+  Encoder encoder(prefix);
   encoder.write_fixed(XXH3_64bits_withSeed(body.data(), body.size(), format_version));
   encoder.write_fixed(static_cast<std::uint32_t>(body.size()));
   encoder.write_fixed(format_version);
-  encoder.write_raw(body);
-  return record;
+  return prefix;
+}
+
+std::string frame_record(std::string_view body, std::uint32_t format_version) {
+  return make_record_prefix(body, format_version).append(body);
 }
 
 absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,

@@ -15,6 +15,8 @@ namespace quorate {
 inline constexpr std::size_t record_prefix_size = 16;
 
 std::string frame_record(std::string_view body, std::uint32_t format_version = 1);
+// The bytes that frame_record() puts before `body`.
+std::string make_record_prefix(std::string_view body, std::uint32_t format_version = 1);
 
 // Returns DataLoss if the record is truncated or corrupt, and FailedPrecondition if its format
 // version exceeds max_format_version. `path` is for messages.

@@ -5,6 +5,7 @@
 namespace quorate::tables {
 
 void FileSet::update_totals(const TableDescriptor& file, int sign) {
+  totals_.file_count += sign;
   totals_.file_size += sign * file.file_size;
   totals_.index_size += sign * file.index.get_size();
   totals_.filter_size += sign * (file.key_filter.word_count + file.prefix_filter.word_count) *
@@ -21,6 +22,12 @@ void FileSet::add_file(std::shared_ptr<TableFile> file) {
 std::vector<std::shared_ptr<TableFile>> FileSet::list_files() const {
   const std::scoped_lock lock(mutex_);
   return files_;
+}
+
+std::shared_ptr<const TableFile> FileSet::retain_file(
+    const std::weak_ptr<const TableFile>& file) const {
+  const std::scoped_lock lock(mutex_);
+  return file.lock();
 }
 
 FileSet::Totals FileSet::get_totals() const {

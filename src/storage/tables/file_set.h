@@ -17,8 +17,9 @@ class FileSet {
  public:
   using FileDeleter = std::function<void(const std::string& name)>;
 
-  // In bytes, as stored.
   struct Totals {
+    std::uint64_t file_count = 0;
+    // In bytes, as stored.
     std::uint64_t file_size = 0;
     std::uint64_t index_size = 0;
     std::uint64_t filter_size = 0;
@@ -35,6 +36,9 @@ class FileSet {
 
   void add_file(std::shared_ptr<TableFile> file);
   [[nodiscard]] std::vector<std::shared_ptr<TableFile>> list_files() const;
+  // Null if the file is deleted, or about to be.
+  [[nodiscard]] std::shared_ptr<const TableFile> retain_file(
+      const std::weak_ptr<const TableFile>& file) const;
   [[nodiscard]] Totals get_totals() const;
   void set_direct_io(bool is_enabled);
 

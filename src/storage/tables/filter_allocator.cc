@@ -11,15 +11,18 @@ struct FilterAllocator::Candidate {
   // counts from loading and freeing the same plane again and again.
   [[nodiscard]] std::size_t choose_plane_count(double min_score) const {
     constexpr double margin = 0.25;
-    const double count =
-        std::clamp(static_cast<double>(filter->planes.get_plane_count()),
-                   std::floor(score - min_score - margin), std::floor(score - min_score + margin));
-    return static_cast<std::size_t>(std::clamp<double>(count, 0, RibbonFilter::max_plane_count));
+    const auto limit_count = [](double count) {
+      return static_cast<int>(std::clamp<double>(count, 0, RibbonFilter::max_plane_count));
+    };
+    return std::clamp(plane_count, limit_count(score - min_score - margin),
+                      limit_count(score - min_score + margin));
   }
 
   const TableFile* file;
   ResidentFilter* filter;
-  ProbeHistory* history;
+  // Copied from the filter, so that the search for min_score reads only this array.
+  std::size_t plane_size;
+  int plane_count;
   // The binary logarithm of the filter's share of all futile probes, per byte of a plane.
   double score = 0;
 };
@@ -27,35 +30,31 @@ struct FilterAllocator::Candidate {
 std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
     std::span<const std::shared_ptr<TableFile>> files) {
   std::vector<Candidate> candidates;
-  auto previous_histories = std::exchange(histories_, {});
+  candidates.reserve(2 * files.size());
   double new_probe_count = 0;
   for (const std::shared_ptr<TableFile>& file : files) {
-    const FileNumber number = file->get_descriptor().number;
-    histories_.insert(previous_histories.extract(number));
-    ProbeHistory* history = histories_[number].data();
     for (ResidentFilter* filter : {&file->key_filter, &file->prefix_filter}) {
       const std::uint32_t counter = filter->futile_probe_count.load(std::memory_order_relaxed);
-      const std::uint32_t count = counter - std::exchange(history->last_counter, counter);
-      history->own_count += count;
+      const std::uint32_t count = counter - std::exchange(filter->history.last_counter, counter);
+      filter->history.own_count += count;
       new_probe_count += count;
       if (filter->planes.get_word_count() > 0) {
-        candidates.push_back({file.get(), filter, history});
+        candidates.push_back({file.get(), filter, filter->planes.get_plane_size(),
+                              static_cast<int>(filter->planes.get_plane_count())});
       }
-      ++history;
     }
   }
   const auto filter_count = static_cast<double>(candidates.size());
   const double window_size = 400 * filter_count;
   for (Candidate& candidate : candidates) {
-    ProbeHistory& history = *candidate.history;
+    ResidentFilter::ProbeHistory& history = candidate.filter->history;
     history.total_count += new_probe_count;
     if (history.total_count > window_size) {
       history.own_count *= window_size / std::exchange(history.total_count, window_size);
     }
     // Until it has been probed, a filter counts as average.
     const double share = (history.own_count + 4) / (history.total_count + 4 * filter_count);
-    candidate.score =
-        std::log2(share / static_cast<double>(candidate.filter->planes.get_plane_size()));
+    candidate.score = std::log2(share / static_cast<double>(candidate.plane_size));
   }
   return candidates;
 }
@@ -69,16 +68,22 @@ std::size_t FilterAllocator::allocate_planes(TableContext& context,
     const double lower_score = min_score - std::exp2(exponent);
     std::size_t size = 0;
     for (const Candidate& candidate : candidates) {
-      size += candidate.choose_plane_count(lower_score) * candidate.filter->planes.get_plane_size();
+      size += candidate.choose_plane_count(lower_score) * candidate.plane_size;
     }
     min_score = size <= budget ? lower_score : min_score;
   }
 
+  std::size_t resident_size = 0;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    const std::size_t plane_count = candidate.choose_plane_count(min_score);
+    const bool is_unchanged = std::cmp_equal(plane_count, candidate.plane_count);
+    resident_size += is_unchanged ? plane_count * candidate.plane_size : 0;
+    return is_unchanged;
+  });
   std::ranges::sort(candidates, std::greater(), [](const Candidate& candidate) {
-    return candidate.score - static_cast<double>(candidate.filter->planes.get_plane_count());
+    return candidate.score - candidate.plane_count;
   });
   std::size_t read_size = 0;
-  std::size_t resident_size = 0;
   for (const Candidate& candidate : candidates) {
     RibbonFilter& filter = candidate.filter->planes;
     const std::size_t plane_count = candidate.choose_plane_count(min_score);

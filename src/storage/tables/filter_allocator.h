@@ -1,7 +1,5 @@
 #pragma once
 
-#include <array>
-#include <map>
 #include <memory>
 #include <span>
 
@@ -21,19 +19,9 @@ class FilterAllocator {
                               std::size_t max_read_size);
 
  private:
-  struct ProbeHistory {
-    std::uint32_t last_counter = 0;
-    // Recent futile probes of this filter, and of all filters meanwhile. Time does not enter, so an
-    // idle hour forgets nothing.
-    double own_count = 0;
-    double total_count = 0;
-  };
   struct Candidate;
 
   std::vector<Candidate> rate_filters(std::span<const std::shared_ptr<TableFile>> files);
-
-  // For the key filter and the prefix filter.
-  std::map<FileNumber, std::array<ProbeHistory, 2>> histories_;
 };
 
 }  // namespace quorate::tables

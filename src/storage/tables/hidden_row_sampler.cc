@@ -9,7 +9,8 @@ namespace quorate::tables {
 namespace {
 
 constexpr std::size_t keys_per_extent = 16;
-constexpr std::size_t max_extents_per_pass = 32;
+constexpr std::size_t max_examined_extents_per_pass = 32;
+constexpr std::size_t max_visited_extents_per_pass = 2048;
 // Of the bytes of all runs in the extent's key range. It is above the share at which the merge
 // policy acts on rows of the mean size, so that sampling errors cause few merges.
 constexpr double min_hidden_share = 0.55;
@@ -68,48 +69,55 @@ SequenceNumber find_newest_sequence_number(const Layout& layout, const Region& r
 
 }  // namespace
 
+HiddenRowSampler::ExtentSample& HiddenRowSampler::advance_to_extent(const Extent& extent) {
+  if (next_key_ < extent.begin) {
+    samples_.erase(samples_.lower_bound(next_key_), samples_.lower_bound(extent.begin));
+  }
+  samples_.erase(samples_.upper_bound(extent.begin), samples_.lower_bound(extent.end));
+  next_key_ = extent.end;
+  ExtentSample& sample = samples_[extent.begin];
+  if (const FileNumber number = extent.file->get_descriptor().number;
+      sample.file_number != number || sample.end != extent.end) {
+    sample = {number, extent.end};
+  }
+  return sample;
+}
+
 void HiddenRowSampler::sample_layout(const Layout& layout, std::uint64_t min_size,
                                      absl::FunctionRef<void(Region)> handle_garbage) {
-  struct Candidate {
-    const Extent* extent;
-    ExtentSample* sample;
-    SequenceNumber sequence_number;
-  };
-  std::vector<Candidate> candidates;
-  auto previous_samples = std::exchange(samples_, {});
-  for (const Partition& partition : layout.get_partitions()) {
-    for (const Extent& extent : partition.runs.size() > 1 ? partition.runs.back() : Run()) {
-      const ExtentId id{extent.file->get_descriptor().number, extent.begin, extent.end};
-      samples_.insert(previous_samples.extract(id));
-      ExtentSample& sample = samples_[id];
+  std::size_t visited_count = 0;
+  std::size_t examined_count = 0;
+  for (const Partition& partition : layout.find_partitions({next_key_})) {
+    const Run base = partition.runs.size() > 1 ? partition.runs.back() : Run();
+    for (const Extent& extent : find_overlapping_extents(base, {next_key_})) {
+      if (visited_count++ == max_visited_extents_per_pass ||
+          examined_count == max_examined_extents_per_pass) {
+        return;
+      }
+      ExtentSample& sample = advance_to_extent(extent);
       const SequenceNumber sequence_number =
           find_newest_sequence_number(layout, {extent.begin, extent.end, extent.run + 1});
-      if (extent.size >= min_size && sequence_number > sample.examined_sequence_number) {
-        candidates.push_back({&extent, &sample, sequence_number});
+      if (extent.size < min_size || sequence_number <= sample.examined_sequence_number) {
+        continue;
+      }
+      ++examined_count;
+      if (sample.keys.empty()) {
+        sample.keys = read_sample_keys(extent);
+      }
+      const auto hidden_count = std::ranges::count_if(
+          sample.keys, [&](const std::string& key) { return is_hidden(layout, extent, key); });
+      const double hidden_size =
+          static_cast<double>(extent.size) * static_cast<double>(hidden_count) / keys_per_extent;
+      Region region{extent.begin, extent.end};
+      if (hidden_size >= min_hidden_share * static_cast<double>(layout.measure_region(region))) {
+        handle_garbage(std::move(region));
+      } else {
+        sample.examined_sequence_number = sequence_number;
       }
     }
   }
-  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
-    return candidate.sample->examined_pass_number;
-  });
-  candidates.resize(std::min(candidates.size(), max_extents_per_pass));
-  ++pass_number_;
-  for (const auto& [extent, sample, sequence_number] : candidates) {
-    sample->examined_pass_number = pass_number_;
-    if (sample->keys.empty()) {
-      sample->keys = read_sample_keys(*extent);
-    }
-    const auto hidden_count = std::ranges::count_if(
-        sample->keys, [&](const std::string& key) { return is_hidden(layout, *extent, key); });
-    const double hidden_size =
-        static_cast<double>(extent->size) * static_cast<double>(hidden_count) / keys_per_extent;
-    Region region{extent->begin, extent->end};
-    if (hidden_size >= min_hidden_share * static_cast<double>(layout.measure_region(region))) {
-      handle_garbage(std::move(region));
-    } else {
-      sample->examined_sequence_number = sequence_number;
-    }
-  }
+  samples_.erase(samples_.lower_bound(next_key_), samples_.end());
+  next_key_.clear();
 }
 
 }  // namespace quorate::tables

@@ -2,7 +2,6 @@
 
 #include <map>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -21,17 +20,21 @@ class HiddenRowSampler {
 
  private:
   struct ExtentSample {
+    FileNumber file_number = 0;
+    std::string end;
     // Of rows at equal distances in bytes. Empty until the extent is first examined.
     std::vector<std::string> keys;
     // Of the newest overlapping file, when the extent was last found to be mostly live.
     SequenceNumber examined_sequence_number;
-    std::uint64_t examined_pass_number = 0;
   };
-  // The file, and the first key and the end of the extent.
-  using ExtentId = std::tuple<FileNumber, std::string, std::string>;
 
-  std::map<ExtentId, ExtentSample> samples_;
-  std::uint64_t pass_number_ = 0;
+  // Forgets the samples from next_key_ up to `extent`, and moves next_key_ to its end.
+  ExtentSample& advance_to_extent(const Extent& extent);
+
+  // By the first key of the extent.
+  std::map<std::string, ExtentSample> samples_;
+  // Where the next pass starts.
+  std::string next_key_;
 };
 
 }  // namespace quorate::tables

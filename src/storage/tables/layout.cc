@@ -6,114 +6,110 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "common/assert.h"
 #include "storage/staged_mutations.h"
 
 namespace quorate::tables {
 namespace {
 
-// The least key after all that start with `prefix`, which is the start of a valid key.
-std::string make_prefix_end(std::string prefix) {
-  prefix.erase(prefix.find_last_not_of('\xFF') + 1);
-  prefix.back() = static_cast<char>(static_cast<unsigned char>(prefix.back()) + 1);
-  return prefix;
+void append_run(Partition& partition, std::shared_ptr<const StoredRun> run) {
+  if (!run->get_extents().empty()) {
+    partition.runs.push_back(run->get_extents());
+    partition.stored_runs.push_back(std::move(run));
+  }
 }
 
-// Keys with different results are ordered as their results are.
-std::uint64_t abbreviate_key(std::string_view key) {
-  std::uint64_t bytes = 0;
-  key.copy(reinterpret_cast<char*>(&bytes), sizeof(bytes));
-  return __builtin_bswap64(bytes);
+// Returns `run` itself if nothing changes. It may be null, for a new run.
+std::shared_ptr<const StoredRun> edit_run(std::shared_ptr<const StoredRun> run,
+                                          std::span<const Region> removed_regions,
+                                          std::vector<Extent> added_extents,
+                                          ExtentChanges& changes) {
+  const Run extents = run != nullptr ? run->get_extents() : Run();
+  std::set<const Extent*> cut_extents;
+  std::vector<Extent> remainders;
+  for (const Region& region : removed_regions) {
+    if (extents.empty() || !region.has_run(extents.front().run)) {
+      continue;
+    }
+    for (const Extent& extent : find_overlapping_extents(extents, region.get_range())) {
+      if (cut_extents.insert(&extent).second) {
+        changes.removed_extents.push_back(extent);
+        remainders.push_back(extent);
+      }
+    }
+    remove_region(remainders, region);
+  }
+  if (cut_extents.empty() && added_extents.empty()) {
+    return run;
+  }
+  std::ranges::move(remainders, std::back_inserter(added_extents));
+  std::ranges::copy(added_extents, std::back_inserter(changes.added_extents));
+  return run != nullptr ? std::make_shared<StoredRun>(*run, cut_extents, std::move(added_extents))
+                        : std::make_shared<StoredRun>(std::move(added_extents));
 }
 
 }  // namespace
 
-std::uint64_t Extent::measure_range(KeyRange range) const {
-  return range.begin <= begin && end <= range.end ? size
-                                                  : file->measure_range(intersect_range(range));
-}
-
-Extent Extent::make_slice(KeyRange range) const {
-  const KeyRange bounds = intersect_range(range);
-  return {std::string(bounds.begin), std::string(bounds.end), file, run, measure_range(range)};
-}
-
-void remove_region(std::vector<Extent>& extents, const Region& region) {
-  std::vector<Extent> remainders;
-  std::erase_if(extents, [&](const Extent& extent) {
-    if (!region.has_run(extent.run) || !do_ranges_overlap(extent.get_range(), region.get_range())) {
-      return false;
-    }
-    if (extent.begin < region.begin) {
-      remainders.push_back(extent.make_slice({extent.begin, region.begin}));
-    }
-    if (region.end < extent.end) {
-      remainders.push_back(extent.make_slice({region.end, extent.end}));
-    }
-    return true;
-  });
-  std::ranges::move(remainders, std::back_inserter(extents));
-}
-
-Run find_overlapping_extents(Run run, KeyRange range) {
-  const auto first = std::ranges::upper_bound(run, range.begin, is_key_less, &Extent::end);
-  if (first != run.end() && !is_key_less(first->end, range.end)) {
-    return {first, is_key_less(first->begin, range.end) ? 1U : 0U};
-  }
-  return {first,
-          std::ranges::lower_bound(first, run.end(), range.end, is_key_less, &Extent::begin)};
-}
-
-std::uint64_t sum_sizes(std::span<const Extent> extents) {
-  std::uint64_t size = 0;
-  for (const Extent& extent : extents) {
-    size += extent.size;
-  }
-  return size;
-}
-
-Layout::Layout(std::vector<Extent> extents, std::vector<std::string> boundaries)
-    : boundaries_(std::move(boundaries)) {
+Layout::Layout(std::vector<std::string> boundaries) : boundaries_(std::move(boundaries)) {
   for (const std::string& boundary : boundaries_) {
     if (!partitions_.empty()) {
       partitions_.back().range.end = boundary;
     }
     partitions_.push_back({.range = {.begin = boundary}});
   }
-  std::vector<std::vector<Extent>> extents_by_partition(partitions_.size());
-  std::size_t extent_count = 0;
+}
+
+Layout::Layout(std::vector<Extent> extents, std::vector<std::string> boundaries)
+    : Layout(std::move(boundaries)) {
+  std::vector<ExtentsByRun> groups = group_extents(std::move(extents));
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    for (auto& [number, run_extents] : groups[index]) {
+      append_run(partitions_[index], std::make_shared<StoredRun>(std::move(run_extents)));
+    }
+  }
+}
+
+Layout::Layout(const Layout& base, LayoutEdit edit, ExtentChanges& changes)
+    : Layout(base.boundaries_) {
+  std::vector<ExtentsByRun> groups = group_extents(std::move(edit.added_extents));
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    std::span old_runs = base.partitions_[index].stored_runs;
+    for (const std::shared_ptr<const StoredRun>& run : old_runs) {
+      groups[index].try_emplace(run->get_number());
+    }
+    for (auto& [number, added_extents] : groups[index]) {
+      std::shared_ptr<const StoredRun> run;
+      if (!old_runs.empty() && old_runs.front()->get_number() == number) {
+        run = old_runs.front();
+        old_runs = old_runs.subspan(1);
+      }
+      append_run(partitions_[index],
+                 edit_run(std::move(run), edit.removed_regions, std::move(added_extents), changes));
+    }
+  }
+}
+
+std::vector<Layout::ExtentsByRun> Layout::group_extents(std::vector<Extent> extents) const {
+  std::vector<ExtentsByRun> groups(partitions_.size());
   for (Extent& extent : extents) {
     const std::span<const Partition> partitions = find_partitions(extent.get_range());
-    auto destination = extents_by_partition.begin() + (partitions.data() - partitions_.data());
-    extent_count += partitions.size();
-    if (partitions.size() == 1) {
-      destination->push_back(std::move(extent));
+    auto group = groups.begin() + (partitions.data() - partitions_.data());
+    if (const RunNumber run = extent.run; partitions.size() == 1) {
+      (*group)[run].push_back(std::move(extent));
       continue;
     }
     for (const Partition& partition : partitions) {
-      (destination++)->push_back(extent.make_slice(partition.range));
+      (*group++)[extent.run].push_back(extent.make_slice(partition.range));
     }
   }
-  // The runs point into this array.
-  extents_.reserve(extent_count);
-  for (std::size_t index = 0; index < partitions_.size(); ++index) {
-    std::ranges::sort(extents_by_partition[index], [](const Extent& left, const Extent& right) {
-      return left.run != right.run ? left.run > right.run : is_key_less(left.begin, right.begin);
-    });
-    std::vector<Run>& runs = partitions_[index].runs;
-    for (Extent& unsorted : extents_by_partition[index]) {
-      const Extent& extent = extents_.emplace_back(std::move(unsorted));
-      compact_extents_.push_back(
-          {abbreviate_key(extent.begin), abbreviate_key(extent.end), extent.file.get()});
-      if (runs.empty() || runs.back().back().run != extent.run) {
-        runs.emplace_back(&extent, 1);
-      } else {
-        QUORATE_ASSERT(runs.back().back().end <= extent.begin, "extents of run={} overlap",
-                       extent.run);
-        runs.back() = {runs.back().data(), runs.back().size() + 1};
-      }
-    }
+  return groups;
+}
+
+std::vector<Extent> Layout::list_extents() const {
+  std::vector<Extent> extents;
+  for (const Run run : find_runs({})) {
+    extents.insert(extents.end(), run.begin(), run.end());
   }
+  return extents;
 }
 
 const Partition& Layout::find_partition(std::string_view key) const {
@@ -123,19 +119,11 @@ const Partition& Layout::find_partition(std::string_view key) const {
 
 Layout::FileList Layout::find_files(std::string_view key) const {
   const std::uint64_t abbreviation = abbreviate_key(key);
-  const auto expand = [this](const CompactExtent& compact) -> const Extent& {
-    return extents_[&compact - compact_extents_.data()];
-  };
   FileList files;
-  for (const Run run : find_partition(key).runs) {
-    const std::span extents(&compact_extents_[run.data() - extents_.data()], run.size());
-    const auto extent = std::ranges::partition_point(extents, [&](const CompactExtent& other) {
-      return other.end != abbreviation ? other.end < abbreviation : expand(other).end <= key;
-    });
-    if (extent != extents.end() && (extent->begin != abbreviation ? extent->begin < abbreviation
-                                                                  : expand(*extent).begin <= key)) {
-      __builtin_prefetch(&extent->file->key_filter);
-      files.push_back(extent->file);
+  for (const std::shared_ptr<const StoredRun>& run : find_partition(key).stored_runs) {
+    if (const TableFile* file = run->find_file(key, abbreviation)) {
+      __builtin_prefetch(&file->key_filter);
+      files.push_back(file);
     }
   }
   return files;
@@ -203,20 +191,20 @@ std::vector<const TableFile*> Layout::list_files() const {
 }
 
 // A file reveals only its largest table. The next largest shows once that one has been separated.
-std::vector<std::string> choose_boundaries(std::span<const Extent> extents,
-                                           std::uint64_t min_table_size) {
+std::vector<std::string> choose_boundaries(const Layout& layout, std::uint64_t min_table_size) {
   // Each partition with changes costs a flush one file.
   constexpr std::uint64_t max_table_count = 128;
   std::map<std::string_view, std::uint64_t> sizes_by_prefix;
-  for (const Extent& extent : extents) {
-    const TableDescriptor& file = extent.file->get_descriptor();
-    if (const std::string& prefix = file.largest_table_prefix;
-        !prefix.empty() &&
-        do_ranges_overlap(extent.get_range(), {prefix, make_prefix_end(prefix)})) {
-      sizes_by_prefix[prefix] += std::min(extent.size, file.largest_table_size);
+  std::uint64_t total_size = 0;
+  for (const Partition& partition : layout.get_partitions()) {
+    for (const std::shared_ptr<const StoredRun>& run : partition.stored_runs) {
+      total_size += run->get_totals().size;
+      for (const auto& [prefix, size] : run->get_totals().sizes_by_table_prefix) {
+        sizes_by_prefix[prefix] += size;
+      }
     }
   }
-  min_table_size = std::max(min_table_size, sum_sizes(extents) / max_table_count);
+  min_table_size = std::max(min_table_size, total_size / max_table_count);
   // The fragments of large transactions are discarded soon, so they share no file with other rows.
   std::set<std::string> boundaries{"", std::string(1, fragment_key_prefix)};
   for (const auto& [prefix, size] : sizes_by_prefix) {

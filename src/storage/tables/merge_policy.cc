@@ -1,7 +1,8 @@
 #include "storage/tables/merge_policy.h"
 
 #include <algorithm>
-#include <map>
+
+#include <absl/container/btree_map.h>
 
 namespace quorate::tables {
 namespace {
@@ -21,17 +22,14 @@ class JobChooser {
   JobChooser(const Partition& partition, std::span<const Region> busy_regions,
              std::uint64_t max_file_size)
       : partition_(partition), negligible_size_(static_cast<double>(max_file_size) / 64) {
-    for (const Run extents : partition.runs) {
-      RunSummary& run = runs_.emplace_back(RunSummary{extents, extents.front().run});
-      run.is_busy = std::ranges::any_of(busy_regions, [&](const Region& region) {
-        return region.has_run(run.number) && do_ranges_overlap(region.get_range(), partition.range);
+    for (const std::shared_ptr<const StoredRun>& run : partition.stored_runs) {
+      const bool is_busy = std::ranges::any_of(busy_regions, [&](const Region& region) {
+        return region.has_run(run->get_number()) &&
+               do_ranges_overlap(region.get_range(), partition.range);
       });
-      for (const Extent& extent : extents) {
-        run.size += static_cast<double>(extent.size);
-        run.expired_size += static_cast<double>(extent.size) * extent.file->expired_share;
-        run.row_count += extent.scale_count(extent.file->get_descriptor().row_count);
-        run.removal_count += extent.scale_count(extent.file->get_descriptor().removal_count);
-      }
+      const RunTotals& totals = run->get_totals();
+      runs_.push_back({run.get(), run->get_number(), is_busy, static_cast<double>(totals.size),
+                       run->expired_size, totals.row_count, totals.removal_count});
     }
   }
 
@@ -85,8 +83,11 @@ class JobChooser {
       std::size_t extent_count = 0;
     };
     for (const RunSummary& run : runs_) {
-      std::map<FileNumber, FileUse> uses;
-      for (const Extent& extent : run.is_busy ? Run() : run.extents) {
+      if (run.is_busy || run.stored->has_only_dense_files) {
+        continue;
+      }
+      absl::btree_map<FileNumber, FileUse> uses;
+      for (const Extent& extent : run.stored->get_extents()) {
         FileUse& use =
             uses.try_emplace(extent.file->get_descriptor().number, FileUse{&extent}).first->second;
         use.last = &extent;
@@ -100,13 +101,14 @@ class JobChooser {
           return MergeJob{{use.first->begin, use.last->end, run.number, run.number}, true};
         }
       }
+      run.stored->has_only_dense_files = true;
     }
     return std::nullopt;
   }
 
  private:
   struct RunSummary {
-    Run extents;
+    const StoredRun* stored;
     RunNumber number = 0;
     bool is_busy = false;
     double size = 0;
@@ -164,6 +166,36 @@ StepAction choose_step_action(const Layout& layout, const Region& region, bool i
   return action;
 }
 
+// `largest_run` has the extents of that run in the job's region.
+StepPlan plan_first_part(const Layout& layout, const MergeJob& job, Run largest_run,
+                         std::uint64_t max_file_size) {
+  Region region = job.region;
+  // No part needs more extents of a run, and this keeps the measurements below short.
+  constexpr std::size_t max_extent_count = 64;
+  for (const Run run : layout.find_runs(region)) {
+    if (run.size() > max_extent_count) {
+      region.end = std::min(region.end, run[max_extent_count].begin);
+    }
+  }
+  // Ending with an extent of the largest run frees its file.
+  for (Region part = region; const Extent& extent : largest_run.first(largest_run.size() - 1)) {
+    part.end = std::min(extent.end, region.end);
+    if (part.end == region.end || layout.measure_region(part) >= max_file_size / 2) {
+      region = std::move(part);
+      break;
+    }
+  }
+  while (layout.measure_region(region) > 2 * max_file_size &&
+         halve_region(layout, region, max_file_size / 4)) {
+  }
+  const bool has_wide_rows =
+      std::ranges::any_of(layout.list_slices(region), [&](const Extent& slice) {
+        return slice.file->get_descriptor().get_data_size() > max_file_size / 2 * 3;
+      });
+  return {region, choose_step_action(layout, region, job.is_forced, max_file_size / 16),
+          layout.measure_region(region), has_wide_rows};
+}
+
 }  // namespace
 
 std::optional<MergeJob> choose_merge_job(const Partition& partition,
@@ -179,28 +211,39 @@ std::optional<MergeJob> choose_merge_job(const Partition& partition,
 }
 
 StepPlan plan_merge_step(const Layout& layout, const MergeJob& job, std::uint64_t max_file_size) {
-  Region region = job.region;
-  const std::vector<Run> runs = layout.find_runs(region);
+  // Bounds the time for which planning delays a flush.
+  constexpr int max_part_count = 1024;
+  const std::vector<Run> runs = layout.find_runs(job.region);
   if (runs.empty()) {
-    return {std::move(region)};
+    return {job.region};
   }
-  // Ending with an extent of the largest run frees its file.
-  const Run largest_run = *std::ranges::max_element(runs, {}, sum_sizes);
-  for (const Extent& extent : largest_run) {
-    region.end = &extent == &largest_run.back() ? job.region.end : extent.end;
-    if (layout.measure_region(region) >= max_file_size / 2) {
-      break;
+  Run largest_run;
+  for (std::uint64_t largest_size = 0; const Run run : runs) {
+    if (const std::uint64_t size = sum_sizes(run); size > largest_size || largest_run.empty()) {
+      largest_size = size;
+      largest_run = run;
     }
   }
-  while (layout.measure_region(region) > 2 * max_file_size &&
-         halve_region(layout, region, max_file_size / 4)) {
+  StepPlan plan = plan_first_part(layout, job, largest_run, max_file_size);
+  // Consecutive parts that copy nothing share one commit.
+  MergeJob remainder = job;
+  for (int count = 1; plan.action != StepAction::rewrite && count < max_part_count &&
+                      plan.region.end != job.region.end;
+       ++count) {
+    remainder.region.begin = plan.region.end;
+    largest_run = find_overlapping_extents(largest_run, remainder.region.get_range());
+    if (largest_run.empty()) {
+      break;
+    }
+    const StepPlan part = plan_first_part(layout, remainder, largest_run, max_file_size);
+    if (part.action == StepAction::rewrite) {
+      break;
+    }
+    plan.region.end = part.region.end;
+    plan.action = std::max(plan.action, part.action);
+    plan.input_size += part.input_size;
   }
-  const bool has_wide_rows =
-      std::ranges::any_of(layout.list_slices(region), [&](const Extent& slice) {
-        return slice.file->get_descriptor().get_data_size() > max_file_size / 2 * 3;
-      });
-  return {region, choose_step_action(layout, region, job.is_forced, max_file_size / 16),
-          layout.measure_region(region), has_wide_rows};
+  return plan;
 }
 
 double compute_merge_debt(const Layout& layout) {

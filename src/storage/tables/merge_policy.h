@@ -37,7 +37,7 @@ struct StepPlan {
   bool has_wide_rows = false;
 };
 
-// The first step of `job`, which reads at most about twice max_file_size. May read indexes.
+// The first step of `job`, which copies at most about twice max_file_size. May read indexes.
 [[nodiscard]] StepPlan plan_merge_step(const Layout& layout, const MergeJob& job,
                                        std::uint64_t max_file_size);
 

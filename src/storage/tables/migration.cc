@@ -201,7 +201,7 @@ void write_table_files(const RocksdbReader& reader, FileSystem& file_system,
     }
   });
   std::vector<std::string> boundaries =
-      choose_boundaries(extents, options.get_min_partition_size());
+      choose_boundaries({extents, {""}}, options.get_min_partition_size());
   ManifestFiles(file_system)
       .store_manifest(make_manifest({std::move(extents), std::move(boundaries)}, state));
 }

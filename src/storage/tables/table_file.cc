@@ -208,9 +208,11 @@ std::uint64_t TableFile::measure_range(KeyRange range) const {
          index->locate_uncompressed_block(index->find_block(range.begin)).begin;
 }
 
-std::vector<RowSample> TableFile::read_samples() const {
-  return decode<std::vector<RowSample>>(
-      verify_section(read_chunk(descriptor_.samples), descriptor_.samples));
+std::vector<RowSample> TableFile::load_samples() {
+  if (encoded_samples_.empty()) {
+    encoded_samples_ = verify_section(read_chunk(descriptor_.samples), descriptor_.samples);
+  }
+  return decode<std::vector<RowSample>>(encoded_samples_);
 }
 
 std::vector<RibbonFilter::Plane> TableFile::read_planes(FilterLocation location,
@@ -242,7 +244,7 @@ void TableFile::verify_sections() const {
     }
     verify_section(chunk, block);
   }
-  std::ignore = read_samples();
+  verify_section(read_chunk(descriptor_.samples), descriptor_.samples);
   for (const FilterLocation location : {descriptor_.key_filter, descriptor_.prefix_filter}) {
     if (location.word_count > 0) {
       std::ignore = read_planes(location, 0, RibbonFilter::max_plane_count);

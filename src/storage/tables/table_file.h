@@ -51,6 +51,14 @@ struct ResidentFilter {
   RibbonFilter planes;
   FilterLocation location;
   alignas(cache_line_size) mutable std::atomic<std::uint32_t> futile_probe_count = 0;
+  // Belongs to the FilterAllocator.
+  struct ProbeHistory {
+    std::uint32_t last_counter = 0;
+    // Recent futile probes of this filter, and of all filters meanwhile. Time does not enter, so an
+    // idle hour forgets nothing.
+    double own_count = 0;
+    double total_count = 0;
+  } history;
 };
 
 class TableFile;
@@ -64,7 +72,7 @@ struct ChunkRead {
 void read_chunks(std::span<const ChunkRead> reads);
 
 // An open, immutable table file. Methods that read throw TableError. Thread-safe.
-class TableFile {
+class TableFile : public std::enable_shared_from_this<TableFile> {
  public:
   TableFile(TableContext& context, TableDescriptor descriptor, std::shared_ptr<File> file);
   ~TableFile();
@@ -94,7 +102,8 @@ class TableFile {
   }
 
   [[nodiscard]] std::shared_ptr<const BlockIndex> load_index() const;
-  [[nodiscard]] std::vector<RowSample> read_samples() const;
+  // Reads them only once. One thread at a time.
+  [[nodiscard]] std::vector<RowSample> load_samples();
   [[nodiscard]] std::vector<RibbonFilter::Plane> read_planes(FilterLocation location,
                                                              std::size_t first_index,
                                                              std::size_t end_index) const;
@@ -125,6 +134,7 @@ class TableFile {
   const TableDescriptor descriptor_;
   const std::shared_ptr<File> file_;
   mutable std::atomic<bool> uses_direct_io_ = false;
+  std::string encoded_samples_;
 };
 
 // Checks the footer and every section, without any cache of the process.

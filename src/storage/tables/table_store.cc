@@ -49,19 +49,19 @@ TableStore::TableStore(FileSystem& file_system, TableStoreOptions options)
 
 TableStore::~TableStore() {
   if (flushed_ != nullptr) {
-    files_.delete_unused_files();
+    delete_unused_files();
   }
 }
 
 void TableStore::recover() {
   const Manifest manifest = manifest_files_.load_manifest();
   RecoveredLayout recovered = recover_layout(manifest, options_.retained_entries, files_);
-  for (const Extent& extent : recovered.layout->get_extents()) {
-    last_run_ = std::max(last_run_, extent.run);
+  for (const Run run : recovered.layout->find_runs({})) {
+    last_run_ = std::max(last_run_, run.front().run);
   }
   if (options_.access_mode == AccessMode::read_write) {
     // The older copy of the manifest may list the files that the newer one does not.
-    manifest_files_.store_manifest(manifest);
+    manifest_files_.store_manifest(manifest, choose_format_version(manifest.state));
     for (const FileNumber number : recovered.unlisted_numbers) {
       files_.delete_file(number);
     }
@@ -107,16 +107,37 @@ RunWriter TableStore::make_writer(WritePacer* pacer, RunNumber run, const Storag
            options_.get_max_file_row_count(), choose_format_version(state)}};
 }
 
-std::shared_ptr<const Layout> TableStore::store_layout(std::vector<Extent> extents,
-                                                       const StorageState& state) {
+std::shared_ptr<const Layout> TableStore::store_layout(LayoutEdit edit, const StorageState& state) {
   throw_if_error(failure_);
-  std::vector<std::string> boundaries =
-      choose_boundaries(extents, options_.get_min_partition_size());
-  auto layout = std::make_shared<const Layout>(std::move(extents), std::move(boundaries));
+  std::shared_ptr<const Layout> previous_layout = get_layout();
+  ExtentChanges changes;
+  auto layout = std::make_shared<const Layout>(*previous_layout, std::move(edit), changes);
+  if (std::vector<std::string> boundaries =
+          choose_boundaries(*layout, options_.get_min_partition_size());
+      boundaries != layout->get_boundaries()) {
+    layout = std::make_shared<const Layout>(layout->list_extents(), std::move(boundaries));
+    manifest_files_.require_rewrite();
+  }
   uncertain_layouts_.push_back(layout);
-  manifest_files_.store_manifest(make_manifest(*layout, state));
+  if (!manifest_files_.try_append_edit(make_manifest_edit(changes, state),
+                                       options_.max_file_size / 1024)) {
+    manifest_files_.store_manifest(make_manifest(*layout, state), choose_format_version(state));
+  }
   uncertain_layouts_.clear();
+  const std::scoped_lock lock(state_mutex_);
+  replaced_layouts_.push_back(std::move(previous_layout));
   return layout;
+}
+
+void TableStore::delete_unused_files() {
+  std::unique_lock lock(state_mutex_);
+  const auto unused = std::ranges::partition(
+      replaced_layouts_, [](const auto& layout) { return layout.use_count() > 1; });
+  std::vector<std::shared_ptr<const Layout>> unused_layouts(unused.begin(), unused.end());
+  replaced_layouts_.erase(unused.begin(), unused.end());
+  lock.unlock();
+  unused_layouts.clear();
+  files_.delete_unused_files();
 }
 
 std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
@@ -147,23 +168,31 @@ absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discar
     return failure_.ok() ? absl::UnavailableError("merges are behind") : failure_;
   }
   absl::Status status = catch_error([&] {
-    const std::vector<Extent> new_extents = write_flushed_run(rows, discarded_ranges, state);
+    LayoutEdit edit{.added_extents = write_flushed_run(rows, discarded_ranges, state)};
+    for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
+      edit.removed_regions.push_back({range.begin, range.end});
+    }
     const std::scoped_lock lock(commit_mutex_);
-    std::vector<Extent> extents = get_layout()->get_extents();
-    for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
-      remove_region(extents, {range.begin, range.end});
+    auto flushed = std::make_shared<FlushedState>(state, store_layout(edit, state));
+    for (const Region& region : edit.removed_regions) {
+      scheduler_.record_discard(region);
     }
-    extents.insert(extents.end(), new_extents.begin(), new_extents.end());
-    auto flushed = std::make_shared<FlushedState>(state, store_layout(std::move(extents), state));
-    for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
-      scheduler_.record_discard({range.begin, range.end});
+    for (const Extent& extent : edit.added_extents) {
+      flushed_size_ += extent.file->get_descriptor().file_size;
     }
-    flushed_size_ += sum_sizes(new_extents);
     const std::scoped_lock state_lock(state_mutex_);
     flushed_.swap(flushed);
   });
-  files_.delete_unused_files();
+  delete_unused_files();
   return report_error(std::move(status));
+}
+
+std::uint64_t TableStore::measure_space_for_merges(const Layout& layout) {
+  const std::uint64_t free_size = context_.file_system.get_disk_space().value().free_bytes;
+  // Counting the layout's files is slow, and matters only on a nearly full disk.
+  const bool may_retain_files = free_size / 8 > options_.reserved_disk_size ||
+                                files_.get_totals().file_count > layout.list_files().size();
+  return free_size - std::min(free_size, (may_retain_files ? 2 : 1) * options_.reserved_disk_size);
 }
 
 MergeStep* TableStore::begin_merge_step() {
@@ -180,10 +209,7 @@ MergeStep* TableStore::begin_merge_step() {
     for (Region& region : garbage_regions) {
       scheduler_.add_garbage_job(*layout, std::move(region));
     }
-    const std::uint64_t free_size = context_.file_system.get_disk_space().value().free_bytes;
-    const bool has_retained_files = files_.list_files().size() > layout->list_files().size();
-    const std::uint64_t reserved_size = (has_retained_files ? 2 : 1) * options_.reserved_disk_size;
-    step = scheduler_.begin_step(layout, free_size - std::min(free_size, reserved_size));
+    step = scheduler_.begin_step(layout, measure_space_for_merges(*layout));
   })).IgnoreError();
   if (step != nullptr) {
     step->expiry = get_expiry();
@@ -226,10 +252,8 @@ absl::Status TableStore::complete_merge_step(MergeStep& step) {
       remove_region(new_extents, region);
     }
     const std::shared_ptr<FlushedState> flushed = get_flushed_state();
-    std::vector<Extent> extents = flushed->get_layout()->get_extents();
-    remove_region(extents, step.plan.region);
-    std::ranges::move(new_extents, std::back_inserter(extents));
-    flushed->replace_layout(store_layout(std::move(extents), flushed->get_state()));
+    flushed->replace_layout(
+        store_layout({{step.plan.region}, std::move(new_extents)}, flushed->get_state()));
   });
   if (!lock) {
     lock.lock();
@@ -244,31 +268,28 @@ absl::Status TableStore::complete_merge_step(MergeStep& step) {
   }
   pending_merge_size_ = scheduler_.get_pending_size();
   lock.unlock();
-  files_.delete_unused_files();
+  delete_unused_files();
   return report_error(std::move(status));
 }
 
 absl::Status TableStore::verify_files(absl::FunctionRef<bool()> should_continue) {
-  std::vector<FileNumber> numbers;
-  for (const std::shared_ptr<TableFile>& file : files_.list_files()) {
-    numbers.push_back(file->get_descriptor().number);
+  std::vector<std::weak_ptr<const TableFile>> files;
+  for (const auto layout = get_layout(); const TableFile* file : layout->list_files()) {
+    files.push_back(file->weak_from_this());
   }
-  for (const FileNumber number : numbers) {
+  for (const std::weak_ptr<const TableFile>& reference : files) {
     if (!should_continue()) {
       return absl::CancelledError("the verification was cancelled");
     }
-    // The layout keeps the file from being deleted. A merge has checked the ones that it replaced.
-    const std::shared_ptr<const Layout> layout = get_layout();
-    const auto& extents = layout->get_extents();
-    const auto extent = std::ranges::find(
-        extents, number, [](const Extent& each) { return each.file->get_descriptor().number; });
-    if (extent != extents.end()) {
-      QUORATE_RETURN_IF_ERROR(
-          report_error(catch_error([&] { extent->file->restore_if_deleted(); })));
-      QUORATE_RETURN_IF_ERROR(
-          report_error(verify_table_file(context_.file_system, number, /*uses_direct_io=*/true)));
+    // A merge has checked the files that it replaced.
+    if (const std::shared_ptr<const TableFile> file = files_.retain_file(reference)) {
+      QUORATE_RETURN_IF_ERROR(report_error(catch_error([&] { file->restore_if_deleted(); })));
+      QUORATE_RETURN_IF_ERROR(report_error(verify_table_file(
+          context_.file_system, file->get_descriptor().number, /*uses_direct_io=*/true)));
     }
   }
+  const std::scoped_lock lock(commit_mutex_);
+  manifest_files_.require_rewrite();
   return absl::OkStatus();
 }
 
@@ -304,7 +325,12 @@ std::size_t TableStore::resize_caches(std::size_t cache_size) {
 
 void TableStore::run_maintenance() {
   constexpr std::size_t max_read_size = std::size_t{256} << 20U;
-  files_.delete_unused_files();
+  // An allocation visits every file, so with many files it is less frequent.
+  constexpr std::uint64_t files_per_call = 8192;
+  delete_unused_files();
+  if (maintenance_count_++ % (files_.get_totals().file_count / files_per_call + 1) > 0) {
+    return;
+  }
   report_error(catch_error([&] {
     filter_memory_size_ = filter_allocator_.allocate_planes(context_, files_.list_files(),
                                                             filter_budget_, max_read_size);
@@ -321,30 +347,40 @@ void TableStore::find_hidden_rows() {
 }
 
 void TableStore::estimate_expired_shares() {
+  constexpr std::size_t max_file_count = 4096;
   const ExpiryState expiry = get_expiry();
   const auto has_expired = [&](const RowSample& sample) {
     return sample.version.is_present() && !expiry.is_live(sample.key_prefix, sample.version);
   };
-  auto previous_samples = std::exchange(samples_, {});
-  for (const std::shared_ptr<TableFile>& file : files_.list_files()) {
-    samples_.insert(previous_samples.extract(file->get_descriptor().number));
-    std::vector<RowSample>& samples = samples_[file->get_descriptor().number];
-    if (!samples.empty() ||
-        report_error(catch_error([&] { samples = file->read_samples(); })).ok()) {
-      file->expired_share = static_cast<double>(std::ranges::count_if(samples, has_expired)) /
-                            static_cast<double>(samples.size());
+  const std::vector<std::shared_ptr<TableFile>> files = files_.list_files();
+  for (std::size_t count = std::min(files.size(), max_file_count); count > 0; --count) {
+    next_sampled_file_index_ = (next_sampled_file_index_ + 1) % files.size();
+    TableFile& file = *files[next_sampled_file_index_];
+    report_error(catch_error([&] {
+      const std::vector<RowSample> samples = file.load_samples();
+      file.expired_share = static_cast<double>(std::ranges::count_if(samples, has_expired)) /
+                           static_cast<double>(samples.size());
+    })).IgnoreError();
+  }
+  const std::scoped_lock lock(commit_mutex_);
+  for (const auto layout = get_layout(); const Partition& partition : layout->get_partitions()) {
+    for (const std::shared_ptr<const StoredRun>& run : partition.stored_runs) {
+      run->refresh_estimates();
     }
   }
 }
 
 TableStoreStatistics TableStore::get_statistics() const {
-  return {.disk_byte_count = files_.get_totals().file_size,
+  const FileSet::Totals totals = files_.get_totals();
+  return {.file_count = totals.file_count,
+          .disk_byte_count = totals.file_size,
           .memory_byte_count = context_.block_cache.get_memory_size() +
                                context_.index_cache.get_memory_size() + filter_memory_size_,
           .pending_merge_byte_count = pending_merge_size_,
           .merge_debt = compute_merge_debt(*get_layout()),
           .flushed_byte_count = flushed_size_,
-          .written_byte_count = context_.written_byte_count,
+          .written_byte_count = context_.written_byte_count + manifest_files_.get_written_size(),
+          .manifest_byte_count = manifest_files_.get_written_size(),
           .read_count = context_.read_count};
 }
 

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -44,6 +43,7 @@ struct TableStoreOptions {
 };
 
 struct TableStoreStatistics {
+  std::uint64_t file_count = 0;
   std::uint64_t disk_byte_count = 0;
   std::uint64_t memory_byte_count = 0;
   std::uint64_t pending_merge_byte_count = 0;
@@ -52,6 +52,8 @@ struct TableStoreStatistics {
   // Since opening.
   std::uint64_t flushed_byte_count = 0;
   std::uint64_t written_byte_count = 0;
+  // The part of those that went to the manifest.
+  std::uint64_t manifest_byte_count = 0;
   std::uint64_t read_count = 0;
 };
 
@@ -111,9 +113,10 @@ class TableStore final : public SnapshotSource {
   std::vector<Extent> write_flushed_run(RowIterator& rows, const DiscardedRanges& discarded_ranges,
                                         const StorageState& state);
   std::vector<Extent> write_merged_run(const MergeStep& step);
-  // Requires commit_mutex_.
-  std::shared_ptr<const Layout> store_layout(std::vector<Extent> extents,
-                                             const StorageState& state);
+  // These two require commit_mutex_.
+  std::shared_ptr<const Layout> store_layout(LayoutEdit edit, const StorageState& state);
+  [[nodiscard]] std::uint64_t measure_space_for_merges(const Layout& layout);
+  void delete_unused_files();
 
   [[nodiscard]] TableContext& get_context() override { return context_; }
   [[nodiscard]] const KeyPrefixRule& get_prefix_rule() const override {
@@ -140,10 +143,13 @@ class TableStore final : public SnapshotSource {
   std::shared_ptr<FlushedState> flushed_;
   ExpiryState expiry_;
   std::vector<Region> garbage_regions_;
+  // Freeing a large run takes milliseconds, so no reader may be the last to hold a layout.
+  std::vector<std::shared_ptr<const Layout>> replaced_layouts_;
 
   // Belong to the maintaining thread.
   FilterAllocator filter_allocator_;
-  std::map<FileNumber, std::vector<RowSample>> samples_;
+  std::uint64_t maintenance_count_ = 0;
+  std::size_t next_sampled_file_index_ = 0;
   HiddenRowSampler hidden_row_sampler_;
 
   std::atomic<bool> is_cancelled_ = false;

@@ -5,3 +5,7 @@ quorate_add_tests(quorate_sample_tables quorate_simulated_file_system)
 
 add_executable(block_benchmark block_benchmark.cc)
 target_link_libraries(block_benchmark PRIVATE quorate_sample_tables jemalloc)
+
+add_executable(layout_benchmark layout_benchmark.cc)
+target_link_libraries(layout_benchmark PRIVATE quorate_simulated_file_system quorate_storage
+                      GTest::gmock_main jemalloc)

@@ -50,7 +50,8 @@ TEST_F(CostTest, RandomUpdatesBoundTheWrittenBytesTheSpaceAndTheRuns) {
     ASSERT_LE(store->get_layout()->find_partition("a").runs.size(), 18U);
   }
   const TableStoreStatistics statistics = store->get_statistics();
-  EXPECT_LT(statistics.written_byte_count, 6 * statistics.flushed_byte_count);
+  EXPECT_LT(statistics.written_byte_count - statistics.manifest_byte_count,
+            6 * statistics.flushed_byte_count);
   expect_model_rows();
 }
 
@@ -58,7 +59,9 @@ TEST_F(CostTest, AscendingLoadIsWrittenOnce) {
   for (std::uint64_t begin = 0; begin < 50'000; begin += 500) {
     write_rows(begin, begin + 500, make_row());
   }
-  EXPECT_EQ(store->get_statistics().written_byte_count, store->get_statistics().disk_byte_count);
+  const TableStoreStatistics statistics = store->get_statistics();
+  EXPECT_EQ(statistics.written_byte_count - statistics.manifest_byte_count,
+            statistics.disk_byte_count);
   EXPECT_LE(store->get_layout()->find_partition("a").runs.size(), 12U);
   expect_model_rows();
 }
@@ -206,7 +209,7 @@ TEST_F(CostTest, MergeKeepsTheExpiredRowsOfAnEarlierSnapshotOfTheSameFlush) {
   const auto earlier_snapshot = take_snapshot();
   std::ignore = store->take_snapshot({.timestamp = expiry});
   merge_until_idle();
-  EXPECT_TRUE(store->get_layout()->get_extents().empty());
+  EXPECT_TRUE(store->get_layout()->list_extents().empty());
   EXPECT_EQ(scan_rows(*earlier_snapshot).value().size(), 1000U);
 }
 
