@@ -19,6 +19,8 @@ constexpr std::uint8_t expiry_flag = 0x80;
 constexpr std::size_t max_row_size = 4096;
 constexpr std::uint8_t max_use_count = 7;
 constexpr std::size_t max_prefetched_size = 256;
+// Several times the size of the slabs in which an allocator keeps objects of one size.
+constexpr std::size_t heap_region_size = std::size_t{256} << 10U;
 // The cache misses of this many writes overlap.
 constexpr std::size_t write_group_size = 32;
 
@@ -153,20 +155,40 @@ RowCache::~RowCache() {
 
 void RowCache::set_capacity(std::size_t capacity) {
   row_capacity_ = capacity - std::min(capacity, region_.get_size());
+  peak_row_memory_usage_ = std::max(peak_row_memory_usage_, row_memory_usage_.load());
+  if (peak_row_memory_usage_ > row_capacity_ + std::max(row_capacity_ / 8, 16 * heap_region_size)) {
+    evict_heap_regions(1 - static_cast<double>(row_capacity_) /
+                               static_cast<double>(peak_row_memory_usage_));
+    peak_row_memory_usage_ = row_capacity_;
+  }
   while (row_memory_usage_ > row_capacity_) {
     Bucket& bucket = buckets_[eviction_bucket_index_++ % buckets_.size()];
     const std::scoped_lock lock(bucket);
     for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
-      // Three passes empty the cache.
-      if (Entry* entry = bucket.entries[slot];
-          entry != nullptr && std::exchange(entry->use_count, entry->use_count / 4) == 0) {
-        evict_entry(bucket, slot);
+      if (bucket.entries[slot] != nullptr) {
+        age_entry(bucket, slot);
       }
     }
   }
   // By now every page of buckets has been touched, so huge pages cost no more memory.
   if (row_memory_usage_ > region_.get_size() / 8 && !std::exchange(has_huge_pages_, true)) {
     region_.collapse_to_huge_pages();
+  }
+}
+
+// Evicting the least used rows would leave some row in nearly every page, and free no memory.
+void RowCache::evict_heap_regions(double share) {
+  const std::size_t seed = eviction_bucket_index_++;
+  const auto threshold = static_cast<std::size_t>(share * 1024);
+  for (Bucket& bucket : buckets_) {
+    const std::scoped_lock lock(bucket);
+    for (std::size_t slot = 0; slot < slots_per_bucket; ++slot) {
+      // The multiplier spreads consecutive regions evenly.
+      const auto region = reinterpret_cast<std::uintptr_t>(bucket.entries[slot]) / heap_region_size;
+      if ((region + seed) * 633 % 1024 < threshold) {
+        evict_entry(bucket, slot);
+      }
+    }
   }
 }
 
@@ -334,6 +356,9 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
   // No reader that the cache answers has an earlier timestamp.
   const bool is_live = expiry_.is_live(row);
   std::size_t slot = location.find_key(row.key);
+  // The space that evictions make is for the rows that are read.
+  const bool is_admitted = slot != no_slot || row_memory_usage_ <= row_capacity_ / 4 * 3;
+  const std::uint8_t use_count = slot != no_slot ? bucket.entries[slot]->use_count : 0;
   if (slot != no_slot) {
     if (is_live && get_row_size(bucket.entries[slot]->get_row()) == get_row_size(row)) {
       store_entry(location, slot, row);
@@ -355,8 +380,9 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
     }
   }
   slot = bucket.find_free_slot();
-  if (slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
+  if (is_admitted && slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
     store_entry(location, slot, row);
+    bucket.entries[slot]->use_count = use_count;
   } else {
     bucket.missing_key_filter |= location.hash.get_filter_mask();
   }

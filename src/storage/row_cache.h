@@ -45,7 +45,7 @@ class RowCache {
   // Announces the changes through `sequence_number`. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
   void begin_flush(SequenceNumber sequence_number, ExpiryState expiry);
-  // Replaces or removes cached rows. Adds others only where there is room.
+  // Replaces or removes cached rows. Adds others only while a quarter of the capacity is free.
   void write_rows(std::span<const StoredRow> rows);
   // Call once write_rows() has received every row of the database.
   void mark_loaded() { is_loaded_ = true; }
@@ -69,6 +69,7 @@ class RowCache {
   void age_entry(Bucket& bucket, std::size_t slot);
   void make_room_for(const StoredRow& row);
   void evict_entry(Bucket& bucket, std::size_t slot);
+  void evict_heap_regions(double share);
   [[nodiscard]] bool has_room_for(const StoredRow& row) const;
 
   MemoryRegion region_;
@@ -78,6 +79,8 @@ class RowCache {
   std::atomic<bool> is_loaded_ = false;
   alignas(64) ExpiryState expiry_;
   bool has_huge_pages_ = false;
+  // Since the last evict_heap_regions().
+  std::size_t peak_row_memory_usage_ = 0;
   std::atomic<std::size_t> eviction_bucket_index_ = 0;
   std::atomic<std::size_t> row_memory_usage_ = 0;
 };

@@ -7,9 +7,6 @@ namespace quorate::tables {
 void FileSet::update_totals(const TableDescriptor& file, int sign) {
   totals_.file_count += sign;
   totals_.file_size += sign * file.file_size;
-  totals_.index_size += sign * file.index.get_size();
-  totals_.filter_size += sign * (file.key_filter.word_count + file.prefix_filter.word_count) *
-                         sizeof(std::uint64_t) * RibbonFilter::max_plane_count;
 }
 
 void FileSet::add_file(std::shared_ptr<TableFile> file) {

@@ -21,8 +21,6 @@ class FileSet {
     std::uint64_t file_count = 0;
     // In bytes, as stored.
     std::uint64_t file_size = 0;
-    std::uint64_t index_size = 0;
-    std::uint64_t filter_size = 0;
   };
 
   // Without `delete_file`, uses the context's file system.

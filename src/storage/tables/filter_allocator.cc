@@ -38,6 +38,7 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
       const std::uint32_t count = counter - std::exchange(filter->history.last_counter, counter);
       filter->history.own_count += count;
       new_probe_count += count;
+      futile_probe_count_ += count;
       if (filter->planes.get_word_count() > 0) {
         candidates.push_back({file.get(), filter, filter->planes.get_plane_size(),
                               static_cast<int>(filter->planes.get_plane_count())});
@@ -61,8 +62,12 @@ std::vector<FilterAllocator::Candidate> FilterAllocator::rate_filters(
 
 std::size_t FilterAllocator::allocate_planes(TableContext& context,
                                              std::span<const std::shared_ptr<TableFile>> files,
-                                             std::size_t budget, std::size_t max_read_size) {
+                                             std::size_t budget, double min_gain_per_byte) {
+  constexpr std::size_t max_read_size = std::size_t{256} << 20U;
   std::vector<Candidate> candidates = rate_filters(files);
+  found_rows_per_futile_probe_.update_totals(context.found_row_count, futile_probe_count_);
+  const double break_even_score =
+      std::log2(min_gain_per_byte * found_rows_per_futile_probe_.get_value());
   double min_score = 0;
   for (int exponent = 6; exponent >= -6; --exponent) {
     const double lower_score = min_score - std::exp2(exponent);
@@ -70,7 +75,7 @@ std::size_t FilterAllocator::allocate_planes(TableContext& context,
     for (const Candidate& candidate : candidates) {
       size += candidate.choose_plane_count(lower_score) * candidate.plane_size;
     }
-    min_score = size <= budget ? lower_score : min_score;
+    min_score = size <= budget && lower_score >= break_even_score ? lower_score : min_score;
   }
 
   std::size_t resident_size = 0;

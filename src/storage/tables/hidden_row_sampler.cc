@@ -53,7 +53,8 @@ std::vector<std::string> read_sample_keys(const Extent& extent) {
 bool is_hidden(const Layout& layout, const Extent& extent, std::string_view key) {
   const KeyHash hash(key);
   return std::ranges::any_of(layout.find_files(key), [&](const TableFile* file) {
-    return file != extent.file.get() && file->may_contain_key(hash) && file->find_row(key, nullptr);
+    return file != extent.file.get() && file->may_contain_key(hash) &&
+           file->find_row(key, nullptr, /*caches_block=*/false);
   });
 }
 

@@ -39,7 +39,7 @@ struct ExtentChanges {
 // Immutable.
 class Layout {
  public:
-  using FileList = absl::InlinedVector<const TableFile*, 24>;
+  using FileList = absl::InlinedVector<const TableFile*, 32>;
 
   // `boundaries` are the ascending starts of the partitions, from the empty key on. Splits the
   // extents that cross one, which may read indexes.

@@ -26,6 +26,7 @@ class LruCache {
     if (position == shard.positions.end()) {
       return nullptr;
     }
+    ++shard.hit_count;
     shard.entries.splice(shard.entries.end(), shard.entries, position->second);
     return position->second->value;
   }
@@ -60,14 +61,8 @@ class LruCache {
     }
   }
   [[nodiscard]] std::size_t get_shard_capacity() const { return shard_capacity_; }
-  [[nodiscard]] std::size_t get_memory_size() const {
-    std::size_t size = 0;
-    for (const Shard& shard : shards_) {
-      const std::scoped_lock lock(shard.mutex);
-      size += shard.size;
-    }
-    return size;
-  }
+  [[nodiscard]] std::size_t get_memory_size() const { return sum_shards(&Shard::size); }
+  [[nodiscard]] std::size_t get_hit_count() const { return sum_shards(&Shard::hit_count); }
 
  private:
   static constexpr std::size_t entry_overhead = 160;
@@ -84,8 +79,17 @@ class LruCache {
     Entries entries;
     absl::flat_hash_map<Key, typename Entries::iterator> positions;
     std::size_t size = 0;
+    std::size_t hit_count = 0;
   };
 
+  [[nodiscard]] std::size_t sum_shards(std::size_t Shard::* member) const {
+    std::size_t sum = 0;
+    for (const Shard& shard : shards_) {
+      const std::scoped_lock lock(shard.mutex);
+      sum += shard.*member;
+    }
+    return sum;
+  }
   Shard& get_shard(const Key& key) { return shards_[(absl::HashOf(key) >> 40U) % shard_count]; }
   static void detach_entry(Shard& shard, typename Entries::iterator entry, Entries& detached) {
     shard.size -= entry->size;

@@ -1,6 +1,7 @@
 #include "storage/tables/merge_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include <absl/container/btree_map.h>
 
@@ -10,11 +11,16 @@ namespace {
 // The upper runs join the base at this share of its size. That bounds the space of outdated rows,
 // and each byte costs its inverse in rewritten bytes.
 constexpr double max_upper_share = 0.4;
-// Of a partition. A table whose rows expire as fast as they arrive reaches both limits together.
+// The same while the database as a whole is within max_upper_share. More would save few
+// writes, and the filters and indexes of the upper runs would displace the row cache.
+constexpr double max_borrowed_upper_share = 0.7;
+// Per partition. A table whose rows expire as fast as they arrive reaches both limits together.
 constexpr double max_expired_share = 0.3;
 // An extent with less is not rewritten for that reason alone.
 constexpr double min_expired_share = max_expired_share / 2;
-constexpr double usual_run_count = 24;
+// Of a partition. A slow merge with the base keeps up to 18 runs, while others arrive above them.
+constexpr double max_relaxed_run_count = 26;
+constexpr double usual_run_count = 32;
 constexpr double max_run_count = 64;
 
 class JobChooser {
@@ -29,47 +35,84 @@ class JobChooser {
       });
       const RunTotals& totals = run->get_totals();
       runs_.push_back({run.get(), run->get_number(), is_busy, static_cast<double>(totals.size),
-                       run->expired_size, totals.row_count, totals.removal_count});
+                       run->expired_size, totals.row_count, totals.removal_count,
+                       static_cast<double>(run->extra_scan_cost)});
     }
   }
 
-  [[nodiscard]] std::optional<MergeJob> choose_base_merge() const {
-    const RunSummary& base = runs_.back();
-    const double row_size = base.size / std::max(base.row_count, 1.0);
-    double size = 0;
-    double expired_size = 0;
-    double removed_size = 0;
-    auto run = runs_.rbegin();
-    for (; run != runs_.rend() && !run->is_busy; ++run) {
-      size += run->size;
-      expired_size += run->expired_size;
-      removed_size += run->removal_count * row_size;
-    }
-    if (size - base.size + removed_size < std::max(max_upper_share * base.size, negligible_size_) &&
-        expired_size < std::max(max_expired_share * size, negligible_size_)) {
+  [[nodiscard]] double get_base_size() const { return runs_.back().size; }
+  // The bytes that a merge of all runs frees at most.
+  [[nodiscard]] double estimate_garbage_size() const {
+    const Garbage garbage = sum_garbage(runs_);
+    return std::max(garbage.outdated_size, garbage.expired_size);
+  }
+
+  [[nodiscard]] std::optional<MergeJob> choose_base_merge(double upper_share) const {
+    const std::span<const RunSummary> runs(
+        std::ranges::find(runs_.rbegin(), runs_.rend(), true, &RunSummary::is_busy).base(),
+        runs_.end());
+    const Garbage garbage = sum_garbage(runs);
+    if (garbage.outdated_size < std::max(upper_share * get_base_size(), negligible_size_) &&
+        garbage.expired_size < std::max(max_expired_share * garbage.total_size, negligible_size_)) {
       return std::nullopt;
     }
-    return make_job(base, *std::prev(run));
+    return make_job(runs.back(), runs.front());
+  }
+
+  // The run above the base, if joining them rewrites no more of the base than that run's size. A
+  // table that is loaded in key order then has one run, and none of it counts as outdated.
+  [[nodiscard]] std::optional<MergeJob> choose_append_merge(std::uint64_t min_size) const {
+    if (runs_.size() < 2) {
+      return std::nullopt;
+    }
+    const RunSummary& base = runs_.back();
+    const RunSummary& upper = runs_[runs_.size() - 2];
+    if (base.is_busy || upper.is_busy || upper.size < static_cast<double>(min_size)) {
+      return std::nullopt;
+    }
+    const Run extents = upper.stored->get_extents();
+    Region region{extents.front().begin, extents.back().end, base.number, upper.number};
+    double overlapped_size = 0;
+    for (const Extent& extent :
+         find_overlapping_extents(base.stored->get_extents(), region.get_range())) {
+      if (!find_overlapping_extents(extents, extent.get_range()).empty()) {
+        overlapped_size += static_cast<double>(extent.size);
+      }
+      if (overlapped_size > upper.size) {
+        return std::nullopt;
+      }
+    }
+    return MergeJob{std::move(region)};
   }
 
   // The most runs whose total size is several times that of the largest. A byte is then rewritten
   // only a logarithmic number of times.
-  [[nodiscard]] std::optional<MergeJob> choose_tier_merge() const {
+  [[nodiscard]] std::optional<MergeJob> choose_tier_merge(double upper_share) const {
     const auto idle_count = std::ranges::count(runs_, false, &RunSummary::is_busy);
-    const double min_growth = idle_count <= 18 ? 6 : idle_count <= 22 ? 3 : 2;
-    std::span<const RunSummary> best;
-    for (auto newest = runs_.begin(); newest != runs_.end(); ++newest) {
+    const double min_growth = idle_count <= 18 ? 8 : idle_count <= 22 ? 3 : 2;
+    // The merge with the base would soon rewrite a larger result.
+    const double max_size = idle_count <= 18 ? upper_share * get_base_size() / 2 : HUGE_VAL;
+    return choose_most_runs([&](std::span<const RunSummary> runs) {
       double total_size = 0;
-      double largest_size = negligible_size_;
-      for (auto oldest = newest; oldest != runs_.end() && !oldest->is_busy; ++oldest) {
-        total_size += std::max(oldest->size, negligible_size_);
-        largest_size = std::max(largest_size, oldest->size);
-        if (total_size >= min_growth * largest_size && oldest - newest >= std::ssize(best)) {
-          best = {newest, oldest + 1};
-        }
+      double largest_size = 0;
+      for (const RunSummary& run : runs) {
+        total_size += std::max(run.size, negligible_size_);
+        largest_size = std::max({largest_size, run.size, negligible_size_});
       }
-    }
-    return best.empty() ? std::nullopt : std::optional(make_job(best.back(), best.front()));
+      return total_size >= min_growth * largest_size &&
+             (total_size <= max_size || &runs.back() == &runs_.back());
+    });
+  }
+
+  // The most runs whose separation has already cost scans as much as merging them would.
+  [[nodiscard]] std::optional<MergeJob> choose_scan_merge() const {
+    return choose_most_runs([&](std::span<const RunSummary> runs) {
+      double balance = -runs.back().scan_cost;
+      for (const RunSummary& run : runs) {
+        balance += run.scan_cost - std::max(run.size, negligible_size_);
+      }
+      return balance >= 0;
+    });
   }
 
   // A file that has mostly expired, or whose extents cover little of it or are many.
@@ -115,7 +158,41 @@ class JobChooser {
     double expired_size = 0;
     double row_count = 0;
     double removal_count = 0;
+    // See StoredRun::extra_scan_cost.
+    double scan_cost = 0;
   };
+  struct Garbage {
+    double total_size = 0;
+    // The upper runs, and the rows that their removals hide.
+    double outdated_size = 0;
+    double expired_size = 0;
+  };
+
+  // `runs` is empty or ends with the base.
+  [[nodiscard]] Garbage sum_garbage(std::span<const RunSummary> runs) const {
+    const double row_size = get_base_size() / std::max(runs_.back().row_count, 1.0);
+    Garbage garbage{.outdated_size = -get_base_size()};
+    for (const RunSummary& run : runs) {
+      garbage.total_size += run.size;
+      garbage.outdated_size += run.size + run.removal_count * row_size;
+      garbage.expired_size += run.expired_size;
+    }
+    return garbage;
+  }
+
+  // The longest sequence of two or more idle runs that `is_worthwhile` accepts.
+  [[nodiscard]] std::optional<MergeJob> choose_most_runs(const auto& is_worthwhile) const {
+    std::span<const RunSummary> best;
+    for (auto newest = runs_.begin(); newest != runs_.end(); ++newest) {
+      for (auto oldest = newest; oldest != runs_.end() && !oldest->is_busy; ++oldest) {
+        if (const std::span<const RunSummary> runs(newest, oldest + 1);
+            runs.size() > std::max<std::size_t>(best.size(), 1) && is_worthwhile(runs)) {
+          best = runs;
+        }
+      }
+    }
+    return best.empty() ? std::nullopt : std::optional(make_job(best.back(), best.front()));
+  }
 
   [[nodiscard]] MergeJob make_job(const RunSummary& oldest, const RunSummary& newest) const {
     return {{std::string(partition_.range.begin), std::string(partition_.range.end), oldest.number,
@@ -196,17 +273,49 @@ StepPlan plan_first_part(const Layout& layout, const MergeJob& job, Run largest_
           layout.measure_region(region), has_wide_rows};
 }
 
+// The bytes that merging all runs frees at most, relative to those of the base runs.
+double estimate_garbage_share(const Layout& layout) {
+  double garbage_size = 0;
+  double base_size = 1;
+  for (const Partition& partition : layout.get_partitions()) {
+    if (!partition.runs.empty()) {
+      const JobChooser chooser(partition, {}, 0);
+      garbage_size += chooser.estimate_garbage_size();
+      base_size += chooser.get_base_size();
+    }
+  }
+  return garbage_size / base_size;
+}
+
+double count_most_runs(const Layout& layout) {
+  const auto count_runs = [](const Partition& partition) { return partition.runs.size(); };
+  return static_cast<double>(
+      count_runs(*std::ranges::max_element(layout.get_partitions(), {}, count_runs)));
+}
+
+// Zero up to `low`, and one from `high` on.
+double normalize_value(double value, double low, double high) {
+  return std::clamp((value - low) / (high - low), 0.0, 1.0);
+}
+
 }  // namespace
+
+double choose_upper_share(const Layout& layout) {
+  return estimate_garbage_share(layout) < max_upper_share ? max_borrowed_upper_share
+                                                          : max_upper_share;
+}
 
 std::optional<MergeJob> choose_merge_job(const Partition& partition,
                                          std::span<const Region> busy_regions,
-                                         std::uint64_t max_file_size) {
+                                         std::uint64_t max_file_size, double upper_share) {
   if (partition.runs.empty()) {
     return std::nullopt;
   }
   const JobChooser chooser(partition, busy_regions, max_file_size);
-  std::optional<MergeJob> job = chooser.choose_base_merge();
-  job = job ? job : chooser.choose_tier_merge();
+  std::optional<MergeJob> job = chooser.choose_base_merge(upper_share);
+  job = job ? job : chooser.choose_append_merge(max_file_size / 2);
+  job = job ? job : chooser.choose_tier_merge(upper_share);
+  job = job ? job : chooser.choose_scan_merge();
   return job ? job : chooser.choose_file_rewrite();
 }
 
@@ -246,12 +355,14 @@ StepPlan plan_merge_step(const Layout& layout, const MergeJob& job, std::uint64_
   return plan;
 }
 
+double compute_merge_urgency(const Layout& layout) {
+  return std::max(normalize_value(count_most_runs(layout), max_relaxed_run_count, usual_run_count),
+                  normalize_value(estimate_garbage_share(layout), max_upper_share * 1.05,
+                                  max_upper_share * 1.25));
+}
+
 double compute_merge_debt(const Layout& layout) {
-  double run_count = 0;
-  for (const Partition& partition : layout.get_partitions()) {
-    run_count = std::max(run_count, static_cast<double>(partition.runs.size()));
-  }
-  return std::clamp((run_count - usual_run_count) / (max_run_count - usual_run_count), 0.0, 1.0);
+  return normalize_value(count_most_runs(layout), usual_run_count, max_run_count);
 }
 
 }  // namespace quorate::tables

@@ -1,7 +1,7 @@
 #pragma once
 
 // Decides what to merge. A partition has a base run, and tiers of smaller runs above it. See
-// journal/table-files.md.
+// journal/merge-policy.md.
 
 #include <optional>
 #include <span>
@@ -17,10 +17,15 @@ struct MergeJob {
   bool is_forced = false;
 };
 
+// The size, relative to its base run, at which a partition's upper runs join that run. It is higher
+// while other partitions leave their part of the space for outdated rows unused.
+[[nodiscard]] double choose_upper_share(const Layout& layout);
+
 // The most useful job in `partition` that involves no run of `busy_regions`.
 [[nodiscard]] std::optional<MergeJob> choose_merge_job(const Partition& partition,
                                                        std::span<const Region> busy_regions,
-                                                       std::uint64_t max_file_size);
+                                                       std::uint64_t max_file_size,
+                                                       double upper_share);
 
 enum class StepAction : std::uint8_t {
   skip,
@@ -41,6 +46,8 @@ struct StepPlan {
 [[nodiscard]] StepPlan plan_merge_step(const Layout& layout, const MergeJob& job,
                                        std::uint64_t max_file_size);
 
+// Zero while slow merges suffice. It reaches one before there is any debt.
+[[nodiscard]] double compute_merge_urgency(const Layout& layout);
 // Zero while merges keep up, and one when a partition must get no further run.
 [[nodiscard]] double compute_merge_debt(const Layout& layout);
 

@@ -39,9 +39,10 @@ void MergeScheduler::choose_jobs(const Layout& layout) {
   for (const auto& [size, pending] : jobs_) {
     busy_regions.push_back(pending.job.region);
   }
+  const double upper_share = choose_upper_share(layout);
   for (const Partition& partition : layout.get_partitions()) {
     while (std::optional<MergeJob> job =
-               choose_merge_job(partition, busy_regions, max_file_size_)) {
+               choose_merge_job(partition, busy_regions, max_file_size_, upper_share)) {
       busy_regions.push_back(job->region);
       add_job(layout, *std::move(job));
     }

@@ -12,12 +12,15 @@ namespace quorate::tables {
 namespace {
 
 constexpr int merge_niceness = 8;
-constexpr double min_bytes_per_second = 32 << 20U;
-// Merges write about five bytes per flushed byte, and need headroom.
-constexpr double merged_bytes_per_flushed_byte = 8;
+// All rates are of stored bytes.
+constexpr double min_bytes_per_second = 24 << 20U;
+// Merges write two to three bytes per flushed byte on average, so at the lower limit they run
+// most of the time. The upper one applies at the highest urgency. See journal/merge-policy.md.
+constexpr double min_merged_bytes_per_flushed_byte = 4;
+constexpr double max_merged_bytes_per_flushed_byte = 12;
 constexpr double flush_rate_seconds = 30;
-// Less than one thread merges, even with the narrowest rows.
-constexpr double bytes_per_second_per_thread = 80 << 20U;
+// About what one thread merges of compressed index entries.
+constexpr double bytes_per_second_per_thread = 40 << 20U;
 constexpr std::chrono::seconds failure_retry_interval{2};
 
 }  // namespace
@@ -40,7 +43,10 @@ void MergeWorkers::poll_backlog(bool is_disk_nearly_full) {
   const double rate =
       is_stopping_ || is_disk_nearly_full || statistics.merge_debt > 0
           ? WritePacer::unlimited_rate
-          : std::max(min_bytes_per_second, merged_bytes_per_flushed_byte * flush_rate_);
+          : std::max(min_bytes_per_second,
+                     flush_rate_ * std::lerp(min_merged_bytes_per_flushed_byte,
+                                             max_merged_bytes_per_flushed_byte,
+                                             compute_merge_urgency(*store_.get_layout())));
   pacer_.set_rate(rate);
   max_active_count_ = rate / bytes_per_second_per_thread;
   may_have_step_ = true;

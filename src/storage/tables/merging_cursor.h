@@ -24,6 +24,10 @@ class MergingCursor {
   const StoredRow* read_next();
   // Whether runs[run_index] has a row in the range. Call before read_next().
   [[nodiscard]] bool has_rows(std::size_t run_index) const;
+  // Whether the block cache held that row.
+  [[nodiscard]] bool is_block_cached(std::size_t run_index) const {
+    return cursors_[run_index].is_block_cached();
+  }
 
  private:
   [[nodiscard]] bool is_before(const RunCursor* left, const RunCursor* right) const {

@@ -35,6 +35,7 @@ class RunCursor {
   }
   // Valid until advance().
   [[nodiscard]] const StoredRow& get_row() const { return reader_.get_row(); }
+  [[nodiscard]] bool is_block_cached() const { return cached_chunk_ != nullptr; }
   // Frees the current block if it has a wide row. Only the key and version of the row stay valid,
   // and restore_block() must precede any other use.
   void release_wide_block() {

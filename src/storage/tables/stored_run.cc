@@ -20,11 +20,13 @@ StoredRun::StoredRun(const StoredRun& base, const std::set<const Extent*>& remov
   compact_extents_.reserve(extents_.capacity());
   const Extent* next = base.extents_.data();
   const Extent* base_end = next + base.extents_.size();
+  std::uint64_t kept_size = base.totals_.size;
   auto removed = removed_extents.begin();
   const auto copy_until = [&](const Extent* end) {
     for (; removed != removed_extents.end() && *removed < end; next = *removed++ + 1) {
       copy_extents(base, next, *removed);
       count_extent(**removed, -1);
+      kept_size -= (*removed)->size;
     }
     copy_extents(base, std::exchange(next, end), end);
   };
@@ -38,6 +40,8 @@ StoredRun::StoredRun(const StoredRun& base, const std::set<const Extent*>& remov
     extents_.push_back(std::move(extent));
   }
   copy_until(base_end);
+  extra_scan_cost = static_cast<std::uint64_t>(
+      static_cast<unsigned __int128>(base.extra_scan_cost) * kept_size / (base.totals_.size + 1));
 }
 
 void StoredRun::require_no_overlap(const Extent& next) const {

@@ -179,23 +179,36 @@ void TableFile::cache_block(Section block, std::shared_ptr<const Chunk> chunk) c
 }
 
 std::shared_ptr<const BlockIndex> TableFile::load_index() const {
-  std::shared_ptr<const BlockIndex> index = context_.index_cache.find(descriptor_.number);
+  // Only some uses visit the cache, which all files share, to keep the index in it.
+  constexpr std::uint32_t uses_per_visit = 16;
+  std::unique_lock lock(index_mutex_);
+  std::shared_ptr<const BlockIndex> index = index_.lock();
+  if (index != nullptr && ++index_use_count_ % uses_per_visit != 0) [[likely]] {
+    return index;
+  }
+  lock.unlock();
+  index = context_.index_cache.find(descriptor_.number);
   if (index == nullptr) [[unlikely]] {
     index = std::make_shared<BlockIndex>(
         BlockIndex::parse(verify_section(read_chunk(descriptor_.index), descriptor_.index)));
     context_.index_cache.insert(descriptor_.number, index);
   }
+  lock.lock();
+  index_ = index;
   return index;
 }
 
-std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string* value) const {
+std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string* value,
+                                              bool caches_block) const {
   const std::shared_ptr<const BlockIndex> index = load_index();
   const Section block = index->locate_block(index->find_block(key));
   std::shared_ptr<const Chunk> chunk = find_cached_block(block);
   if (chunk == nullptr) {
     chunk = std::make_shared<Chunk>(read_chunk(block));
     verify_section(*chunk, block);
-    cache_block(block, chunk);
+    if (caches_block) {
+      cache_block(block, chunk);
+    }
   }
   BlockReader reader;
   reader.open_block(chunk->get_bytes({block.begin, block.end - checksum_size}));

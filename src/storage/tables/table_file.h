@@ -18,6 +18,9 @@
 
 namespace quorate::tables {
 
+// Only some reads update the statistics of files, because all threads write the same counters.
+inline constexpr std::uint32_t reads_per_counted_read = 8;
+
 // What the table files of one directory share. Must outlive them.
 struct TableContext {
   explicit TableContext(FileSystem& directory) : file_system(directory) {}
@@ -33,9 +36,13 @@ struct TableContext {
   std::shared_mutex filter_mutex;
   // Held while a deleted file is restored.
   std::mutex restoration_mutex;
+  // If not, only the counted point reads add their blocks to the cache.
+  std::atomic<bool> is_block_cache_effective = true;
   // For new files.
   std::atomic<bool> uses_direct_io = false;
   std::atomic<std::uint64_t> read_count = 0;
+  // Of the counted point reads, those that found their key in a file.
+  std::atomic<std::uint64_t> found_row_count = 0;
   std::atomic<std::uint64_t> written_byte_count = 0;
 };
 
@@ -83,7 +90,8 @@ class TableFile : public std::enable_shared_from_this<TableFile> {
 
   // Nullopt if the file has neither the row nor its removal. Assigns to `*value` unless it is null,
   // and only after its last read.
-  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value) const;
+  [[nodiscard]] std::optional<RowVersion> find_row(std::string_view key, std::string* value,
+                                                   bool caches_block) const;
   // The bytes of the rows in `range`, to within a block. Adjacent ranges add up.
   [[nodiscard]] std::uint64_t measure_range(KeyRange range) const;
   // By the planes that are in memory.
@@ -118,6 +126,7 @@ class TableFile : public std::enable_shared_from_this<TableFile> {
   [[nodiscard]] std::shared_ptr<const Chunk> find_cached_block(Section block) const;
   void cache_block(Section block, std::shared_ptr<const Chunk> chunk) const;
   void set_direct_io(bool is_enabled);
+  [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
 
   ResidentFilter key_filter;
   ResidentFilter prefix_filter;
@@ -135,6 +144,10 @@ class TableFile : public std::enable_shared_from_this<TableFile> {
   const std::shared_ptr<File> file_;
   mutable std::atomic<bool> uses_direct_io_ = false;
   std::string encoded_samples_;
+  // Guards the next two members. The index belongs to TableContext::index_cache.
+  mutable std::mutex index_mutex_;
+  mutable std::weak_ptr<const BlockIndex> index_;
+  mutable std::uint32_t index_use_count_ = 0;
 };
 
 // Checks the footer and every section, without any cache of the process.

@@ -7,18 +7,17 @@
 namespace quorate::tables {
 namespace {
 
-// One read in eight counts its probes, because all threads write the same counters.
-bool should_count_probes() {
-  constinit thread_local std::uint32_t random_state = 0;
-  random_state = random_state * 1'664'525 + 1'013'904'223;
-  return random_state >> 29U == 0;
+// Depends on nothing but its arguments, because the counts decide merges, which a simulation must
+// be able to replay.
+bool should_count_probes(KeyHash hash, SequenceNumber snapshot) {
+  return (hash.get_tag() + snapshot.value) % reads_per_counted_read == 0;
 }
 
 class TableIterator final : public RowIterator {
  public:
   TableIterator(SnapshotSource& source, std::uint32_t prefix_rule_id,
                 std::shared_ptr<const Layout> layout, const ExpiryState& expiry, KeyRange range,
-                ScanDirection direction)
+                ScanDirection direction, bool is_counted)
       : source_(source),
         prefix_rule_id_(prefix_rule_id),
         layout_(std::move(layout)),
@@ -26,6 +25,7 @@ class TableIterator final : public RowIterator {
         begin_(range.begin),
         end_(range.end),
         direction_(direction),
+        is_counted_(is_counted),
         remaining_partitions_(layout_->find_partitions(range)) {}
 
   const StoredRow* read_next() override {
@@ -76,9 +76,8 @@ class TableIterator final : public RowIterator {
   }
 
   void open_partition(const Partition& partition) {
-    absl::InlinedVector<Run, 24> runs;
+    absl::InlinedVector<Run, 32> runs;
     const std::optional<KeyHash> prefix_hash = hash_common_prefix();
-    const bool is_counted = should_count_probes();
     for (const Run run : partition.runs) {
       if (const Run extents = find_overlapping_extents(run, {begin_, end_}); !extents.empty()) {
         runs.push_back(extents);
@@ -95,16 +94,34 @@ class TableIterator final : public RowIterator {
             file.may_contain_prefix(*prefix_hash)) {
           return false;
         }
-        file.count_futile_scan(is_counted);
+        file.count_futile_scan(is_counted_);
         return true;
       };
       runs.erase(std::remove_if(runs.begin(), runs.end(), lacks_prefix), runs.end());
     }
     cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPolicy());
-    for (std::size_t index = 0; prefix_hash && index < runs.size(); ++index) {
-      if (!cursor_->has_rows(index)) {
-        runs[index].front().file->count_futile_scan(is_counted);
+    for (std::size_t index = 0; is_counted_ && index < runs.size(); ++index) {
+      if (cursor_->has_rows(index)) {
+        count_extra_cost(partition, runs, index);
+      } else if (prefix_hash) {
+        runs[index].front().file->count_futile_scan(is_counted_);
       }
+    }
+  }
+
+  // Records what the scan would have saved if runs[index] and the partition's next run were one.
+  void count_extra_cost(const Partition& partition, std::span<const Run> runs,
+                        std::size_t index) const {
+    // The bytes that a merge copies for the cost of a seek. See journal/merge-policy.md.
+    constexpr std::uint64_t disk_seek_cost = 16'384;
+    constexpr std::uint64_t memory_seek_cost = 256;
+    const Extent& extent = runs[index].front();
+    const auto run = std::ranges::find(partition.stored_runs, extent.run, &StoredRun::get_number);
+    if (index + 1 < runs.size() && cursor_->has_rows(index + 1) &&
+        run[1]->get_number() == runs[index + 1].front().run) {
+      const bool is_disk_read = extent.file->uses_direct_io() && !cursor_->is_block_cached(index);
+      run[0]->extra_scan_cost +=
+          reads_per_counted_read * (is_disk_read ? disk_seek_cost : memory_seek_cost);
     }
   }
 
@@ -123,6 +140,7 @@ class TableIterator final : public RowIterator {
   const std::string begin_;
   const std::string end_;
   const ScanDirection direction_;
+  const bool is_counted_;
   std::span<const Partition> remaining_partitions_;
   std::optional<MergingCursor> cursor_;
   // The removed and expired rows since the last live one.
@@ -154,8 +172,9 @@ class TableSnapshot final : public Snapshot {
   }
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
                                                   ScanDirection direction) const override {
-    return std::make_unique<TableIterator>(*source_, prefix_rule_id_, flushed_->get_layout(),
-                                           expiry_, range, direction);
+    return std::make_unique<TableIterator>(
+        *source_, prefix_rule_id_, flushed_->get_layout(), expiry_, range, direction,
+        should_count_probes(KeyHash(range.begin), get_sequence_number()));
   }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
     std::uint64_t size = 0;
@@ -171,7 +190,7 @@ class TableSnapshot final : public Snapshot {
     const std::shared_ptr<const Layout> layout = flushed_->get_layout();
     Layout::FileList files = layout->find_files(key);
     const KeyHash hash(key);
-    const bool is_counted = should_count_probes();
+    const bool is_counted = should_count_probes(hash, get_sequence_number());
     {
       const std::shared_lock lock(source_->get_context().filter_mutex);
       for (const TableFile* file : files) {
@@ -186,8 +205,12 @@ class TableSnapshot final : public Snapshot {
       };
       files.erase(std::remove_if(files.begin(), files.end(), lacks_key), files.end());
     }
+    const bool caches_blocks = is_counted || source_->get_context().is_block_cache_effective;
     for (const TableFile* file : files) {
-      if (const std::optional<RowVersion> version = file->find_row(key, value)) {
+      if (const std::optional<RowVersion> version = file->find_row(key, value, caches_blocks)) {
+        if (is_counted) {
+          source_->get_context().found_row_count.fetch_add(1, std::memory_order_relaxed);
+        }
         return *version;
       }
       file->key_filter.count_futile_probe(is_counted);

@@ -10,6 +10,9 @@
 namespace quorate::tables {
 namespace {
 
+// With its alignment, such a read stays below the size that a cursor keeps in memory.
+constexpr std::uint64_t max_merge_read_size = RunCursor::max_retained_chunk_size - 2 * page_size;
+
 bool may_hold_key(const Partition& partition, std::string_view key) {
   return std::any_of(partition.runs.rbegin(), partition.runs.rend(), [key](Run run) {
     return !is_key_less(key, run.front().begin) && is_key_less(key, run.back().end);
@@ -225,10 +228,9 @@ std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
   const std::uint64_t file_count = step.plan.input_size / options_.max_file_size + 1;
   RunWriter writer = make_writer(options_.merge_pacer, region.oldest_run, get_state(),
                                  step.plan.input_size / file_count + options_.max_file_size / 16);
-  MergingCursor rows(
-      step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
-      {.is_bulk_read = true,
-       .max_read_size = std::min(options_.max_file_size / 64, ReadPolicy().max_read_size)});
+  MergingCursor rows(step.layout->find_runs(region), region.get_range(), ScanDirection::forward,
+                     {.is_bulk_read = true,
+                      .max_read_size = std::min(options_.max_file_size / 32, max_merge_read_size)});
   while (const StoredRow* row = rows.read_next()) {
     if (step.expiry.is_live(*row)) {
       writer.add_row(*row);
@@ -308,33 +310,14 @@ void TableStore::report_garbage(const Layout& layout, Region region) {
   }
 }
 
-// An index or a filter plane prevents more disk reads than the same memory in rows or blocks.
-std::size_t TableStore::resize_caches(std::size_t cache_size) {
-  const FileSet::Totals totals = files_.get_totals();
-  context_.index_cache.set_capacity(cache_size / 2);
-  const std::size_t index_size = std::min<std::size_t>(
-      std::max<std::size_t>(totals.index_size, context_.index_cache.get_memory_size()),
-      cache_size / 2);
-  filter_budget_ = cache_size / 8 * 7 - std::min(cache_size / 8 * 7, index_size);
-  const std::size_t filter_size = std::min<std::size_t>(totals.filter_size, filter_budget_);
-  const std::size_t remaining_size = cache_size - index_size - filter_size;
-  const std::size_t block_size = std::min<std::size_t>(remaining_size / 3, totals.file_size);
-  context_.block_cache.set_capacity(block_size);
-  return remaining_size - block_size;
-}
-
 void TableStore::run_maintenance() {
-  constexpr std::size_t max_read_size = std::size_t{256} << 20U;
   // An allocation visits every file, so with many files it is less frequent.
   constexpr std::uint64_t files_per_call = 8192;
   delete_unused_files();
   if (maintenance_count_++ % (files_.get_totals().file_count / files_per_call + 1) > 0) {
     return;
   }
-  report_error(catch_error([&] {
-    filter_memory_size_ = filter_allocator_.allocate_planes(context_, files_.list_files(),
-                                                            filter_budget_, max_read_size);
-  })).IgnoreError();
+  report_error(catch_error([&] { caches_.adapt_to_reads(); })).IgnoreError();
 }
 
 void TableStore::find_hidden_rows() {
@@ -374,8 +357,7 @@ TableStoreStatistics TableStore::get_statistics() const {
   const FileSet::Totals totals = files_.get_totals();
   return {.file_count = totals.file_count,
           .disk_byte_count = totals.file_size,
-          .memory_byte_count = context_.block_cache.get_memory_size() +
-                               context_.index_cache.get_memory_size() + filter_memory_size_,
+          .memory_byte_count = caches_.get_memory_size(),
           .pending_merge_byte_count = pending_merge_size_,
           .merge_debt = compute_merge_debt(*get_layout()),
           .flushed_byte_count = flushed_size_,

@@ -9,7 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "storage/discarded_ranges.h"
-#include "storage/tables/filter_allocator.h"
+#include "storage/tables/cache_allocator.h"
 #include "storage/tables/hidden_row_sampler.h"
 #include "storage/tables/manifest.h"
 #include "storage/tables/merge_scheduler.h"
@@ -93,8 +93,7 @@ class TableStore final : public SnapshotSource {
   // Makes present and future steps fail soon.
   void cancel_merges() { is_cancelled_ = true; }
 
-  // Takes what indexes, filters and blocks need of cache_size bytes, and returns the rest.
-  std::size_t resize_caches(std::size_t cache_size);
+  std::size_t resize_caches(std::size_t cache_size) { return caches_.resize_caches(cache_size); }
   void set_direct_io(bool is_enabled) { files_.set_direct_io(is_enabled); }
   // One thread at a time calls each of these. The first deletes unused files, and loads and frees
   // filter planes. The others find the files whose rows have expired, or are removed or replaced.
@@ -128,6 +127,7 @@ class TableStore final : public SnapshotSource {
   TableContext context_;
   const TableStoreOptions options_;
   FileSet files_{context_, options_.delete_file};
+  CacheAllocator caches_{files_};
   // Belongs to ingest().
   RunNumber last_run_ = 0;
 
@@ -147,14 +147,11 @@ class TableStore final : public SnapshotSource {
   std::vector<std::shared_ptr<const Layout>> replaced_layouts_;
 
   // Belong to the maintaining thread.
-  FilterAllocator filter_allocator_;
   std::uint64_t maintenance_count_ = 0;
   std::size_t next_sampled_file_index_ = 0;
   HiddenRowSampler hidden_row_sampler_;
 
   std::atomic<bool> is_cancelled_ = false;
-  std::atomic<std::size_t> filter_budget_ = 0;
-  std::atomic<std::size_t> filter_memory_size_ = 0;
   std::atomic<std::uint64_t> pending_merge_size_ = 0;
   std::atomic<std::uint64_t> flushed_size_ = 0;
 };

@@ -33,7 +33,8 @@ class SectionWriter {
   WritePacer* pacer_;
   std::shared_ptr<File> file_;
   bool uses_direct_io_;
-  PageBuffer buffer_{WritePacer::piece_size};
+  // A direct write costs a virtual machine about as much CPU time for 1 MiB as for a quarter.
+  PageBuffer buffer_{(uses_direct_io_ ? 4 : 1) * WritePacer::piece_size};
   std::size_t buffered_size_ = 0;
   std::uint64_t written_size_ = 0;
 };

@@ -93,5 +93,36 @@ TEST_F(RowCacheTest, SweepRemovesOnlyTheRowsThatARangeHides) {
   EXPECT_EQ(describe_key("b", 3), "outside");
 }
 
+TEST_F(RowCacheTest, FlushedRowsLeaveCapacityForTheRowsThatAreRead) {
+  const std::string value(200, 'v');
+  for (int index = 0; index < 2000; ++index) {
+    flush_row(1, {std::to_string(index), value, {{1}}});
+  }
+  EXPECT_LT(cache.get_memory_usage(), capacity / 8 * 7);
+  EXPECT_GT(cache.get_memory_usage(), capacity / 4 * 3);
+}
+
+TEST(LargeRowCacheTest, HalvingKeepsAboutHalfOfTheRowsAndReportsNoneAsAbsent) {
+  constexpr std::size_t capacity = std::size_t{64} << 20U;
+  constexpr int row_count = 50'000;
+  RowCache cache(capacity);
+  cache.mark_loaded();
+  const std::string value(700, 'v');
+  for (int index = 0; index < row_count; ++index) {
+    cache.write_rows({{{std::to_string(index), value, {{1}}}}});
+  }
+  const std::size_t limit = (cache.get_memory_usage() + cache.get_bucket_memory_size()) / 2;
+  cache.set_capacity(limit);
+  int hit_count = 0;
+  for (int index = 0; index < row_count; ++index) {
+    const std::string key = std::to_string(index);
+    const std::optional<RowVersion> version = cache.find(key, KeyHash(key), {1}, nullptr);
+    ASSERT_TRUE(!version || version->is_present());
+    hit_count += version ? 1 : 0;
+  }
+  EXPECT_LE(cache.get_memory_usage(), limit);
+  EXPECT_GT(hit_count, row_count / 3);
+}
+
 }  // namespace
 }  // namespace quorate

@@ -24,6 +24,20 @@ class CostTest : public StoreFixture {
     ASSERT_OK(flush_rows(rows));
     merge_until_idle();
   }
+  void flush_random_updates(std::uint64_t row_count, std::size_t update_count = 400) {
+    Rows rows;
+    while (rows.size() < update_count) {
+      rows[make_key(random.draw_below(row_count))] = make_row();
+    }
+    ASSERT_OK(flush_rows(rows));
+  }
+  [[nodiscard]] std::size_t count_runs() const {
+    return store->get_layout()->find_partition("a").runs.size();
+  }
+  [[nodiscard]] std::uint64_t count_written_table_bytes() const {
+    const TableStoreStatistics statistics = store->get_statistics();
+    return statistics.written_byte_count - statistics.manifest_byte_count;
+  }
   std::uint64_t count_reads(const auto& operation) {
     const std::uint64_t initial_count = store->get_statistics().read_count;
     operation();
@@ -38,20 +52,47 @@ TEST_F(CostTest, RandomUpdatesBoundTheWrittenBytesTheSpaceAndTheRuns) {
   write_rows(0, row_count, make_row());
   ASSERT_OK(open_store());
   for (int flush_count = 0; flush_count < 450; ++flush_count) {
-    Rows rows;
-    while (rows.size() < 400) {
-      rows[make_key(random.draw_below(row_count))] = make_row();
-    }
-    ASSERT_OK(flush_rows(rows));
+    flush_random_updates(row_count);
     // A merge proceeds by key range, so it needs no room for a second copy.
     disk->set_capacity(row_count * row_size * 8 / 5);
     merge_until_idle();
     ASSERT_LT(disk->get_used_bytes(), row_count * row_size * 3 / 2);
     ASSERT_LE(store->get_layout()->find_partition("a").runs.size(), 18U);
   }
-  const TableStoreStatistics statistics = store->get_statistics();
-  EXPECT_LT(statistics.written_byte_count - statistics.manifest_byte_count,
-            6 * statistics.flushed_byte_count);
+  EXPECT_LT(count_written_table_bytes(), 6 * store->get_statistics().flushed_byte_count);
+  expect_model_rows();
+}
+
+TEST_F(CostTest, BusyTableUsesTheSpaceThatAnIdleOneLeavesAndWritesLess) {
+  const auto measure_written_size = [&](std::uint64_t idle_row_count) {
+    create_store();
+    write_rows(0, 10'000, make_row());
+    write_rows(0, idle_row_count, make_row(), 'b');
+    const std::uint64_t initial_size = count_written_table_bytes();
+    for (int flush_count = 0; flush_count < 100; ++flush_count) {
+      flush_random_updates(10'000, 800);
+      merge_until_idle();
+      EXPECT_LT(disk->get_used_bytes(), (10'000 + idle_row_count) * row_size * 8 / 5);
+    }
+    return count_written_table_bytes() - initial_size;
+  };
+  EXPECT_LT(measure_written_size(30'000), measure_written_size(0) * 3 / 4);
+}
+
+TEST_F(CostTest, RunsAreMergedOnceScansHaveReadThemTogetherOftenEnough) {
+  write_rows(0, 20'000, make_row());
+  store->resize_caches(0);
+  for (int count = 0; count < 3; ++count) {
+    flush_random_updates(20'000);
+  }
+  merge_until_idle();
+  ASSERT_EQ(count_runs(), 4U);
+  for (int count = 0; count < 4000; ++count) {
+    const std::uint64_t index = random.draw_below(19'000);
+    ASSERT_EQ(scan_rows(*take_snapshot(), {make_key(index), make_key(index + 200)})->size(), 200U);
+  }
+  merge_until_idle();
+  EXPECT_EQ(count_runs(), 1U);
   expect_model_rows();
 }
 
@@ -59,10 +100,8 @@ TEST_F(CostTest, AscendingLoadIsWrittenOnce) {
   for (std::uint64_t begin = 0; begin < 50'000; begin += 500) {
     write_rows(begin, begin + 500, make_row());
   }
-  const TableStoreStatistics statistics = store->get_statistics();
-  EXPECT_EQ(statistics.written_byte_count - statistics.manifest_byte_count,
-            statistics.disk_byte_count);
-  EXPECT_LE(store->get_layout()->find_partition("a").runs.size(), 12U);
+  EXPECT_EQ(count_written_table_bytes(), store->get_statistics().disk_byte_count);
+  EXPECT_EQ(count_runs(), 1U);
   expect_model_rows();
 }
 
@@ -154,6 +193,24 @@ TEST_F(CostTest, ScarceFilterMemoryGoesToTheTableWhoseReadsFindNothing) {
   store->run_maintenance();
   EXPECT_LT(count_reads([&] { read_keys('b', "absent"); }), initial_count / 4);
   EXPECT_LT(initial_count, 1500U);
+}
+
+TEST_F(CostTest, FiltersYieldTheirMemoryWhileReadsFindTheirRows) {
+  options.max_file_size = 4 << 20U;
+  cache_size = 200'000;  // The filter takes 140,000 bytes.
+  ASSERT_OK(open_store());
+  write_rows(0, 100'000, {"", make_version()});
+  const auto measure_remaining_size = [&](std::string_view suffix) {
+    const auto snapshot = take_snapshot();
+    for (int count = 0; count < 20'000; ++count) {
+      const std::string key = make_key(random.draw_below(100'000)).append(suffix);
+      EXPECT_EQ(snapshot->get(key, nullptr)->is_present(), suffix.empty());
+    }
+    store->run_maintenance();
+    return store->resize_caches(cache_size);
+  };
+  EXPECT_GT(measure_remaining_size(""), cache_size / 2);
+  EXPECT_LT(measure_remaining_size("absent"), cache_size / 2);
 }
 
 TEST_F(CostTest, FewRemovedWideRowsAmongNarrowOnesAreReclaimed) {
