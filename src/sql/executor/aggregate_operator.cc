@@ -2,33 +2,13 @@
 // rows of the groups that did not fit are sorted, and then streamed. So are the later rows of
 // hashed groups whose states grow, which are suspended until then.
 
+#include "sql/executor/aggregate_input.h"
 #include "sql/executor/aggregate_state.h"
-#include "sql/executor/plan_instance.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/row_hash_table.h"
 
 namespace quorate::sql {
 namespace {
-
-// The values of one input row: its group, then for each call its filter, arguments and order keys.
-// A group is the index of the grouping set if there are several, the keys, and the dependent slots.
-struct InputLayout {
-  explicit InputLayout(const AggregateNode& aggregate)
-      : first_key(aggregate.grouping_sets.empty() ? 0 : 1),
-        key_width(first_key + aggregate.keys.size()),
-        group_width(key_width + aggregate.dependent_slots.size()),
-        width(group_width) {
-    for (const AggregateCall& call : aggregate.calls) {
-      call_offsets.push_back(width);
-      width += 1 + call.arguments.size() + call.order_keys.size();
-    }
-  }
-
-  std::size_t first_key;
-  std::size_t key_width;
-  std::size_t group_width;
-  std::size_t width;
-  std::vector<std::size_t> call_offsets;
-};
 
 class AggregateOperator final : public Operator {
  public:
@@ -48,7 +28,17 @@ class AggregateOperator final : public Operator {
     }
     group_slots_.insert(group_slots_.end(), aggregate_.dependent_slots.begin(),
                         aggregate_.dependent_slots.end());
+    if (aggregate_.keys.empty() || (!aggregate_.is_input_grouped && !aggregate_.calls.empty())) {
+      input_.expect_full_read();
+    }
+    const std::size_t partial_width = layout_.group_width + 2 * aggregate_.calls.size();
+    if (parallel_scan_ != nullptr && partial_width > 0) {
+      parallel_scan_->set_reducer(std::bind_front(aggregate_range, std::cref(aggregate_)),
+                                  partial_width);
+    }
   }
+
+  void expect_full_read() override { input_.expect_full_read(); }
 
   void open() override {
     reset();
@@ -128,28 +118,41 @@ class AggregateOperator final : public Operator {
     if (!input_.next()) {
       return false;
     }
-    Value* output = row_.data() + layout_.first_key;
-    for (const Assignment& key : aggregate_.keys) {
-      *output++ = evaluate_expression(*key.expression, frame);
+    if (parallel_scan_ != nullptr) {
+      const std::span<Value> partial_row = parallel_scan_->get_reduced_row();
+      if (!partial_row.empty()) {
+        read_partial_row(partial_row);
+        return true;
+      }
+      if (is_partial_row()) {
+        std::ranges::fill(row_, Value());
+      }
     }
-    save_slots(aggregate_.dependent_slots, output);
+    evaluate_group(aggregate_, frame, row_.data() + layout_.first_key);
     for (std::size_t index = 0; index < aggregate_.calls.size(); ++index) {
       const AggregateCall& call = aggregate_.calls[index];
-      output = row_.data() + layout_.call_offsets[index];
+      Value* output = row_.data() + layout_.call_offsets[index];
       if (call.filter != nullptr) {
         *output = Value::from_bool(test_condition(*call.filter, frame));
         if (!output->get_bool()) {
           continue;
         }
       }
-      evaluate_expressions(call.arguments, frame, ++output);
-      output += call.arguments.size();
-      for (const SortKey& key : call.order_keys) {
-        *output++ = evaluate_expression(*key.expression, frame);
-      }
+      evaluate_call_inputs(call, frame, output + 1);
     }
     return true;
   }
+
+  void read_partial_row(std::span<Value> values) {
+    row_.back() = Value::from_bool(true);
+    std::ranges::move(values.first(layout_.group_width), row_.begin());
+    for (std::size_t index = 0; index < aggregate_.calls.size(); ++index) {
+      std::ranges::move(values.subspan(layout_.group_width + 2 * index, 2),
+                        &row_[layout_.call_offsets[index]]);
+    }
+  }
+
+  [[nodiscard]] bool is_partial_row() const { return !row_.back().is_null(); }
 
   void add_states() {
     for (const AggregateCall& call : aggregate_.calls) {
@@ -163,7 +166,11 @@ class AggregateOperator final : public Operator {
     for (std::size_t index = 0; index < aggregate_.calls.size(); ++index) {
       const AggregateCall& call = aggregate_.calls[index];
       const std::size_t offset = layout_.call_offsets[index];
-      if (call.filter == nullptr || row_[offset].get_bool()) {
+      if (is_partial_row()) {
+        if (const std::int64_t row_count = row_[offset].get_integer()) {
+          states[index].add_partial_state(call, row_[offset + 1], row_count, instance, charge_);
+        }
+      } else if (call.filter == nullptr || row_[offset].get_bool()) {
         states[index].add_row(call, std::span(row_).subspan(offset + 1), instance, charge_);
       }
     }
@@ -201,17 +208,14 @@ class AggregateOperator final : public Operator {
   }
 
   void hash_grouping_sets() {
-    const auto keys = std::span(row_).subspan(1, aggregate_.keys.size());
-    key_values_.assign(keys.begin(), keys.end());
-    for (std::size_t set_index = 0; set_index < aggregate_.grouping_sets.size(); ++set_index) {
-      instance.get_context().check_interrupts();
-      row_[0] = Value::from_integer(static_cast<std::int64_t>(set_index));
-      std::ranges::fill(keys, Value());
-      for (const std::size_t position : aggregate_.grouping_sets[set_index]) {
-        keys[position] = key_values_[position];
-      }
+    if (is_partial_row()) {
       hash_row();
+      return;
     }
+    visit_grouping_sets(aggregate_, row_, key_values_, [this] {
+      instance.get_context().check_interrupts();
+      hash_row();
+    });
   }
 
   // Without aggregates, a group is complete at its first row: returns true after emitting one.
@@ -298,7 +302,9 @@ class AggregateOperator final : public Operator {
 
   const AggregateNode& aggregate_;
   Operator& input_;
-  InputLayout layout_;
+  // The input, if it is one.
+  ParallelScan* parallel_scan_ = dynamic_cast<ParallelScan*>(&input_);
+  AggregateInputLayout layout_;
   std::vector<Slot> group_slots_;
   Phase phase_ = Phase::hashing;
   std::vector<Value> row_;

@@ -69,6 +69,24 @@ void AggregateState::add_row(const AggregateCall& call, std::span<const Value> i
   input.sorter.add_row(input.key, arguments);
 }
 
+void AggregateState::add_partial_state(const AggregateCall& call, const Value& state,
+                                       std::int64_t row_count, PlanInstance& instance,
+                                       MemoryCharge& charge) {
+  if (is_mergeable()) {
+    const std::size_t previous_size = accumulator_->get_heap_size();
+    accumulator_->add_partial_state({{&state, 1}, call.function, *instance.frame.evaluation},
+                                    row_count);
+    charge.add_bytes(std::max(accumulator_->get_heap_size(), previous_size) - previous_size);
+    return;
+  }
+  const std::size_t input_count = call.arguments.size() + call.order_keys.size();
+  for (std::span<const Value> inputs = state.get_elements(); row_count-- > 0;
+       inputs = inputs.subspan(input_count)) {
+    instance.get_context().check_interrupts();
+    add_row(call, inputs, instance, charge);
+  }
+}
+
 Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
                              MemoryCharge& charge) {
   if (ordered_input_ != nullptr) {

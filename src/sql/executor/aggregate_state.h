@@ -24,6 +24,13 @@ class AggregateState {
   // `inputs` are the call's arguments, followed by its order keys.
   void add_row(const AggregateCall& call, std::span<const Value> inputs, PlanInstance& instance,
                MemoryCharge& charge);
+  // Otherwise a partial state is an array of the inputs of its rows.
+  [[nodiscard]] bool is_mergeable() const {
+    return ordered_input_ == nullptr && accumulator_->get_partial_state().has_value();
+  }
+  // Has the effect of add_row() for each of the `row_count` rows, at least one, behind `state`.
+  void add_partial_state(const AggregateCall& call, const Value& state, std::int64_t row_count,
+                         PlanInstance& instance, MemoryCharge& charge);
   // Call it once, after the last row.
   [[nodiscard]] Value finish(const AggregateCall& call, PlanInstance& instance,
                              MemoryCharge& charge);

@@ -259,6 +259,12 @@ class Explainer {
     }
     printer_.name_computed_slots(node);
     std::visit(NodeDescriber(printer_, description), node.details);
+    if (const auto actual = statistics_.find(&node);
+        actual != statistics_.end() && actual->second.worker_count > 0) {
+      description.properties.emplace_back(
+          "Workers", fmt::format("threads={} ranges={}", actual->second.worker_count,
+                                 actual->second.worker_range_count));
+    }
     // A projection or a filter is shown as a part of its input.
     const auto* filter = node.find_details<FilterNode>();
     if (node.find_details<ProjectNode>() != nullptr ||

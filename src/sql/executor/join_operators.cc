@@ -1,5 +1,6 @@
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/row_hash_table.h"
+#include "sql/executor/scan_worker.h"
 #include "sql/planner/optimizer.h"
 
 namespace quorate::sql {
@@ -18,6 +19,10 @@ class NestedLoopOperator final : public Operator {
   void open() override {
     left_.open();
     has_right_rows_ = false;
+  }
+  void expect_full_read() override {
+    left_.expect_full_read();
+    right_.expect_full_read();
   }
 
   bool next() override {
@@ -49,9 +54,10 @@ class NestedLoopOperator final : public Operator {
 class HashingOperator : public Operator {
  protected:
   HashingOperator(PlanInstance& plan_instance, const ExpressionList& build_keys,
-                  const std::vector<Slot>& saved_slots)
+                  const std::vector<Slot>& saved_slots, const SharedResult* shared = nullptr)
       : Operator(plan_instance),
         table(plan_instance, build_keys.size(), build_keys.size() + saved_slots.size()),
+        probed_table_(shared != nullptr ? shared->rows : &table),
         build_keys_(build_keys),
         saved_slots_(saved_slots),
         row_(build_keys.size() + saved_slots.size()) {}
@@ -70,16 +76,17 @@ class HashingOperator : public Operator {
   }
   void start_probe(const ExpressionList& probe_keys) {
     next_match_ = no_row;
-    if (table.get_row_count() > 0) {
+    if (probed_table_->get_row_count() > 0) {
       evaluate_expressions(probe_keys, frame, row_.data());
-      next_match_ = contains_null(get_key()) ? no_row : table.find_row(row_);
+      next_match_ = contains_null(get_key()) ? no_row : probed_table_->find_row(row_);
     }
   }
   // Restores the next match that satisfies `conditions` and returns its index, or returns no_row.
   std::uint32_t find_next_match(const ExpressionList& conditions) {
     while (next_match_ != no_row) {
       instance.get_context().check_interrupts();
-      const std::uint32_t index = std::exchange(next_match_, table.get_next_row(next_match_));
+      const std::uint32_t index =
+          std::exchange(next_match_, probed_table_->get_next_row(next_match_));
       restore_row(index);
       if (test_conditions(conditions, frame)) {
         return index;
@@ -88,7 +95,7 @@ class HashingOperator : public Operator {
     return no_row;
   }
   void restore_row(std::size_t index) {
-    restore_slots(saved_slots_, table.get_row(index).data() + build_keys_.size());
+    restore_slots(saved_slots_, probed_table_->get_row(index).data() + build_keys_.size());
   }
 
   RowHashTable table;
@@ -98,6 +105,8 @@ class HashingOperator : public Operator {
     return std::span(row_).first(build_keys_.size());
   }
 
+  // In a worker, it may be that of the session.
+  RowHashTable* probed_table_;
   const ExpressionList& build_keys_;
   const std::vector<Slot>& saved_slots_;
   std::vector<Value> row_;
@@ -123,6 +132,7 @@ class MergeCursor {
     }
   }
 
+  [[nodiscard]] bool is_ascending() const { return is_ascending_; }
   // Records the current probe. Returns false from the first probe that is out of order.
   bool add_probe() {
     if (is_ascending_) {
@@ -146,9 +156,11 @@ class MergeCursor {
       return true;
     }
     if (!std::exchange(is_open_, true)) {
-      input_.open();
+      if (!input_.try_open_from(probe_)) {
+        input_.open();
+      }
       is_exhausted_ = false;
-      skipped_row_count_ = saved_work_ = 0;
+      skipped_row_count_ = saved_work_ = gap_row_count_ = 0;
     }
     table.clear();
     for (; has_row_ || read_row(); has_row_ = false) {
@@ -160,17 +172,26 @@ class MergeCursor {
         return false;
       }
       if (order < 0) {
-        ++skipped_row_count_;
+        skip_row();
       } else if (is_row_accepted_) {
         table.insert_row(row_);
       }
     }
     saved_work_ += static_cast<std::uint64_t>(seek_cost);
+    gap_row_count_ = 0;
     has_matches_ = true;
     return true;
   }
 
  private:
+  void skip_row() {
+    constexpr auto seek_work = static_cast<std::uint64_t>(range_seek_cost);
+    ++skipped_row_count_;
+    if (++gap_row_count_ % (2 * seek_work) == 0 && input_.try_open_from(probe_)) {
+      skipped_row_count_ += seek_work;
+    }
+  }
+
   bool read_row() {
     is_exhausted_ = is_exhausted_ || !input_.next();
     has_row_ = !is_exhausted_;
@@ -210,6 +231,8 @@ class MergeCursor {
   bool is_row_accepted_ = false;
   std::uint64_t skipped_row_count_ = 0;
   std::uint64_t saved_work_ = 0;
+  // The rows skipped since the input last reached a probe.
+  std::uint64_t gap_row_count_ = 0;
 };
 
 SlotSet collect_table_inputs(const PlanNode& lookup_node) {
@@ -221,8 +244,11 @@ SlotSet collect_table_inputs(const PlanNode& lookup_node) {
 class LookupOperator final : public HashingOperator {
  public:
   LookupOperator(const PlanNode& node, const LookupNode& lookup, PlanInstance& plan_instance)
-      : HashingOperator(plan_instance, lookup.build_keys, lookup.saved_slots),
+      : HashingOperator(plan_instance, lookup.build_keys, lookup.saved_slots,
+                        plan_instance.find_shared_result(&node)),
+        node_(node),
         lookup_(lookup),
+        shared_(plan_instance.find_shared_result(&node)),
         input_(plan_instance.create_operator(*node.children[0])),
         direct_(node.children.size() > 1 ? &plan_instance.create_operator(*node.children[1])
                                          : nullptr),
@@ -230,9 +256,41 @@ class LookupOperator final : public HashingOperator {
         merge_cursor_(lookup, input_, frame),
         estimated_build_work_(static_cast<std::uint64_t>(
             std::clamp<double>(node.children[0]->estimate.get_total_cost(),
-                               min_expected_selective_work, min_selective_work))) {}
+                               min_expected_selective_work, min_selective_work))) {
+    plan_instance.lookups[&node] = this;
+    if (direct_ == nullptr) {
+      input_.expect_full_read();
+    }
+  }
+
+  std::optional<SharedResult> share_result(double remaining_ratio) override {
+    if (!collect_table_inputs(node_).empty()) {
+      return std::nullopt;
+    }
+    // The session inserts the rows alone, whereas the workers would share the direct probes.
+    const double saved_work = static_cast<double>(direct_work_) * remaining_ratio;
+    const Estimate& input = node_.children[0]->estimate;
+    if (state_ <= BuildState::paused && !merge_cursor_.is_ascending() &&
+        saved_work >= std::max(static_cast<double>(get_min_direct_work()),
+                               input.get_total_cost() + 2 * estimate_hash_cost(input.row_count))) {
+      input_.expect_full_read();
+      continue_build(static_cast<std::uint64_t>(saved_work));
+    }
+    if (state_ == BuildState::complete && table.is_resident()) {
+      return SharedResult{.rows = &table};
+    }
+    return lookup_.is_direct_selective ? std::nullopt : std::optional(SharedResult());
+  }
 
   void open() override {
+    if (shared_ != nullptr) {
+      if (shared_->rows == nullptr) {
+        throw SessionRequiredError();
+      }
+      uses_table_ = true;
+      start_probe(lookup_.probe_keys);
+      return;
+    }
     if (!correlation_key_.refresh(frame)) {
       table.clear();
       state_ = BuildState::not_started;
@@ -244,7 +302,7 @@ class LookupOperator final : public HashingOperator {
     } else {
       if (state_ != BuildState::complete && should_build() &&
           static_cast<double>(direct_work_) >= 2 * lookup_.expected_direct_cost) {
-        continue_build();
+        continue_build(direct_work_ * get_build_ratio());
       }
       uses_table_ = state_ == BuildState::complete;
     }
@@ -286,9 +344,9 @@ class LookupOperator final : public HashingOperator {
     return lookup_.expects_build && instance.allows_extra_reads();
   }
   [[nodiscard]] std::uint64_t get_min_direct_work() const {
-    return !instance.allows_extra_reads() ? min_selective_work
-           : lookup_.expects_build        ? min_expected_selective_work
-                                          : estimated_build_work_;
+    return !instance.allows_extra_reads()                  ? min_selective_work
+           : lookup_.expects_build || instance.is_worker() ? min_expected_selective_work
+                                                           : estimated_build_work_;
   }
   // The work that the build may do for each unit that direct probes have done.
   [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }
@@ -302,7 +360,7 @@ class LookupOperator final : public HashingOperator {
             (direct_work_ >= get_min_direct_work() && !instance.is_writing()));
   }
 
-  void continue_build() {
+  void continue_build(std::uint64_t max_work) {
     const std::uint64_t initial_work = instance.storage_work - build_work_;
     if (std::exchange(state_, BuildState::paused) == BuildState::not_started) {
       table.clear();
@@ -318,14 +376,16 @@ class LookupOperator final : public HashingOperator {
         state_ = BuildState::abandoned;
         return;
       }
-      if (direct_ != nullptr && build_work_ > direct_work_ * get_build_ratio()) {
+      if (direct_ != nullptr && build_work_ > max_work) {
         return;
       }
     }
     state_ = BuildState::complete;
   }
 
+  const PlanNode& node_;
   const LookupNode& lookup_;
+  const SharedResult* shared_;
   Operator& input_;
   Operator* direct_;
   CorrelationKey correlation_key_;
@@ -343,8 +403,11 @@ class OuterHashJoinOperator final : public HashingOperator {
       : HashingOperator(plan_instance, join.right_keys, join.right_slots),
         join_(join),
         left_(plan_instance.create_operator(*node.children[0])),
-        right_(plan_instance.create_operator(*node.children[1])) {}
+        right_(plan_instance.create_operator(*node.children[1])) {
+    right_.expect_full_read();
+  }
 
+  void expect_full_read() override { left_.expect_full_read(); }
   void open() override {
     table.clear();
     for (right_.open(); right_.next();) {

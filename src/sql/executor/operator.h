@@ -1,15 +1,44 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "common/mutation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 
+class IndexCursor;
 class PlanInstance;
+class RowHashTable;
+class RowStore;
+
+// The result of an uncorrelated subquery or hash table, which the session lends to its workers. It
+// does not change until the execution ends. All is null if the session has yet to compute it, or
+// has spilled it.
+struct SharedResult {
+  std::optional<Value> value;
+  RowHashTable* rows = nullptr;
+  RowStore* rows_with_nulls = nullptr;
+};
+
+// How a ParallelScan, or one of its workers, directs the driving scan.
+struct ScanControl {
+  static constexpr std::uint64_t never = UINT64_MAX;
+
+  const PlanNode* node = nullptr;
+  // Replaces the scan's own range at the next open().
+  std::optional<KeyRange> keys;
+  // Once PlanInstance::storage_work has reached this, the scan calls try_hand_over between two
+  // entries, with their count since open(). It ends if that returns true.
+  std::uint64_t handover_work = never;
+  std::function<bool(const IndexCursor& cursor, std::uint64_t entry_count)> try_hand_over;
+};
 
 // The run-time state of one plan node. It writes each row to the node's slots.
 //
@@ -33,6 +62,15 @@ class Operator {
   // `early_slots`, and complete_row() assigns the rest.
   virtual void defer_slots([[maybe_unused]] const SlotSet& early_slots) {}
   virtual void complete_row() {}
+  // The parent will always read on to the end.
+  virtual void expect_full_read() {}
+  // For a scan: as open(), but skips the entries below these values of the index's first keys.
+  // Returns false, without an effect, if it cannot.
+  virtual bool try_open_from([[maybe_unused]] std::span<const Value> leading_keys) { return false; }
+  // For a LookupNode. Nullopt if workers should run it themselves. See prepare_workers().
+  virtual std::optional<SharedResult> share_result([[maybe_unused]] double remaining_ratio) {
+    return std::nullopt;
+  }
 
  protected:
   void save_slots(std::span<const Slot> slots, Value* output) const {

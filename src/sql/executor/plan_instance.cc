@@ -5,8 +5,10 @@
 
 #include "common/assert.h"
 #include "sql/executor/explain.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/expression/constant_folding.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -75,6 +77,24 @@ PlanInstance::PlanInstance(const Plan& plan)
       parameters_(plan.parameter_types.size()),
       buffered_rows_(*this, plan.columns.size()),
       output_values_(body_.outputs.size()) {
+  create_subqueries();
+  root_ = &create_operator(*body_.root);
+}
+
+PlanInstance::PlanInstance(const PlanBody& body, std::size_t parameter_count,
+                           const SharedResults& shared_results)
+    : ExecutionState(body.cache_count),
+      work_tables(body.work_table_count),
+      body_(body),
+      is_writing_(false),
+      slots_(body.slot_names.size()),
+      parameters_(parameter_count),
+      shared_results_(&shared_results),
+      buffered_rows_(*this, 0) {
+  create_subqueries();
+}
+
+void PlanInstance::create_subqueries() {
   frame = {.slots = slots_.data(), .parameters = parameters_.data(), .instance = this};
   for (const auto& subquery : body_.subqueries) {
     subquery_runners_.push_back(
@@ -84,24 +104,52 @@ PlanInstance::PlanInstance(const Plan& plan)
     common_table_stores_.push_back(
         table->root != nullptr ? std::make_unique<CommonTableStore>(*table, *this) : nullptr);
   }
-  root_ = &create_operator(*body_.root);
 }
 
-PlanInstance::~PlanInstance() = default;
+PlanInstance::~PlanInstance() {
+  stop_workers();
+}
 
 Operator& PlanInstance::create_operator(const PlanNode& node) {
   check_stack_space();
+  if (const PlanNode* scan = is_writing_ || is_worker() ? nullptr : find_driving_scan(node);
+      scan != nullptr && get_scan_control(*scan).node == nullptr) {
+    OperatorPtr parallel_scan = std::make_unique<ParallelScan>(node, *scan, *this);
+    parallel_scans_.push_back(parallel_scan.get());
+    return *operators_.emplace_back(std::move(parallel_scan));
+  }
   OperatorPtr created = make_operator(node, *this);
   Operator& result = *operators_.emplace_back(std::move(created));
   if (!body_.explain || !body_.explain->is_analyzing) {
     return result;
   }
   return *operators_.emplace_back(
-      std::make_unique<MeasuringOperator>(*this, result, statistics_[&node]));
+      std::make_unique<MeasuringOperator>(*this, result, statistics[&node]));
+}
+
+Operator& PlanInstance::create_controlled_operator(const PlanNode& node, ScanControl& control) {
+  const ScopedAssignment scope(scan_control_, &control);
+  return create_operator(node);
+}
+
+const ScanControl& PlanInstance::get_scan_control(const PlanNode& scan) const {
+  static const ScanControl no_control;
+  return scan_control_ != nullptr && scan_control_->node == &scan ? *scan_control_ : no_control;
+}
+
+const SharedResult* PlanInstance::find_shared_result(const void* owner) const {
+  return is_worker() && shared_results_->contains(owner) ? &shared_results_->at(owner) : nullptr;
+}
+
+void PlanInstance::stop_workers() {
+  for (Operator* scan : parallel_scans_) {
+    scan->reset();
+  }
 }
 
 void PlanInstance::start(std::span<const Value> parameters, StatementContext& context) {
-  QUORATE_ASSERT(context.transaction->is_in_query(), "an execution starts outside a query's frame");
+  QUORATE_ASSERT(is_worker() || context.transaction->is_in_query(),
+                 "an execution starts outside a query's frame");
   context_ = &context;
   frame.evaluation = context.evaluation;
   frame.let_value = nullptr;
@@ -195,8 +243,7 @@ void PlanInstance::buffer_explanation() {
     run_to_completion();
   }
   const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
-  for (const std::string& line :
-       explain_plan(body_, statistics_, elapsed_time, *frame.evaluation)) {
+  for (const std::string& line : explain_plan(body_, statistics, elapsed_time, *frame.evaluation)) {
     buffered_rows_.append_row(std::array{Value::from_string(line)});
   }
 }
@@ -216,6 +263,7 @@ void PlanInstance::reset() {
 }
 
 void PlanInstance::reset_operators() {
+  stop_workers();
   modifications = {};
   for (const OperatorPtr& plan_operator : operators_) {
     plan_operator->reset();

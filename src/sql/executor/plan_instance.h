@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
@@ -28,14 +29,22 @@ struct NodeStatistics {
   std::uint64_t start_count = 0;
   std::uint64_t row_count = 0;
   std::chrono::nanoseconds elapsed_time{};
+  // Of a driving scan.
+  std::size_t worker_count = 0;
+  std::uint64_t worker_range_count = 0;
 };
 using PlanStatistics = absl::node_hash_map<const PlanNode*, NodeStatistics>;
+// By Subquery or by the PlanNode of a LookupNode.
+using SharedResults = absl::flat_hash_map<const void*, SharedResult>;
 
 // The operators and slots that run one plan, one execution at a time. Not thread-safe.
 class PlanInstance final : public ExecutionState {
  public:
   // `plan` must outlive the instance.
   explicit PlanInstance(const Plan& plan);
+  // For a ScanWorker, which creates the operators that it needs. Both must outlive the instance.
+  PlanInstance(const PlanBody& body, std::size_t parameter_count,
+               const SharedResults& shared_results);
   PlanInstance(const PlanInstance&) = delete;
   PlanInstance& operator=(const PlanInstance&) = delete;
   ~PlanInstance() override;
@@ -52,6 +61,13 @@ class PlanInstance final : public ExecutionState {
 
   // The rest is for operators. The instance owns the result.
   Operator& create_operator(const PlanNode& node);
+  // The operator of control.node, below `node`, obeys `control`.
+  Operator& create_controlled_operator(const PlanNode& node, ScanControl& control);
+  [[nodiscard]] const ScanControl& get_scan_control(const PlanNode& scan) const;
+  [[nodiscard]] bool is_worker() const { return shared_results_ != nullptr; }
+  // Null unless this is a worker that must not compute the result of `owner` itself.
+  [[nodiscard]] const SharedResult* find_shared_result(const void* owner) const;
+  [[nodiscard]] const std::vector<Value>& get_parameters() const { return parameters_; }
   [[nodiscard]] const PlanBody& get_body() const { return body_; }
   [[nodiscard]] bool is_writing() const { return is_writing_; }
   // Whether the statement may read more rows than it needs, to be faster. A write, or a later
@@ -84,12 +100,18 @@ class PlanInstance final : public ExecutionState {
   std::uint64_t modified_row_count = 0;
   // By SetOperationNode::work_table_index.
   std::vector<RowStore*> work_tables;
+  absl::flat_hash_map<const PlanNode*, Operator*> lookups;
+  // Empty except under EXPLAIN ANALYZE.
+  PlanStatistics statistics;
 
  private:
   enum class State : std::uint8_t { not_started, streaming, buffered, finished };
 
   // Runs the plan to its end, and buffers the result unless it is being explained.
   void run_to_completion();
+  void create_subqueries();
+  // Workers borrow from other operators, so they stop first.
+  void stop_workers();
   void reset_operators();
   void buffer_explanation();
 
@@ -99,7 +121,10 @@ class PlanInstance final : public ExecutionState {
   State state_ = State::not_started;
   std::vector<Value> slots_;
   std::vector<Value> parameters_;
-  PlanStatistics statistics_;
+  const SharedResults* shared_results_ = nullptr;
+  // Of the innermost create_controlled_operator().
+  ScanControl* scan_control_ = nullptr;
+  std::vector<Operator*> parallel_scans_;
   std::vector<OperatorPtr> operators_;
   std::vector<std::unique_ptr<SubqueryRunner>> subquery_runners_;
   std::vector<std::unique_ptr<CommonTableStore>> common_table_stores_;

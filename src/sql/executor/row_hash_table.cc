@@ -121,12 +121,4 @@ void RowHashTable::clear() {
   next_row_numbers_.clear();
 }
 
-bool contains_null(std::span<const Value> values) {
-  return std::ranges::any_of(values, &Value::is_null);
-}
-
-bool are_rows_equal(std::span<const Value> left, std::span<const Value> right) {
-  return std::equal(left.begin(), left.end(), right.begin(), are_values_equal);
-}
-
 }  // namespace quorate::sql

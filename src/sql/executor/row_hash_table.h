@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <utility>
 
 #include "sql/executor/row_store.h"
 #include "sql/executor/spillable_array.h"
+#include "sql/types/comparison.h"
 
 namespace quorate::sql {
 
@@ -32,6 +34,8 @@ class RowHashTable {
   // Valid until the next call of any method.
   [[nodiscard]] std::span<const Value> get_row(std::size_t index) { return rows_.get_row(index); }
   [[nodiscard]] std::size_t get_row_count() const { return rows_.get_row_count(); }
+  // Then the methods that only read are thread-safe.
+  [[nodiscard]] bool is_resident() const { return rows_.is_resident(); }
   void clear();
 
  private:
@@ -60,8 +64,13 @@ class RowHashTable {
   SpillableArray<std::uint32_t> next_row_numbers_;
 };
 
-[[nodiscard]] bool contains_null(std::span<const Value> values);
+[[nodiscard]] inline bool contains_null(std::span<const Value> values) {
+  return std::ranges::any_of(values, &Value::is_null);
+}
 // Precondition: right.size() >= left.size(). NULL equals NULL.
-[[nodiscard]] bool are_rows_equal(std::span<const Value> left, std::span<const Value> right);
+[[nodiscard]] inline bool are_rows_equal(std::span<const Value> left,
+                                         std::span<const Value> right) {
+  return std::equal(left.begin(), left.end(), right.begin(), ValueEqual());
+}
 
 }  // namespace quorate::sql

@@ -29,6 +29,8 @@ class RowStore {
     return {chunks_[index / chunk_row_count].data() + (index % chunk_row_count) * width_, width_};
   }
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
+  // Then get_row() is thread-safe.
+  [[nodiscard]] bool is_resident() const { return overflow_ == nullptr; }
   void clear();
 
  private:

@@ -86,6 +86,7 @@ class IndexScanOperator final : public Operator {
   IndexScanOperator(const PlanNode& node, const ScanNode& scan, PlanInstance& plan_instance)
       : Operator(plan_instance),
         scan_(scan),
+        control_(plan_instance.get_scan_control(node)),
         row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
         cursor_(*scan.layout),
         key_values_(scan.key_prefix.size()),
@@ -100,6 +101,13 @@ class IndexScanOperator final : public Operator {
   void open() override {
     has_range_ = is_key_unmatched_ = false;
     has_more_keys_ = false;
+    entry_count_ = 0;
+    if (control_.keys) {
+      cursor_.allow_neighbouring_rows(instance.allows_extra_reads());
+      cursor_.seek_keys(*instance.get_context().transaction, *control_.keys);
+      has_range_ = true;
+      return;
+    }
     if (!evaluate_range()) {
       return;
     }
@@ -124,9 +132,23 @@ class IndexScanOperator final : public Operator {
     }
   }
 
+  bool try_open_from(std::span<const Value> leading_keys) override {
+    if (scan_.key_set != nullptr || filtering_scan_ != nullptr) {
+      return false;
+    }
+    const ScopedAssignment scope(min_leading_keys_, leading_keys);
+    open();
+    return true;
+  }
+
   bool next() override {
     do {
       instance.get_context().check_interrupts();
+      if (instance.storage_work >= control_.handover_work &&
+          control_.try_hand_over(cursor_, entry_count_)) [[unlikely]] {
+        cursor_.close();
+        return false;
+      }
       if (scan_.merges_ranges) {
         current_cursor_ = merger_.read_next_entry(row_);
       }
@@ -134,6 +156,7 @@ class IndexScanOperator final : public Operator {
         return false;
       }
       ++instance.storage_work;
+      ++entry_count_;
     } while ((filtering_scan_ != nullptr && !bitmap_.get_bit(*scan_.table, frame)) ||
              !test_conditions(scan_.entry_conditions, frame));
     if (!scan_.layout->is_covering() && !is_fetch_deferred_) {
@@ -299,7 +322,8 @@ class IndexScanOperator final : public Operator {
                  {.equal_prefix = key_values_,
                   .lower = make_bound(scan_.lower_bound, lower_bound_),
                   .upper = make_bound(scan_.upper_bound, upper_bound_),
-                  .excludes_nulls = scan_.excludes_nulls},
+                  .excludes_nulls = scan_.excludes_nulls,
+                  .min_leading_keys = min_leading_keys_},
                  scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
                  {.intent = get_read_intent()});
     is_key_unmatched_ = !key_values_.empty();
@@ -309,6 +333,10 @@ class IndexScanOperator final : public Operator {
   }
 
   const ScanNode& scan_;
+  const ScanControl& control_;
+  // Since open().
+  std::uint64_t entry_count_ = 0;
+  std::span<const Value> min_leading_keys_;
   std::span<Value> row_;
   // Set by defer_slots().
   std::unique_ptr<ScanLayout> early_layout_;

@@ -1,8 +1,13 @@
-#include "sql/executor/plan_instance.h"
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
 
 namespace quorate::sql {
 namespace {
+
+void append_sort_key(std::string& output, const SortKey& key, Frame& frame) {
+  Value storage;
+  append_key(output, evaluate_in_place(*key.expression, frame, storage), key.order);
+}
 
 // Sorts one batch at a time. Without presorted keys the whole input is one batch; with them, a
 // batch ends where they change.
@@ -15,13 +20,22 @@ class SortOperator final : public Operator {
     if (sort_.bound_slot) {
       input_.defer_slots(collect_slots(get_key_expressions(sort_.keys)));
     }
+    if (sort_.presorted_key_count > 0) {
+      return;
+    }
+    input_.expect_full_read();
+    if (auto* scan = dynamic_cast<ParallelScan*>(&input_); scan != nullptr && sort_.bound_slot) {
+      scan->set_filter(
+          std::bind_front(&SortOperator::keep_first_rows, this, std::cref(*node.children[0])));
+    }
   }
 
   void open() override {
+    // Stops the workers, which read bound_.
+    input_.open();
     const bool has_bound = sort_.bound_slot && !frame.slots[*sort_.bound_slot].is_null();
     bound_ = has_bound ? frame.slots[*sort_.bound_slot].get_integer() : no_bound;
     has_pending_row_ = false;
-    input_.open();
     sort_batch();
   }
 
@@ -47,6 +61,32 @@ class SortOperator final : public Operator {
  private:
   static constexpr std::uint64_t no_bound = UINT64_MAX;
   static constexpr std::uint64_t min_unbounded_batch_size = 16;
+
+  // Runs on the workers. Rows with equal keys keep their order.
+  void keep_first_rows(const PlanNode& input_node, PlanInstance& worker, Operator& input,
+                       RangeRows& rows) const {
+    Sorter sorter(worker);
+    sorter.set_bound(bound_);
+    std::string key;
+    std::vector<Value> row(input_node.output_slots.size());
+    for (; input.next(); key.clear()) {
+      for (const SortKey& sort_key : sort_.keys) {
+        append_sort_key(key, sort_key, worker.frame);
+      }
+      if (sorter.accepts_key(key)) {
+        input.complete_row();
+        std::ranges::transform(input_node.output_slots, row.begin(),
+                               [&](Slot slot) { return worker.frame.slots[slot]; });
+        sorter.add_row(key, row);
+      }
+    }
+    for (sorter.sort(); rows.get_row_count() < bound_ && sorter.next(); rows.finish_row()) {
+      sorter.read_row(row);
+      for (Value& value : row) {
+        rows.append_value(std::move(value));
+      }
+    }
+  }
 
   void sort_batch() {
     sorter_.clear();
@@ -81,9 +121,7 @@ class SortOperator final : public Operator {
     bool starts_group = false;
     key_.clear();
     for (std::size_t index = 0; index < sort_.keys.size(); ++index) {
-      Value storage;
-      append_key(key_, evaluate_in_place(*sort_.keys[index].expression, frame, storage),
-                 sort_.keys[index].order);
+      append_sort_key(key_, sort_.keys[index], frame);
       if (index + 1 == sort_.presorted_key_count && key_ != group_key_) {
         group_key_ = key_;
         starts_group = true;

@@ -1,6 +1,6 @@
 #include "sql/executor/subquery_runner.h"
 
-#include "sql/executor/plan_instance.h"
+#include "sql/executor/scan_worker.h"
 
 namespace quorate::sql {
 
@@ -10,8 +10,28 @@ SubqueryRunner::SubqueryRunner(const Subquery& subquery, PlanInstance& instance)
       root_(instance.create_operator(*subquery.root)),
       correlation_key_(subquery.free_slots),
       row_(subquery.outputs.size()),
-      rows_(instance, subquery.is_hashable ? row_.size() : 0, row_.size()),
-      rows_with_nulls_(instance, row_.size()) {}
+      own_rows_(instance, subquery.is_hashable ? row_.size() : 0, row_.size()),
+      own_rows_with_nulls_(instance, row_.size()) {
+  if (subquery.free_slots.empty() && subquery.kind != SubqueryKind::exists) {
+    root_.expect_full_read();
+  }
+  if (const SharedResult* shared = instance.find_shared_result(&subquery)) {
+    is_borrowing_ = true;
+    value_ = shared->value;
+    has_stored_rows_ = shared->rows != nullptr;
+    rows_ = shared->rows;
+    rows_with_nulls_ = shared->rows_with_nulls;
+  }
+}
+
+std::optional<SharedResult> SubqueryRunner::share_result() {
+  if (!subquery_.free_slots.empty()) {
+    return std::nullopt;
+  }
+  return has_stored_rows_ && rows_->is_resident() && rows_with_nulls_->is_resident()
+             ? SharedResult{.rows = rows_, .rows_with_nulls = rows_with_nulls_}
+             : SharedResult{.value = value_};
+}
 
 Value SubqueryRunner::evaluate(const ExpressionList& operands) {
   const bool is_repeated = refresh_correlation();
@@ -36,10 +56,10 @@ Value SubqueryRunner::evaluate(const ExpressionList& operands) {
   if (!has_stored_rows_) {
     root_.open();
   }
-  for (std::size_t index = 0; has_stored_rows_ ? index < rows_.get_row_count() : read_row();
+  for (std::size_t index = 0; has_stored_rows_ ? index < rows_->get_row_count() : read_row();
        ++index) {
     instance_.get_context().check_interrupts();
-    Value comparison = compare_with_row(values, has_stored_rows_ ? rows_.get_row(index) : row_);
+    Value comparison = compare_with_row(values, has_stored_rows_ ? rows_->get_row(index) : row_);
     if (comparison.is_null()) {
       result = Value();
     } else if (comparison.get_bool() == deciding_value) {
@@ -60,9 +80,9 @@ void SubqueryRunner::visit_rows(absl::FunctionRef<void(std::span<const Value>)> 
       visitor(row_);
     }
   }
-  for (std::size_t index = 0; index < rows_.get_row_count(); ++index) {
+  for (std::size_t index = 0; index < rows_->get_row_count(); ++index) {
     instance_.get_context().check_interrupts();
-    visitor(rows_.get_row(index));
+    visitor(rows_->get_row(index));
   }
 }
 
@@ -75,11 +95,17 @@ void SubqueryRunner::reset() {
 void SubqueryRunner::drop_results() {
   value_.reset();
   has_stored_rows_ = false;
-  rows_.clear();
-  rows_with_nulls_.clear();
+  own_rows_.clear();
+  own_rows_with_nulls_.clear();
 }
 
 bool SubqueryRunner::refresh_correlation() {
+  if (is_borrowing_) {
+    if (!value_ && !has_stored_rows_) {
+      throw SessionRequiredError();
+    }
+    return true;
+  }
   if (correlation_key_.refresh(instance_.frame) &&
       (!subquery_.is_volatile || subquery_.free_slots.empty())) {
     return true;
@@ -99,9 +125,9 @@ bool SubqueryRunner::read_row() {
 void SubqueryRunner::store_rows() {
   for (root_.open(); read_row();) {
     if (!subquery_.is_hashable) {
-      rows_.insert_row(row_);
-    } else if (rows_.insert_unique_row(row_).second && contains_null(row_)) {
-      rows_with_nulls_.append_row(row_);
+      rows_->insert_row(row_);
+    } else if (rows_->insert_unique_row(row_).second && contains_null(row_)) {
+      rows_with_nulls_->append_row(row_);
     }
   }
   has_stored_rows_ = true;
@@ -133,16 +159,16 @@ Value SubqueryRunner::compute_value() {
 
 Value SubqueryRunner::probe_rows(std::span<const Value> operands) {
   const bool has_null_operand = contains_null(operands);
-  if (!has_null_operand && rows_.find_row(operands) != RowHashTable::no_row) {
+  if (!has_null_operand && rows_->find_row(operands) != RowHashTable::no_row) {
     return Value::from_bool(true);
   }
   // Without an equal row, the result is NULL if NULLs keep some row from being unequal.
   const std::size_t candidate_count =
-      has_null_operand ? rows_.get_row_count() : rows_with_nulls_.get_row_count();
+      has_null_operand ? rows_->get_row_count() : rows_with_nulls_->get_row_count();
   for (std::size_t index = 0; index < candidate_count; ++index) {
     instance_.get_context().check_interrupts();
-    if (compare_with_row(operands,
-                         has_null_operand ? rows_.get_row(index) : rows_with_nulls_.get_row(index))
+    if (compare_with_row(
+            operands, has_null_operand ? rows_->get_row(index) : rows_with_nulls_->get_row(index))
             .is_null()) {
       return {};
     }

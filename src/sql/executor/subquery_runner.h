@@ -15,6 +15,8 @@ class SubqueryRunner {
   [[nodiscard]] Value evaluate(const ExpressionList& operands);
   // Calls `visitor` on each row for the current outer row, in any order, possibly repeating rows.
   void visit_rows(absl::FunctionRef<void(std::span<const Value>)> visitor);
+  // Nullopt if the subquery is correlated.
+  [[nodiscard]] std::optional<SharedResult> share_result();
   void reset();
 
  private:
@@ -35,8 +37,12 @@ class SubqueryRunner {
   std::optional<Value> value_;
   bool has_stored_rows_ = false;
   // Distinct rows if the subquery is hashable; otherwise all rows under an empty key.
-  RowHashTable rows_;
-  RowStore rows_with_nulls_;
+  RowHashTable own_rows_;
+  RowStore own_rows_with_nulls_;
+  // The above, or in a worker those of the session.
+  RowHashTable* rows_ = &own_rows_;
+  RowStore* rows_with_nulls_ = &own_rows_with_nulls_;
+  bool is_borrowing_ = false;
 };
 
 // The rows of a WITH query, produced as its readers ask for them.

@@ -66,6 +66,7 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
   }
   context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;
   context_.memory_limit = settings_->statement_memory_limit;
+  context_.max_worker_count = settings_->max_worker_count;
   if (!previous || previous->search_path != settings_->search_path ||
       previous->get_current_role_oid() != settings_->get_current_role_oid()) {
     update_search_path();

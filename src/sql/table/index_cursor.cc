@@ -49,14 +49,18 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
 ScanLayout::ScanLayout(const Relation& table, const Index& index)
     : ScanLayout(table, index, list_all_columns(table)) {}
 
-void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDirection direction,
-                       ReadMode mode) {
+void IndexCursor::begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode) {
   transaction_ = &transaction;
   mode_ = mode;
   direction_ = direction;
   close();
   point_fetch_count_ = 0;
   point_fetch_limit_ = min_point_fetch_limit;
+}
+
+void IndexCursor::seek(Transaction& transaction, const IndexRange& range, ScanDirection direction,
+                       ReadMode mode) {
+  begin_seek(transaction, direction, mode);
   const Index& index = *layout_->index_;
   begin_key_.clear();
   append_storage_prefix(begin_key_, index.storage_id);
@@ -92,6 +96,13 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   } else {
     end_key_.push_back(prefix_end_byte);
   }
+  if (!range.min_leading_keys.empty()) {
+    std::string min_key = make_storage_prefix(layout_->index_->storage_id);
+    for (const Value& value : range.min_leading_keys) {
+      append_key(min_key, value);
+    }
+    begin_key_ = std::max(begin_key_, min_key);
+  }
   state_ = State::exhausted;
   if (begin_key_ < end_key_) {
     cursor_.emplace(transaction_->scan({begin_key_, end_key_}, direction, mode_));
@@ -99,24 +110,29 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   }
 }
 
-bool IndexCursor::read_next_entry(std::span<Value> row) {
-  if (state_ == State::point_read) {
-    state_ = State::exhausted;
-    ValueBuffer buffer;
-    std::string& value = buffer.bytes;
-    // No row has a key above the limit, and the read-set could not hold it.
-    if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
-      return false;
-    }
-    decode_entry(begin_key_, value, row);
-    return true;
+void IndexCursor::seek_keys(Transaction& transaction, KeyRange keys, ReadMode mode) {
+  begin_seek(transaction, ScanDirection::forward, mode);
+  end_key_ = keys.end;
+  cursor_.emplace(transaction.scan(keys, direction_, mode)).expect_bulk_read();
+  state_ = State::range_scan;
+}
+
+std::optional<KeyInterval> IndexCursor::get_remaining_keys() const {
+  if (state_ != State::range_scan || !cursor_.value().has_row()) {
+    return std::nullopt;
   }
-  if (state_ == State::range_scan && cursor_->next()) {
-    decode_entry(cursor_->get_key(), cursor_->get_value(), row);
-    return true;
+  return KeyInterval{std::string(cursor_.value().get_key()) + '\0', end_key_};
+}
+
+bool IndexCursor::read_point_entry(std::span<Value> row) {
+  ValueBuffer buffer;
+  std::string& value = buffer.bytes;
+  // No row has a key above the limit, and the read-set could not hold it.
+  if (begin_key_.size() > max_key_size || !transaction_->get(begin_key_, value, mode_)) {
+    return false;
   }
-  state_ = State::exhausted;
-  return false;
+  decode_entry(begin_key_, value, row);
+  return true;
 }
 
 void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "certification/key_interval_set.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/table/row_codec.h"
 #include "transaction/transaction.h"
@@ -57,6 +58,8 @@ struct IndexRange {
   RangeBound upper;
   // IS NOT NULL on the next key.
   bool excludes_nulls = false;
+  // Entries whose first keys are below these may be skipped. Those keys are ascending.
+  std::span<const Value> min_leading_keys;
 };
 
 // Reads a table's rows in the order of one index. Only what next() has passed is certified.
@@ -70,6 +73,14 @@ class IndexCursor {
   // relative to the index's order.
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
+  // Starts a forward scan of stored keys, which are part of a range that seek() has scanned.
+  void seek_keys(Transaction& transaction, KeyRange keys, ReadMode mode = {});
+  // The keys after the current entry of a forward range. Nullopt if there is no such entry.
+  [[nodiscard]] std::optional<KeyInterval> get_remaining_keys() const;
+  // For a range: the bytes of the current entry.
+  [[nodiscard]] std::size_t get_entry_size() const {
+    return cursor_.value().get_key().size() + cursor_.value().get_value().size();
+  }
   // Assigns the needed columns of `row`, which has one slot per table column, and leaves the rest.
   [[nodiscard]] bool next(std::span<Value> row) {
     const bool has_row = read_next_entry(row);
@@ -79,7 +90,15 @@ class IndexCursor {
     return has_row;
   }
   // The two steps of next(): the first assigns the columns that the index entry holds.
-  [[nodiscard]] bool read_next_entry(std::span<Value> row);
+  [[nodiscard]] bool read_next_entry(std::span<Value> row) {
+    if (state_ != State::range_scan || !cursor_.value().next()) {
+      return std::exchange(state_, State::exhausted) == State::point_read && read_point_entry(row);
+    }
+    if (layout_->has_columns_) {
+      decode_current_entry(row);
+    }
+    return true;
+  }
   void fetch_row(std::span<Value> row);
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
@@ -107,6 +126,8 @@ class IndexCursor {
 
   static constexpr std::uint64_t min_point_fetch_limit = 32;
 
+  void begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode);
+  [[nodiscard]] bool read_point_entry(std::span<Value> row);
   // Tries to move row_cursor_ to row_key_.
   [[nodiscard]] bool find_in_row_cursor();
   void open_range(const IndexRange& range, ScanDirection direction);

@@ -158,6 +158,13 @@ std::vector<SettingDefinition> list_effective_settings() {
                  [](Settings& settings, std::string_view value) {
                    settings.statement_memory_limit = 1024 * parse_setting_number(memory, value);
                  }}),
+      set_range(0, 1024,
+                {"max_parallel_workers_per_gather", "1024", integer, user,
+                 "The most background threads that one scan uses.",
+                 [](Settings& settings, std::string_view value) {
+                   settings.max_worker_count =
+                       static_cast<std::uint32_t>(parse_setting_number(integer, value));
+                 }}),
       set_normalizer(normalize_application_name,
                      mark_reported({"application_name", "", text, user,
                                     "The client's name in views and logs."})),
@@ -280,7 +287,6 @@ std::vector<SettingDefinition> list_ignored_settings() {
       {"deadlock_timeout", "1s", duration, user, no_effect},
       {"work_mem", "4MB", memory, user, no_effect},
       {"maintenance_work_mem", "64MB", memory, user, no_effect},
-      {"max_parallel_workers_per_gather", "0", integer, user, no_effect},
       {"enable_partitionwise_aggregate", "off", boolean, user, no_effect},
       {"enable_partitionwise_join", "off", boolean, user, no_effect},
       {"jit", "off", boolean, user, no_effect},

@@ -34,6 +34,7 @@ struct Settings {
   std::vector<std::string> search_path{"$user", "public"};
   ValueSettings value_settings;
   std::size_t statement_memory_limit = std::size_t{256} << 20U;
+  std::uint32_t max_worker_count = 1024;
   // Zero disables a timeout.
   Duration statement_timeout{};
   Duration lock_timeout{};

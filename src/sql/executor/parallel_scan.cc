@@ -1,0 +1,381 @@
+#include "sql/executor/parallel_scan.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "runtime/background_tasks.h"
+#include "sql/executor/worker_setup.h"
+#include "sql/table/index_cursor.h"
+#include "storage/range_splitter.h"
+
+namespace quorate::sql {
+namespace {
+
+// Work is measured as PlanInstance::storage_work; a unit takes about 30 ns.
+// The session does this much first. A parent that may stop early mostly does so within the second.
+constexpr std::uint64_t first_session_work = 1024;
+constexpr std::uint64_t first_partial_read_work = 16384;
+// Starting and joining the workers takes about a fifth of this.
+constexpr double min_parallel_work = 32768;
+constexpr double min_range_work = 8192;
+constexpr double max_range_work = 262144;
+constexpr double bytes_per_work_unit = 256;
+// Storage estimates sizes by the block.
+constexpr std::uint64_t min_range_size = std::uint64_t{16} << 10U;
+constexpr std::size_t min_lane_memory = std::size_t{2} << 20U;
+constexpr std::size_t max_lane_memory = std::size_t{8} << 20U;
+// One computes while the other waits for the disk.
+constexpr std::size_t lanes_per_thread = 2;
+
+// The memory of one run's lanes and their results: at most half of what other runs have left.
+class LaneReservation {
+ public:
+  explicit LaneReservation(const StatementContext& context)
+      : pool_(context.memory_pool),
+        thread_count_(
+            std::min<std::size_t>(context.max_worker_count, get_background_thread_count())) {
+    const std::size_t max_byte_count =
+        std::min(context.memory_limit / 2, thread_count_ * lanes_per_thread * max_lane_memory);
+    byte_count_ = max_byte_count;
+    if (pool_ != nullptr) {
+      std::size_t reserved = pool_->worker_byte_count;
+      do {
+        byte_count_ = std::min(max_byte_count, (pool_->capacity / 2 - reserved) / 2);
+      } while (!pool_->worker_byte_count.compare_exchange_weak(reserved, reserved + byte_count_));
+    }
+  }
+  LaneReservation(LaneReservation&& other) noexcept
+      : pool_(std::exchange(other.pool_, nullptr)),
+        thread_count_(other.thread_count_),
+        byte_count_(other.byte_count_) {}
+  ~LaneReservation() {
+    if (pool_ != nullptr) {
+      pool_->worker_byte_count -= byte_count_;
+    }
+  }
+
+  [[nodiscard]] std::size_t get_lane_count() const {
+    return std::min(thread_count_ * lanes_per_thread, byte_count_ / min_lane_memory);
+  }
+  [[nodiscard]] std::size_t get_thread_count() const {
+    return std::min(thread_count_, get_lane_count());
+  }
+  [[nodiscard]] std::size_t get_lane_memory() const { return byte_count_ / get_lane_count(); }
+
+ private:
+  QueryMemoryPool* pool_;
+  std::size_t thread_count_;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace
+
+// Keeps the workers a bounded number of ranges ahead, and returns their rows in key order.
+class ParallelScan::WorkerRun {
+ public:
+  WorkerRun(ParallelScan& scan, std::unique_ptr<WorkerSetup> setup, LaneReservation reservation,
+            KeyRange keys, double work_per_byte)
+      : instance_(scan.instance),
+        is_read_in_full_(scan.is_read_in_full_),
+        setup_(std::move(setup)),
+        reservation_(std::move(reservation)),
+        splitter_(keys, std::bind_front(&Transaction::estimate_range_size, &setup_->reader)),
+        range_size_(min_range_work / work_per_byte),
+        workers_(reservation_.get_lane_count()),
+        tasks_(workers_.size(), reservation_.get_thread_count()) {}
+
+  // Returns the next row of `width` values. Nullopt at the end, and before get_session_part().
+  std::optional<std::span<Value>> read_row(std::size_t width) {
+    while (next_row_index_ == current_.row_count) {
+      if (!take_next_result()) {
+        return std::nullopt;
+      }
+    }
+    return std::span(current_.values).subspan(next_row_index_++ * width, width);
+  }
+  // The range with which the session must continue, if any.
+  [[nodiscard]] const std::optional<RangeSplitter::Part>& get_session_part() const {
+    return session_part_;
+  }
+  [[nodiscard]] bool is_short() const { return taken_count_ < 2 * workers_.size(); }
+
+ private:
+  struct PendingRange {
+    RangeSplitter::Part part;
+    RangeResult result;
+    bool has_failed = false;
+  };
+
+  void submit_ranges() {
+    const std::size_t max_pending_count =
+        std::min(workers_.size() * 3 / 2 + 1, is_read_in_full_ ? SIZE_MAX : 2 + 2 * taken_count_);
+    while (pending_ranges_.size() < max_pending_count && !splitter_.is_finished() &&
+           !session_part_) {
+      RangeSplitter::Part part =
+          splitter_.take_part(std::max(static_cast<std::uint64_t>(range_size_), min_range_size));
+      if (instance_.get_context().transaction->has_written_in(part.get_range())) {
+        session_part_ = std::move(part);
+        return;
+      }
+      PendingRange& range = pending_ranges_.emplace_back(PendingRange{std::move(part)});
+      tasks_.submit_task([this, &range](std::size_t lane_index) { scan_range(lane_index, range); });
+    }
+  }
+
+  // Runs on a background thread.
+  void scan_range(std::size_t lane_index, PendingRange& range) {
+    std::unique_ptr<ScanWorker>& worker = workers_[lane_index];
+    try {
+      if (worker == nullptr) {
+        worker = std::make_unique<ScanWorker>(*setup_, tasks_);
+      }
+      worker->scan_range(range.part.get_range(), range.result);
+    } catch (...) {
+      range.has_failed = true;
+      range.result = {};
+      worker.reset();
+    }
+  }
+
+  bool take_next_result() {
+    submit_ranges();
+    if (pending_ranges_.empty()) {
+      return false;
+    }
+    const StatementContext& context = instance_.get_context();
+    tasks_.wait_for_oldest_task(context.evaluation->check_interrupts);
+    PendingRange range = std::move(pending_ranges_.front());
+    pending_ranges_.pop_front();
+    if (range.has_failed) {
+      session_part_ = std::move(range.part);
+      return false;
+    }
+    current_ = std::move(range.result);
+    next_row_index_ = 0;
+    ++taken_count_;
+    adapt_range_size(static_cast<double>(range.part.estimated_size));
+    submit_ranges();
+    context.transaction->add_reads(current_.reads, ReadIntent::plain);
+    instance_.storage_work += current_.storage_work;
+    add_statistics();
+    return true;
+  }
+
+  // `size` is the estimated size of the range of current_.
+  void adapt_range_size(double size) {
+    constexpr double max_growth_factor = 8;
+    const auto lane_count = static_cast<double>(workers_.size());
+    const double size_per_work = size / static_cast<double>(current_.storage_work + 1);
+    // Small ranges toward the end let the lanes finish together.
+    const double balanced_size = static_cast<double>(splitter_.get_remaining_size()) / lane_count;
+    range_size_ = std::min(
+        {std::clamp(balanced_size, min_range_work * size_per_work, max_range_work * size_per_work),
+         size * (is_read_in_full_ ? max_growth_factor : 2),
+         size * static_cast<double>(reservation_.get_lane_memory()) / 16 /
+             static_cast<double>(current_.memory_size + 1)});
+  }
+
+  // For EXPLAIN ANALYZE. The nodes above the driving scan count as started once.
+  void add_statistics() {
+    if (current_.statistics.empty()) {
+      return;
+    }
+    for (const PlanNode* node = setup_->root; node != nullptr;
+         node = node->children.empty() ? nullptr : node->children[0].get()) {
+      current_.statistics[node].start_count = 0;
+    }
+    for (const auto& [node, statistics] : current_.statistics) {
+      NodeStatistics& total = instance_.statistics[node];
+      total.start_count += statistics.start_count;
+      total.row_count += statistics.row_count;
+      total.elapsed_time += statistics.elapsed_time;
+    }
+    NodeStatistics& scan = instance_.statistics[setup_->driving_scan];
+    scan.worker_count = reservation_.get_thread_count();
+    ++scan.worker_range_count;
+  }
+
+  PlanInstance& instance_;
+  bool is_read_in_full_;
+  std::unique_ptr<const WorkerSetup> setup_;
+  LaneReservation reservation_;
+  RangeSplitter splitter_;
+  double range_size_;
+  std::optional<RangeSplitter::Part> session_part_;
+  std::size_t taken_count_ = 0;
+  RangeResult current_;
+  std::size_t next_row_index_ = 0;
+  // By lane. Null before its first range.
+  std::vector<std::unique_ptr<ScanWorker>> workers_;
+  std::deque<PendingRange> pending_ranges_;
+  // Last, because its tasks use the other members.
+  BackgroundTasks tasks_;
+};
+
+const PlanNode* find_driving_scan(const PlanNode& node) {
+  // A search by equal keys is mostly short, and should not pay for another operator.
+  constexpr double min_searched_row_count = 1000;
+  for (const PlanNode* current = &node;; current = current->children[0].get()) {
+    if (const auto* scan = current->find_details<ScanNode>()) {
+      const bool is_divisible = scan->index != nullptr && scan->key_set == nullptr &&
+                                !scan->is_backward && current->children.empty();
+      return is_divisible && (scan->key_prefix.empty() ||
+                              current->estimate.row_count >= min_searched_row_count)
+                 ? current
+                 : nullptr;
+    }
+    const auto* join = current->find_details<JoinNode>();
+    if (join != nullptr ? join->kind != JoinKind::inner && join->kind != JoinKind::left
+                        : current->find_details<FilterNode>() == nullptr &&
+                              current->find_details<ProjectNode>() == nullptr &&
+                              current->find_details<SetFunctionNode>() == nullptr) {
+      return nullptr;
+    }
+  }
+}
+
+ParallelScan::ParallelScan(const PlanNode& node, const PlanNode& driving_scan,
+                           PlanInstance& plan_instance)
+    : Operator(plan_instance),
+      node_(node),
+      control_{.node = &driving_scan,
+               .try_hand_over = std::bind_front(&ParallelScan::try_start_workers, this)},
+      input_(plan_instance.create_controlled_operator(node, control_)),
+      reducer_([&node](PlanInstance& worker, Operator& input, RangeRows& rows) {
+        for (; input.next(); rows.finish_row()) {
+          input.complete_row();
+          for (const Slot slot : node.output_slots) {
+            rows.append_value(worker.frame.slots[slot]);
+          }
+        }
+      }) {}
+
+ParallelScan::~ParallelScan() = default;
+
+void ParallelScan::set_reducer(RangeReducer reducer, std::size_t width) {
+  reducer_ = std::move(reducer);
+  reduced_width_ = width;
+}
+
+void ParallelScan::open() {
+  reset();
+  open_input();
+}
+
+bool ParallelScan::try_open_from(std::span<const Value> leading_keys) {
+  reset();
+  return input_.try_open_from(leading_keys);
+}
+
+void ParallelScan::reset() {
+  run_.reset();
+  reduced_row_ = {};
+  short_run_count_ = 0;
+  min_handover_key_.clear();
+  control_.keys.reset();
+  control_.handover_work = ScanControl::never;
+}
+
+void ParallelScan::defer_slots(const SlotSet& early_slots) {
+  early_slots_ = early_slots;
+  input_.defer_slots(early_slots);
+}
+
+void ParallelScan::complete_row() {
+  if (run_ == nullptr) {
+    input_.complete_row();
+  }
+}
+
+void ParallelScan::open_input() {
+  constexpr unsigned max_doubling_count = 32;
+  input_.open();
+  initial_work_ = instance.storage_work;
+  // A range is certified as a whole, even if the parent stops within it.
+  if (instance.get_context().max_worker_count > 0 &&
+      (is_read_in_full_ || instance.allows_extra_reads())) {
+    control_.handover_work =
+        initial_work_ + ((is_read_in_full_ ? first_session_work : first_partial_read_work)
+                         << std::min(short_run_count_, max_doubling_count));
+  }
+}
+
+bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t entry_count) {
+  std::optional<KeyInterval> keys = cursor.get_remaining_keys();
+  const std::uint64_t session_work = instance.storage_work - initial_work_;
+  if (!keys || keys->begin < min_handover_key_) {
+    control_.handover_work = instance.storage_work + first_session_work;
+    return false;
+  }
+  // Memory may become free, and later entries may cause more work.
+  control_.handover_work = instance.storage_work + 3 * session_work;
+  const StatementContext& context = instance.get_context();
+  const auto remaining_size =
+      static_cast<double>(context.transaction->estimate_range_size({keys->begin, keys->end}));
+  const double remaining_ratio =
+      remaining_size / static_cast<double>(entry_count * cursor.get_entry_size());
+  const double remaining_work =
+      remaining_ratio * static_cast<double>(session_work) + remaining_size / bytes_per_work_unit;
+  if (remaining_work < min_parallel_work || remaining_size < 2 * min_range_size ||
+      context.transaction->is_replay()) {
+    return false;
+  }
+  if (LaneReservation(context).get_lane_count() == 0) {
+    return false;
+  }
+  control_.handover_work = ScanControl::never;
+  // The hash tables that this builds have workers of their own, so the memory is reserved later.
+  std::unique_ptr<WorkerSetup> setup =
+      prepare_workers(instance, node_, *control_.node, remaining_ratio);
+  LaneReservation reservation(context);
+  if (setup == nullptr || reservation.get_lane_count() == 0) {
+    return false;
+  }
+  setup->reduce_rows = reducer_;
+  setup->early_slots = early_slots_;
+  remaining_keys_ = *std::move(keys);
+  run_ = std::make_unique<WorkerRun>(*this, std::move(setup), std::move(reservation),
+                                     KeyRange{remaining_keys_.begin, remaining_keys_.end},
+                                     remaining_work / remaining_size);
+  return true;
+}
+
+bool ParallelScan::next() {
+  for (;; continue_in_session()) {
+    if (run_ == nullptr && input_.next()) {
+      return true;
+    }
+    if (run_ == nullptr) {
+      return false;
+    }
+    instance.get_context().check_interrupts();
+    const std::vector<Slot>& slots = node_.output_slots;
+    if (const auto row = run_->read_row(reduced_width_ > 0 ? reduced_width_ : slots.size())) {
+      if (reduced_width_ > 0) {
+        reduced_row_ = *row;
+        return true;
+      }
+      for (std::size_t index = 0; index < slots.size(); ++index) {
+        frame.slots[slots[index]] = std::move((*row)[index]);
+      }
+      return true;
+    }
+    if (!run_->get_session_part()) {
+      reset();
+      return false;
+    }
+  }
+}
+
+void ParallelScan::continue_in_session() {
+  const RangeSplitter::Part& part = run_->get_session_part().value();
+  remaining_keys_.begin = part.begin;
+  min_handover_key_ = part.end;
+  short_run_count_ = run_->is_short() ? short_run_count_ + 1 : 0;
+  run_.reset();
+  reduced_row_ = {};
+  control_.keys = {remaining_keys_.begin, remaining_keys_.end};
+  open_input();
+}
+
+}  // namespace quorate::sql

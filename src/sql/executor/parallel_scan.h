@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "certification/key_interval_set.h"
+#include "sql/executor/scan_worker.h"
+
+namespace quorate::sql {
+
+// The forward range scan whose entries `node` processes one by one, through filters, projections
+// and the left sides of nested loops. Null if there is none, or it is expected to be short.
+[[nodiscard]] const PlanNode* find_driving_scan(const PlanNode& node);
+
+// Yields the rows of such a node, in their serial order. The session starts the scan itself. If it
+// turns out to be long, background workers run the rest, one key range at a time. Their work is
+// speculative: the session scans any range for which a worker has thrown, or in which the
+// transaction has written, and so raises every error itself. See journal/parallel-scans.md.
+class ParallelScan final : public Operator {
+ public:
+  ParallelScan(const PlanNode& node, const PlanNode& driving_scan, PlanInstance& plan_instance);
+  ~ParallelScan() override;
+
+  // Workers then return rows of `width` values for get_reduced_row(), instead of the node's slots.
+  void set_reducer(RangeReducer reducer, std::size_t width);
+  // `filter` returns rows of the node's output_slots, but may omit and reorder them.
+  void set_filter(RangeReducer filter) { reducer_ = std::move(filter); }
+  // The current row, which the caller may move from. Empty if the row is in the slots.
+  [[nodiscard]] std::span<Value> get_reduced_row() const { return reduced_row_; }
+
+  void open() override;
+  bool try_open_from(std::span<const Value> leading_keys) override;
+  bool next() override;
+  void reset() override;
+  void defer_slots(const SlotSet& early_slots) override;
+  void complete_row() override;
+  void expect_full_read() override { is_read_in_full_ = true; }
+
+ private:
+  class WorkerRun;
+
+  void open_input();
+  bool try_start_workers(const IndexCursor& cursor, std::uint64_t entry_count);
+  void continue_in_session();
+
+  const PlanNode& node_;
+  ScanControl control_;
+  Operator& input_;
+  RangeReducer reducer_;
+  std::optional<SlotSet> early_slots_;
+  std::size_t reduced_width_ = 0;
+  std::span<Value> reduced_row_;
+  bool is_read_in_full_ = false;
+
+  // PlanInstance::storage_work when input_ was last opened.
+  std::uint64_t initial_work_ = 0;
+  // The recent runs that ended after few ranges. Each doubles the work before the next.
+  unsigned short_run_count_ = 0;
+  // The keys that the last run has left. The session scans at least those below min_handover_key_.
+  KeyInterval remaining_keys_;
+  std::string min_handover_key_;
+  // Null while the session scans.
+  std::unique_ptr<WorkerRun> run_;
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,78 @@
+#include "sql/executor/scan_worker.h"
+
+#include "runtime/background_tasks.h"
+#include "sql/types/evaluation_scope.h"
+
+namespace quorate::sql {
+namespace {
+
+// The session's catalog certifies each look-up, so it is not thread-safe.
+class UnavailableCatalog final : public TypeCatalog {
+ public:
+  [[nodiscard]] std::optional<Type> find_type(Oid) const override { throw SessionRequiredError(); }
+  [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid) const override {
+    throw SessionRequiredError();
+  }
+  [[nodiscard]] std::optional<std::string> find_object_name(Type, Oid) const override {
+    throw SessionRequiredError();
+  }
+  [[nodiscard]] std::optional<Oid> find_object_oid(Type, std::string_view,
+                                                   std::string_view) const override {
+    throw SessionRequiredError();
+  }
+};
+
+const UnavailableCatalog unavailable_catalog;
+
+}  // namespace
+
+ScanWorker::ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks)
+    : setup_(setup),
+      transaction_(setup.reader.fork_reader(this)),
+      evaluation_(setup.evaluation),
+      context_(setup.context),
+      control_{.node = setup.driving_scan},
+      instance_(*setup.body, setup.parameters.size(), setup.shared_results),
+      root_(&instance_.create_controlled_operator(*setup.root, control_)) {
+  if (setup.early_slots) {
+    root_->defer_slots(*setup.early_slots);
+  }
+  evaluation_.catalog = &unavailable_catalog;
+  evaluation_.check_interrupts = [&tasks] { tasks.check_cancellation(); };
+  evaluation_.check_memory = [this](std::size_t upcoming_size) {
+    if (upcoming_size > context_.memory_limit / 4) {
+      throw SessionRequiredError();
+    }
+  };
+  context_.transaction = &transaction_;
+  context_.evaluation = &evaluation_;
+  instance_.start(setup.parameters, context_);
+  auto outer_value = setup.outer_values.begin();
+  for (const Slot slot : setup.root->free_slots) {
+    instance_.frame.slots[slot] = *outer_value++;
+  }
+  for (std::uint32_t index = 0; index < setup.cached_values.size(); ++index) {
+    instance_.get_cached_value(index) = setup.cached_values[index];
+  }
+}
+
+void ScanWorker::scan_range(KeyRange keys, RangeResult& result) {
+  const EvaluationScope scope(evaluation_);
+  const std::uint64_t initial_work = instance_.storage_work;
+  control_.keys = keys;
+  root_->open();
+  std::optional<RangeRows> rows(std::in_place, result.values, instance_.memory);
+  setup_.reduce_rows(instance_, *root_, *rows);
+  result.row_count = rows->get_row_count();
+  const std::size_t used_size = instance_.memory.get_used_byte_count();
+  rows.reset();
+  result.reads = transaction_.take_reads();
+  result.memory_size =
+      used_size - instance_.memory.get_used_byte_count() + result.reads.encoded_reads.size();
+  result.storage_work = instance_.storage_work - initial_work;
+  for (auto& [node, statistics] : instance_.statistics) {
+    result.statistics[node] = std::exchange(statistics, {});
+  }
+}
+
+}  // namespace quorate::sql

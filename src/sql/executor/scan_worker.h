@@ -1,0 +1,99 @@
+#pragma once
+
+// What a background thread needs to run part of a plan over part of its scan. See parallel_scan.h.
+
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "sql/executor/plan_instance.h"
+
+namespace quorate {
+class BackgroundTasks;
+}
+
+namespace quorate::sql {
+
+// A worker has met something that only the session can do.
+struct SessionRequiredError : std::exception {};
+
+// The rows that a worker returns for one key range.
+class RangeRows {
+ public:
+  RangeRows(std::vector<Value>& values, MemoryAccount& memory) : values_(values), charge_(memory) {}
+
+  void append_value(Value value) {
+    charge_.add_bytes(sizeof(Value) + value.get_heap_size());
+    values_.push_back(std::move(value));
+  }
+  void finish_row() { ++row_count_; }
+  [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
+
+ private:
+  std::vector<Value>& values_;
+  MemoryCharge charge_;
+  std::size_t row_count_ = 0;
+};
+
+// Reads all of `input`, an open operator of `instance`, and appends what the session needs of it.
+// Called on several threads at once.
+using RangeReducer = std::function<void(PlanInstance& instance, Operator& input, RangeRows& rows)>;
+
+// The state of the session that workers copy or borrow. Immutable while they run.
+struct WorkerSetup {
+  const PlanBody* body = nullptr;
+  const PlanNode* root = nullptr;
+  const PlanNode* driving_scan = nullptr;
+  RangeReducer reduce_rows;
+  // For Operator::defer_slots().
+  std::optional<SlotSet> early_slots;
+  Transaction reader;
+  // Of these two, only the fields that refer to nothing of the session are set.
+  StatementContext context;
+  EvaluationContext evaluation;
+  std::vector<Value> parameters;
+  // One per element of root->free_slots.
+  std::vector<Value> outer_values;
+  std::vector<std::optional<Value>> cached_values;
+  SharedResults shared_results;
+};
+
+struct RangeResult {
+  std::vector<Value> values;
+  std::size_t row_count = 0;
+  RecordedReads reads;
+  // As PlanInstance::storage_work.
+  std::uint64_t storage_work = 0;
+  std::size_t memory_size = 0;
+  PlanStatistics statistics;
+};
+
+// One lane's copy of the operators. Use it on one fiber at a time, and not after an exception.
+class ScanWorker final : private TransactionClient {
+ public:
+  // Both must outlive the worker's last range.
+  ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks);
+
+  void scan_range(KeyRange keys, RangeResult& result);
+
+ private:
+  [[nodiscard]] bool is_interrupted() const override { return false; }
+  [[noreturn]] void throw_interruption() override { throw SessionRequiredError(); }
+  // The session reads wide rows, one at a time.
+  void admit_wide_read() override { throw_interruption(); }
+
+  const WorkerSetup& setup_;
+  Transaction transaction_;
+  EvaluationContext evaluation_;
+  StatementContext context_;
+  ScanControl control_;
+  PlanInstance instance_;
+  Operator* root_;
+};
+
+}  // namespace quorate::sql
