@@ -43,7 +43,10 @@ struct Transaction::State final : RunningTransaction {
         return get_view()->earlier_reads_;
       }
       if (is_read_committed()) {
-        return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
+        // A routine reads under its lock on a snapshot from before the grant.
+        constexpr EffectSet locking_routine{Effect::routine_call, Effect::lock_grant};
+        return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write) &&
+                       !locking_routine.is_subset_of(get_statement_effects())
                    ? &query_reads
                    : &read_committed->write_reads;
       }

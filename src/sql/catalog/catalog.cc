@@ -1,7 +1,11 @@
 #include "sql/catalog/catalog.h"
 
+#include <set>
+
 #include "common/assert.h"
 #include "common/codec.h"
+#include "sql/catalog/domain.h"
+#include "sql/catalog/routine.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -22,7 +26,15 @@ void visit_names(const Relation& relation, const auto& visit) {
 }
 
 void visit_names(const EnumDescriptor& enumeration, const auto& visit) {
-  visit({NameKind::enumeration, enumeration.schema_oid, enumeration.name}, enumeration.oid);
+  visit({NameKind::type, enumeration.schema_oid, enumeration.name}, enumeration.oid);
+}
+
+void visit_names(const Domain& domain, const auto& visit) {
+  visit({NameKind::type, domain.schema_oid, domain.name}, domain.oid);
+}
+
+void visit_names(const Routine& routine, const auto& visit) {
+  visit({NameKind::routine, 0, routine.name}, routine.oid);
 }
 
 void visit_names(const Role& role, const auto& visit) {
@@ -54,6 +66,8 @@ struct Catalog::Contents {
     visit_in(relations);
     visit_in(enums);
     visit_in(roles);
+    visit_in(routines);
+    visit_in(domains);
   }
   void visit_names_of(Oid oid, const auto& visit) const {
     visit_descriptor(oid, [&](const auto& descriptor) { visit_names(descriptor, visit); });
@@ -65,6 +79,9 @@ struct Catalog::Contents {
   DescriptorMap<Relation> relations;
   DescriptorMap<EnumDescriptor> enums;
   DescriptorMap<Role> roles;
+  DescriptorMap<Routine> routines;
+  DescriptorMap<Domain> domains;
+  PersistentMap<std::string, std::set<Oid>> routine_oids_by_name;
   // The names point into the descriptors.
   PersistentMap<CatalogName, Oid> oids_by_name;
   PersistentMap<Oid, Oid> table_oids_by_index;
@@ -156,8 +173,17 @@ const DescriptorMap<Role>& Catalog::get_roles() const {
   return read_all_contents().roles;
 }
 
+const DescriptorMap<Routine>& Catalog::get_routines() const {
+  return read_all_contents().routines;
+}
+
+const DescriptorMap<Domain>& Catalog::get_domains() const {
+  return read_all_contents().domains;
+}
+
 std::size_t Catalog::get_descriptor_count() const {
-  return get_schemas().size() + get_relations().size() + get_enums().size() + get_roles().size();
+  return get_schemas().size() + get_relations().size() + get_enums().size() + get_roles().size() +
+         get_routines().size() + get_domains().size();
 }
 
 const Schema* Catalog::find_schema(Oid oid) const {
@@ -226,12 +252,84 @@ const Relation* Catalog::find_table_of_index(Oid index_oid) const {
 }
 
 std::optional<Type> Catalog::find_type(Oid oid) const {
-  const EnumDescriptor* enumeration = find_enum(get_defining_oid(oid));
-  if (enumeration == nullptr) {
+  const Oid defining_oid = get_defining_oid(oid);
+  Type type;
+  if (const EnumDescriptor* enumeration = find_enum(defining_oid)) {
+    type = enumeration->get_type();
+  } else if (const Domain* domain = find_domain(defining_oid)) {
+    type = domain->get_type();
+  } else if (const Relation* relation = find_relation(defining_oid)) {
+    type = relation->get_row_type();
+  }
+  if (type.get_declared_oid() < first_user_oid || (oid != defining_oid && is_array_type(type))) {
     return std::nullopt;
   }
-  const Type type = enumeration->get_type();
-  return type.oid == oid ? type : get_array_type(type);
+  return oid == defining_oid ? type : get_array_type(type);
+}
+
+std::optional<Type> Catalog::find_type(QualifiedName name, SearchPath search_path) const {
+  if (!name.schema.empty()) {
+    const Oid oid = search_schemas(NameKind::type, name, {});
+    return find_type(oid != 0 ? oid : find_class_oid(name, {}));
+  }
+  for (const std::string& schema_name : search_path) {
+    if (const auto type =
+            schema_name.empty() ? std::nullopt : find_type({schema_name, name.name}, {})) {
+      return type;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<CatalogName> Catalog::find_type_name(Oid oid) const {
+  return find_type(oid) ? std::optional(list_names(get_defining_oid(oid))[0]) : std::nullopt;
+}
+
+const Domain* Catalog::find_domain(Oid oid) const {
+  return find_by_oid(contents_->domains, oid);
+}
+
+const Routine* Catalog::find_routine(Oid oid) const {
+  return find_by_oid(contents_->routines, oid);
+}
+
+const Routine& Catalog::resolve_routine(Oid oid) const {
+  const Routine* routine = find_routine(oid);
+  if (routine == nullptr) {
+    throw_sql_error(SqlState::undefined_function, "function with OID {} does not exist", oid);
+  }
+  return *routine;
+}
+
+std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
+                                                   SearchPath search_path) const {
+  if (observer_ != nullptr) {
+    observer_->record_read(make_name_key({NameKind::routine, 0, name.name}));
+  }
+  const std::set<Oid>* oids = contents_->routine_oids_by_name.find_value(std::string(name.name));
+  if (oids == nullptr) {
+    return {};
+  }
+  std::vector<const Routine*> routines;
+  std::set<std::vector<Oid>> signatures;
+  const std::string named_schema(name.schema);
+  for (const std::string& schema_name :
+       named_schema.empty() ? search_path : SearchPath(&named_schema, 1)) {
+    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
+    for (const Oid oid : *oids) {
+      const Routine* routine = find_routine(oid);
+      if (routine->schema_oid == schema_oid &&
+          signatures.insert(routine->list_input_type_oids()).second) {
+        routines.push_back(routine);
+      }
+    }
+  }
+  return routines;
+}
+
+bool Catalog::has_routine_name(std::string_view name) const {
+  return !contents_->routines.empty() &&
+         contents_->routine_oids_by_name.find_value(std::string(name)) != nullptr;
 }
 
 const EnumDescriptor* Catalog::find_enum(Oid oid) const {
@@ -239,7 +337,7 @@ const EnumDescriptor* Catalog::find_enum(Oid oid) const {
 }
 
 const EnumDescriptor* Catalog::find_enum(QualifiedName name, SearchPath search_path) const {
-  return find_enum(search_schemas(NameKind::enumeration, name, search_path));
+  return find_enum(search_schemas(NameKind::type, name, search_path));
 }
 
 const Role* Catalog::find_role(Oid oid) const {
@@ -294,7 +392,9 @@ void Catalog::put_into_map(DescriptorMap<Descriptor>& descriptors,
   const Oid oid = descriptor->oid;
   remove_descriptor(oid);
   visit_names(*descriptor, [&](const CatalogName& name, Oid named_oid) {
-    contents_->oids_by_name.put_value(name, named_oid);
+    if (name.kind != NameKind::routine) {
+      contents_->oids_by_name.put_value(name, named_oid);
+    }
     if (named_oid != oid) {
       contents_->table_oids_by_index.put_value(named_oid, oid);
     }
@@ -319,8 +419,30 @@ void Catalog::put_descriptor(std::shared_ptr<const Role> role) {
   put_into_map(get_mutable_contents().roles, std::move(role));
 }
 
+void Catalog::put_descriptor(std::shared_ptr<const Routine> routine) {
+  const Routine& added = *routine;
+  put_into_map(get_mutable_contents().routines, std::move(routine));
+  const std::set<Oid>* old_oids = contents_->routine_oids_by_name.find_value(added.name);
+  std::set<Oid> oids = old_oids != nullptr ? *old_oids : std::set<Oid>();
+  oids.insert(added.oid);
+  contents_->routine_oids_by_name.put_value(added.name, std::move(oids));
+}
+
+void Catalog::put_descriptor(std::shared_ptr<const Domain> domain) {
+  put_into_map(get_mutable_contents().domains, std::move(domain));
+}
+
 void Catalog::remove_descriptor(Oid oid) {
   Contents& contents = get_mutable_contents();
+  if (const auto* routine = contents.routines.find_value(oid)) {
+    const std::string& name = (*routine)->name;
+    std::set<Oid> oids = *contents.routine_oids_by_name.find_value(name);
+    oids.erase(oid);
+    contents.routine_oids_by_name.remove_key(name);
+    if (!oids.empty()) {
+      contents.routine_oids_by_name.put_value(name, std::move(oids));
+    }
+  }
   contents.visit_names_of(oid, [&](const CatalogName& name, Oid named_oid) {
     // While the loader applies a swap of two names, the other object has already taken this one.
     if (const Oid* holder = contents.oids_by_name.find_value(name);
@@ -336,6 +458,8 @@ void Catalog::remove_descriptor(Oid oid) {
   contents.relations.remove_key(oid);
   contents.enums.remove_key(oid);
   contents.roles.remove_key(oid);
+  contents.routines.remove_key(oid);
+  contents.domains.remove_key(oid);
 }
 
 }  // namespace quorate::sql

@@ -15,6 +15,9 @@
 
 namespace quorate::sql {
 
+struct Domain;
+struct Routine;
+
 // A name as written. An empty schema means the search path.
 struct QualifiedName {
   std::string_view schema;
@@ -77,6 +80,8 @@ class Catalog {
   [[nodiscard]] const DescriptorMap<Relation>& get_relations() const;
   [[nodiscard]] const DescriptorMap<EnumDescriptor>& get_enums() const;
   [[nodiscard]] const DescriptorMap<Role>& get_roles() const;
+  [[nodiscard]] const DescriptorMap<Routine>& get_routines() const;
+  [[nodiscard]] const DescriptorMap<Domain>& get_domains() const;
   [[nodiscard]] std::size_t get_descriptor_count() const;
 
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
@@ -98,8 +103,21 @@ class Catalog {
 
   // A user-defined type or its array type.
   [[nodiscard]] std::optional<Type> find_type(Oid oid) const;
+  // An enum, a domain or a row type.
+  [[nodiscard]] std::optional<Type> find_type(QualifiedName name, SearchPath search_path) const;
+  // Of the object that defines such a type.
+  [[nodiscard]] std::optional<CatalogName> find_type_name(Oid oid) const;
+  [[nodiscard]] const Domain* find_domain(Oid oid) const;
   [[nodiscard]] const EnumDescriptor* find_enum(Oid oid) const;
   [[nodiscard]] const EnumDescriptor* find_enum(QualifiedName name, SearchPath search_path) const;
+
+  [[nodiscard]] const Routine* find_routine(Oid oid) const;
+  [[nodiscard]] const Routine& resolve_routine(Oid oid) const;
+  // In the order of their schemas, without those that an earlier one with the same inputs hides.
+  [[nodiscard]] std::vector<const Routine*> list_routines(QualifiedName name,
+                                                          SearchPath search_path) const;
+  // In any schema. Not reported to the observer, so a call of a built-in function adds no read.
+  [[nodiscard]] bool has_routine_name(std::string_view name) const;
 
   [[nodiscard]] const Role* find_role(Oid oid) const;
   [[nodiscard]] const Role* find_role(std::string_view name) const;
@@ -117,6 +135,8 @@ class Catalog {
   void put_descriptor(std::shared_ptr<const Relation> relation);
   void put_descriptor(std::shared_ptr<const EnumDescriptor> enumeration);
   void put_descriptor(std::shared_ptr<const Role> role);
+  void put_descriptor(std::shared_ptr<const Routine> routine);
+  void put_descriptor(std::shared_ptr<const Domain> domain);
   void remove_descriptor(Oid oid);
 
  private:

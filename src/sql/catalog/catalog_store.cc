@@ -53,6 +53,9 @@ void write_descriptor(Transaction& transaction, const StoredDescriptor& descript
 void add_descriptor(Catalog& catalog, StoredDescriptor descriptor) {
   std::visit(
       [&]<typename Descriptor>(Descriptor& alternative) {
+        if constexpr (std::is_same_v<Descriptor, Routine>) {
+          alternative.create_definition();
+        }
         catalog.put_descriptor(std::make_shared<const Descriptor>(std::move(alternative)));
       },
       descriptor);
@@ -90,6 +93,8 @@ std::optional<std::string> encode_descriptor(const Catalog& catalog, Oid oid) {
   encode_if_present(catalog.find_schema(oid));
   encode_if_present(catalog.find_enum(oid));
   encode_if_present(catalog.find_role(oid));
+  encode_if_present(catalog.find_routine(oid));
+  encode_if_present(catalog.find_domain(oid));
   return value;
 }
 
@@ -120,6 +125,8 @@ std::set<Oid> list_differing_oids(Transaction& transaction, const Catalog& catal
   add_stored_oids(catalog.get_relations());
   add_stored_oids(catalog.get_enums());
   add_stored_oids(catalog.get_roles());
+  add_stored_oids(catalog.get_routines());
+  add_stored_oids(catalog.get_domains());
   Cursor cursor = transaction.scan_prefix(std::string(1, catalog_key_prefix),
                                           ScanDirection::forward, catalog_read_mode);
   for (; cursor.next(); yield_if_time_slice_expired()) {

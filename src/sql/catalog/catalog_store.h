@@ -11,11 +11,13 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/domain.h"
+#include "sql/catalog/routine.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
 
-using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role>;
+using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role, Routine, Domain>;
 
 // These are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);

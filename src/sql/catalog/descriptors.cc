@@ -13,6 +13,19 @@ const Element* find_element(const std::vector<Element>& elements, auto predicate
 
 }  // namespace
 
+std::string_view get_keywords(TriggerTiming timing) {
+  return timing == TriggerTiming::before  ? "BEFORE"
+         : timing == TriggerTiming::after ? "AFTER"
+                                          : "INSTEAD OF";
+}
+
+std::string_view get_keywords(TriggerEvent event) {
+  return event == TriggerEvent::insert   ? "INSERT"
+         : event == TriggerEvent::remove ? "DELETE"
+         : event == TriggerEvent::update ? "UPDATE"
+                                         : "TRUNCATE";
+}
+
 bool Index::has_expressions() const {
   return !predicate.empty() ||
          std::ranges::any_of(keys, [](const IndexKey& key) { return !key.column; });
@@ -100,6 +113,8 @@ std::string_view Relation::get_kind_name() const {
       return "view";
     case RelationKind::sequence:
       return "sequence";
+    case RelationKind::composite_type:
+      return "type";
     default:
       return "table";
   }

@@ -61,6 +61,7 @@ enum class Privilege : std::uint16_t {
   trigger = 1U << 6U,
   usage = 1U << 7U,
   create = 1U << 8U,
+  execute = 1U << 9U,
 };
 
 struct Grant {
@@ -271,7 +272,51 @@ struct ViewDependency {
   void serialize(auto& archive) { archive(relation_oid, column_count, read_columns); }
 };
 
-enum class RelationKind : std::uint8_t { table, view, sequence, virtual_table };
+// The values of both are their bits in pg_trigger.tgtype.
+enum class TriggerTiming : std::uint8_t { after = 0, before = 2, instead_of = 64 };
+enum class TriggerEvent : std::uint8_t { insert = 4, remove = 8, update = 16, truncate = 32 };
+
+[[nodiscard]] std::string_view get_keywords(TriggerTiming timing);
+[[nodiscard]] std::string_view get_keywords(TriggerEvent event);
+
+// The values of pg_trigger.tgenabled.
+enum class TriggerMode : char { origin = 'O', disabled = 'D', replica = 'R', always = 'A' };
+
+struct Trigger {
+  // The row of a constraint trigger in pg_constraint has the next OID.
+  Oid oid = 0;
+  std::string name;
+  Oid function_oid = 0;
+  std::vector<std::string> arguments;
+  TriggerTiming timing = TriggerTiming::after;
+  // Bits of TriggerEvent.
+  std::uint8_t events = 0;
+  bool is_for_each_row = false;
+  // Those of UPDATE OF.
+  std::vector<ColumnIndex> columns;
+  // WHEN. It reads the new row as table_range, and the old one as old_row_range.
+  StoredDefinition condition;
+  // Empty without that transition table.
+  std::string old_table_name;
+  std::string new_table_name;
+  TriggerMode mode = TriggerMode::origin;
+  bool is_constraint = false;
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+  std::string comment;
+
+  [[nodiscard]] bool has_event(TriggerEvent event) const {
+    return (events & static_cast<unsigned>(event)) != 0;
+  }
+
+  void serialize(auto& archive) {
+    archive(oid, name, function_oid, arguments, timing, events, is_for_each_row, columns, condition,
+            old_table_name, new_table_name, mode, is_constraint, is_deferrable,
+            is_initially_deferred, comment);
+  }
+};
+
+enum class RelationKind : std::uint8_t { table, view, sequence, virtual_table, composite_type };
 
 // Calls `emit_row` once per row, with one value per column. The values live until it returns.
 using VirtualRowProducer = std::function<void(
@@ -323,6 +368,11 @@ struct Relation {
   std::vector<ViewDependency> view_text_dependencies;
 
   std::optional<SequenceOptions> sequence;
+
+  // Tables and views only. In the order of their names, in which they fire.
+  std::vector<Trigger> triggers;
+  // After DISABLE TRIGGER ALL, changes of this table neither check foreign keys nor cascade.
+  bool ignores_foreign_keys = false;
   // Virtual tables and sequences only. Not stored.
   VirtualRowProducer row_producer;
 
@@ -347,7 +397,13 @@ struct Relation {
   [[nodiscard]] std::vector<std::string> list_key_names(const Index& index) const;
   // The visible columns, as the fields of a whole row.
   [[nodiscard]] RecordShape make_row_shape() const;
-  // "table", "view" or "sequence", for messages.
+  // A composite type with the relation's OID. A sequence or a system table has only `record`.
+  [[nodiscard]] Type get_row_type() const {
+    return oid >= first_user_oid && !sequence
+               ? Type{.oid = oid, .descriptor_oid = composite_descriptor_oid}
+               : types::record;
+  }
+  // "table", "view", "sequence" or "type", for messages.
   [[nodiscard]] std::string_view get_kind_name() const;
   [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }
 
@@ -358,11 +414,13 @@ struct Relation {
     const ElementAttributes own_attributes = ElementAttributes::from_table(*this);
     ElementAttributes attributes = own_attributes;
     if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty() ||
+                                    !triggers.empty() || ignores_foreign_keys ||
                                     attributes != ElementAttributes{})) {
       archive(pending_expiry);
-      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
-                                       tag_field<30>(attributes.key_names),
-                                       tag_field<31>(attributes.no_inherit_oids));
+      serialize_trailing_tagged_fields(
+          archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
+          tag_field<31>(attributes.no_inherit_oids), tag_field<50>(triggers),
+          tag_field<51>(ignores_foreign_keys));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {
@@ -397,7 +455,7 @@ struct EnumDescriptor {
 };
 
 // The values of pg_default_acl.defaclobjtype.
-enum class GrantTarget : char { table = 'r', sequence = 'S', schema = 'n' };
+enum class GrantTarget : char { table = 'r', sequence = 'S', schema = 'n', routine = 'f' };
 
 // What a role's new objects grant.
 struct DefaultPrivileges {

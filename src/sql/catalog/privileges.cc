@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/catalog/routine.h"
 #include "sql/context/statement_context.h"
 #include "sql/types/sql_error.h"
 
@@ -49,10 +50,23 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
   }
 }
 
+std::vector<Grant> list_initial_grants(GrantTarget target) {
+  if (target == GrantTarget::routine) {
+    return {{public_role_oid, get_all_privileges(target)}};
+  }
+  return {};
+}
+
 AccessControl make_default_access(const Catalog& catalog, Oid owner_oid, Oid schema_oid,
                                   GrantTarget target) {
   AccessControl access{.owner = owner_oid};
-  for (const DefaultPrivileges& defaults : catalog.resolve_role(owner_oid).default_privileges) {
+  const auto& entries = catalog.resolve_role(owner_oid).default_privileges;
+  if (std::ranges::none_of(entries, [target](const DefaultPrivileges& defaults) {
+        return defaults.target == target && defaults.schema_oid == 0;
+      })) {
+    access.grants = list_initial_grants(target);
+  }
+  for (const DefaultPrivileges& defaults : entries) {
     if (defaults.target == target &&
         (defaults.schema_oid == 0 || defaults.schema_oid == schema_oid)) {
       for (const Grant& grant : defaults.access.grants) {
@@ -115,9 +129,17 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schem
   }
 }
 
+void require_privilege(const Catalog& catalog, Oid role_oid, const Routine& routine) {
+  if (!has_privilege(catalog, role_oid, routine.access, Privilege::execute)) {
+    throw_sql_error(SqlState::insufficient_privilege, "permission denied for {} {}",
+                    routine.get_kind_name(), routine.name);
+  }
+}
+
 void require_assumed_role(const StatementContext& context) {
   // A referential action is part of a write that was checked.
   if (context.assuming_role_oid != 0 && context.calling_role_oid == 0 &&
+      context.defining_role_oid == 0 &&
       !is_member_of_role(*context.catalog, context.assuming_role_oid, context.role_oid)) {
     throw SqlError(SqlState::insufficient_privilege,
                    "permission denied: the session user is no longer a member of the current role");

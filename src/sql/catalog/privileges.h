@@ -15,7 +15,7 @@ inline constexpr PrivilegeName privilege_names[] = {
     {Privilege::update, "update", 'w'},     {Privilege::delete_rows, "delete", 'd'},
     {Privilege::truncate, "truncate", 'D'}, {Privilege::references, "references", 'x'},
     {Privilege::trigger, "trigger", 't'},   {Privilege::usage, "usage", 'U'},
-    {Privilege::create, "create", 'C'},
+    {Privilege::create, "create", 'C'},     {Privilege::execute, "execute", 'X'},
 };
 
 constexpr std::uint16_t combine_privileges(auto... privileges) {
@@ -36,11 +36,14 @@ inline constexpr std::uint16_t all_schema_privileges =
 [[nodiscard]] inline std::uint16_t get_all_privileges(GrantTarget target) {
   return target == GrantTarget::table      ? all_table_privileges
          : target == GrantTarget::sequence ? all_sequence_privileges
+         : target == GrantTarget::routine  ? combine_privileges(Privilege::execute)
                                            : all_schema_privileges;
 }
 
 // Adds `privileges` to those of `grantee` if `is_granted`, and otherwise removes them.
 void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, bool is_granted);
+// What a new object grants unless its owner has default privileges for all schemas.
+[[nodiscard]] std::vector<Grant> list_initial_grants(GrantTarget target);
 // That of a new object, with its owner's default privileges. A schema has `schema_oid` zero.
 [[nodiscard]] AccessControl make_default_access(const Catalog& catalog, Oid owner_oid,
                                                 Oid schema_oid, GrantTarget target);
@@ -63,6 +66,8 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& rel
                        Privilege privilege);
 void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                        Privilege privilege);
+// Throws 42501 unless the role has EXECUTE.
+void require_privilege(const Catalog& catalog, Oid role_oid, const Routine& routine);
 // Throws 42501 if the session user has left the role that SET ROLE selected, which may have
 // happened on a snapshot that was never certified. Whatever writes calls it, so that its commit
 // certifies it.

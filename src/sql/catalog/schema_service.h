@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -17,6 +18,7 @@ class ChangeSupervisor;
 class ChangeWorkers;
 class FunctionRegistry;
 class NodeMemory;
+class RoutineRunner;
 class SequenceAllocator;
 class StatisticsService;
 
@@ -38,6 +40,10 @@ class SchemaService {
   [[nodiscard]] virtual StatisticsService& get_statistics_service() = 0;
   // The functions that need no client session.
   [[nodiscard]] virtual const FunctionRegistry& get_standalone_functions() const = 0;
+
+  // Set once, by the module that can run routines.
+  std::atomic<std::unique_ptr<RoutineRunner> (*)(StatementContext&)> create_routine_runner =
+      nullptr;
 };
 
 }  // namespace quorate::sql

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/routine.h"
+#include "sql/catalog/routine_runner.h"
 #include "sql/functions/builtins.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
@@ -19,6 +21,11 @@ SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
 SchemaSession::~SchemaSession() = default;
 
 void SchemaSession::refresh_catalog() {
+  context_.resolution_epoch = 0;
+  // The routine runs within a schema change, whose descriptors are not written yet.
+  if (context_.routine_depth > 0 && context_.catalog_edit_id != 0) [[unlikely]] {
+    return;
+  }
   const std::optional<SequenceNumber> version = context_.transaction->get_catalog_version();
   if (version && version == storage_version_ && replaced_catalogs_.empty()) {
     return;
@@ -61,6 +68,11 @@ void SchemaSession::run_deferred_checks(Oid table_oid) {
   for (DeferredCheck& check : deferred_checks_) {
     if (!check.completion_position &&
         (check.child_table_oid == table_oid || check.parent_table_oid == table_oid)) {
+      if (check.is_trigger) {
+        throw_sql_error(SqlState::object_in_use,
+                        "cannot change table \"{}\" because it has pending trigger events",
+                        context_.catalog->get_relation(table_oid).name);
+      }
       check.run_check(context_);
       check.completion_position = context_.transaction->get_write_position();
     }
@@ -69,11 +81,49 @@ void SchemaSession::run_deferred_checks(Oid table_oid) {
 
 // The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
 void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected) {
-  for (const DeferredCheck& check : deferred_checks_) {
-    if (!check.completion_position && is_selected(check)) {
-      check.run_check(context_);
+  // NOLINTNEXTLINE(modernize-loop-convert): a trigger may append checks.
+  for (std::size_t index = 0; index < deferred_checks_.size(); ++index) {
+    DeferredCheck& check = deferred_checks_[index];
+    if (check.completion_position || !is_selected(check)) {
+      continue;
     }
+    if (!check.is_trigger) {
+      check.run_check(context_);
+      continue;
+    }
+    // SET CONSTRAINTS within the trigger must not fire it again.
+    check.completion_position = context_.transaction->get_write_position();
+    absl::Cleanup keep_pending = [&] { deferred_checks_[index].completion_position.reset(); };
+    const auto fire_trigger = check.run_check;
+    fire_trigger(context_);
+    std::move(keep_pending).Cancel();
+    deferred_checks_[index].completion_position = context_.transaction->get_write_position();
   }
+}
+
+bool SchemaSession::has_deferred_triggers() const {
+  return std::ranges::any_of(deferred_checks_, &DeferredCheck::is_trigger);
+}
+
+RoutineRunner& SchemaSession::get_routine_runner() const {
+  if (routine_runner_ == nullptr) [[unlikely]] {
+    const auto create_runner = service_.create_routine_runner.load();
+    if (create_runner == nullptr) {
+      throw_unsupported("calling a routine in this context");
+    }
+    routine_runner_ = create_runner(context_);
+  }
+  return *routine_runner_;
+}
+
+RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
+  const Relation* relation =
+      context_.catalog != nullptr ? context_.catalog->find_relation(type_oid) : nullptr;
+  return relation != nullptr ? relation->make_row_shape() : nullptr;
+}
+
+void SchemaSession::check_domain_value(const Value& value, Oid domain_oid) const {
+  get_routine_runner().check_domain_value(value, domain_oid);
 }
 
 void SchemaSession::finish_commit() {
@@ -171,8 +221,8 @@ std::optional<std::string> SchemaSession::find_object_name(Type reference_type, 
       return format_name(table->schema_oid, table->find_index(oid)->name);
     }
   } else if (reference_type.is(types::regtype)) {
-    if (const EnumDescriptor* enumeration = catalog.find_enum(oid)) {
-      return format_name(enumeration->schema_oid, enumeration->name);
+    if (const std::optional<CatalogName> name = catalog.find_type_name(oid)) {
+      return format_name(name->schema_oid, name->name);
     }
   } else if (reference_type.is(types::regnamespace)) {
     if (const Schema* schema = catalog.find_schema(oid)) {
@@ -211,8 +261,10 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
       const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
       return oid != 0 ? std::optional(oid) : std::nullopt;
     }
-    case types::regtype.oid:
-      return get_oid(catalog.find_enum({schema_name, name}, context_.search_path));
+    case types::regtype.oid: {
+      const std::optional<Type> type = catalog.find_type({schema_name, name}, context_.search_path);
+      return type ? std::optional(type->get_declared_oid()) : std::nullopt;
+    }
     case types::regnamespace.oid:
       return get_oid(catalog.find_schema(name));
     case types::regrole.oid:

@@ -23,13 +23,15 @@ struct ConstraintTiming {
   // By constraint OID. Takes precedence.
   std::map<Oid, bool> defers_named;
 
-  [[nodiscard]] bool is_deferred(const Constraint& constraint) const {
+  // `constraint` is a Constraint or a Trigger.
+  [[nodiscard]] bool is_deferred(const auto& constraint) const {
     const auto found = defers_named.find(constraint.oid);
     return found != defers_named.end() ? found->second
                                        : defers_all.value_or(constraint.is_initially_deferred);
   }
 };
 
+// A check of a foreign key, or the firing of a constraint trigger.
 struct DeferredCheck {
   Oid constraint_oid = 0;
   Oid child_table_oid = 0;
@@ -39,6 +41,8 @@ struct DeferredCheck {
   WritePosition write_position;
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
+  // It then has no parent table, and is complete once it has run.
+  bool is_trigger = false;
 };
 
 // One connection's schema state. Not thread-safe. The session calls, per transaction:
@@ -63,7 +67,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
     return catalog_;
   }
-  // Checks deferred foreign keys. Throws SqlError.
+  // Checks deferred foreign keys and fires deferred triggers. Throws SqlError.
   void run_deferred_checks();
   // Checks the foreign keys that involve one table for the last time, before it is altered.
   void run_deferred_checks(Oid table_oid);
@@ -76,6 +80,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   void finish_rollback_to(WritePosition savepoint);
 
   [[nodiscard]] std::optional<Type> find_type(Oid oid) const override;
+  [[nodiscard]] RecordShape find_record_shape(Oid type_oid) const override;
+  void check_domain_value(const Value& value, Oid domain_oid) const override;
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
   [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,
                                                             Oid oid) const override;
@@ -88,10 +94,12 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   }
   [[nodiscard]] SchemaService& get_service() const { return service_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
+  [[nodiscard]] RoutineRunner& get_routine_runner() const;
   // Switches context.catalog within a statement; the previous catalog stays alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog);
 
   [[nodiscard]] bool has_deferred_checks() const { return !deferred_checks_.empty(); }
+  [[nodiscard]] bool has_deferred_triggers() const;
   void defer_check(DeferredCheck check);
   void add_post_commit_task(std::function<void(StatementContext&)> task);
   [[nodiscard]] bool has_post_commit_tasks() const { return !post_commit_tasks_.empty(); }
@@ -129,6 +137,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   std::optional<Oid> first_uncommitted_oid_;
   std::vector<DeferredCheck> deferred_checks_;
   TaskList post_commit_tasks_;
+  // Null until it is needed.
+  mutable std::unique_ptr<RoutineRunner> routine_runner_;
   std::vector<std::function<void()>> cleanup_tasks_;
 };
 

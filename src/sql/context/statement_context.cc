@@ -5,6 +5,9 @@
 namespace quorate::sql {
 
 void StatementContext::confirm_statement() {
+  if (routine_depth > 0) {
+    return;
+  }
   if (transaction->is_read_committed()) {
     const bool has_negative_answer = std::exchange(needs_read_validation, false);
     transaction->lock_statement_writes(is_snapshot_current   ? StatementValidation::none

@@ -45,12 +45,23 @@ struct StatementContext {
   // Nonzero while a referential action has replaced role_oid with a table's owner: the role that
   // runs the statement.
   Oid calling_role_oid = 0;
+  // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
+  Oid defining_role_oid = 0;
+  // The routines that are running. Only the statement outside all of them is confirmed.
+  std::uint32_t routine_depth = 0;
+  // Identifies a period in which names have one meaning and their look-ups stay certified. Whatever
+  // ends the period assigns zero, and the next routine assigns a new value.
+  std::uint64_t resolution_epoch = 0;
+  // Nonzero while a CatalogEditor exists, and different after each of its changes.
+  std::uint64_t catalog_edit_id = 0;
   // Schema names, with "$user" already replaced. pg_catalog is implicit.
   std::span<const std::string> search_path;
   // A writing plan then fails with 25006.
   bool is_read_only = false;
   // The client sees the results before the commit.
   bool is_in_block = false;
+  // session_replication_role is replica.
+  bool is_replica = false;
   // Set for a utility statement.
   bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.

@@ -77,6 +77,8 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
   expression.is_invariant = expression.kind != ExpressionKind::let_value;
   expression.is_foldable = expression.volatility == Volatility::immutable ||
                            expression.kind == ExpressionKind::parameter;
+  expression.calls_routine =
+      expression.cast.checks_domain || expression.function.owned_definition != nullptr;
   expression.depth = 1;
   std::uint64_t size = 1;
   if (expression.is_slot()) {
@@ -93,6 +95,7 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
     expression.volatility = std::max(expression.volatility, argument->volatility);
     expression.is_invariant &= argument->is_invariant;
     expression.is_foldable &= argument->is_foldable;
+    expression.calls_routine |= argument->calls_routine;
     expression.depth = std::max(expression.depth, argument->depth + 1);
     size += argument->size;
   }
@@ -249,6 +252,7 @@ SlotSet collect_slots(const ExpressionList& expressions) {
 bool is_named_zone_call(const Expression& expression) {
   return expression.kind == ExpressionKind::function &&
          expression.function.definition->name == "timezone" &&
+         expression.function.definition->routine_oid == 0 &&
          !expression.arguments[0]->type.is(types::interval);
 }
 

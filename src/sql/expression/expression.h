@@ -102,6 +102,8 @@ struct Expression {
   bool is_invariant = true;
   // It applies only immutable operations to constants and parameters.
   bool is_foldable = true;
+  // It may run a user's code, other than through a subquery.
+  bool calls_routine = false;
   std::uint32_t depth = 1;
   std::uint32_t size = 1;
 

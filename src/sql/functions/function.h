@@ -122,6 +122,8 @@ struct FunctionDefinition {
   std::vector<std::string> parameter_names;
   // Resolution rejects an array argument whose elements have no ordering, such as json[].
   bool requires_comparable_elements = false;
+  // Nonzero for a user's function or procedure.
+  Oid routine_oid = 0;
 };
 
 // See sql/functions/volatile_results.h.
@@ -144,6 +146,8 @@ struct ResolvedFunction {
 
   // The overload that resolution chose. `definition` differs from it only if every call must fail.
   const FunctionDefinition* overload = nullptr;
+  // Keeps the definition of a user's routine, which is not in the registry.
+  std::shared_ptr<const FunctionDefinition> owned_definition;
 
   // Calls a scalar function or operator, applying strictness.
   [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/functions/function.h"
+
+namespace quorate::sql {
+
+// The values of pg_proc.proargmodes.
+enum class ParameterMode : char {
+  input = 'i',
+  output = 'o',
+  input_output = 'b',
+  variadic = 'v',
+  table_column = 't',
+};
+
+struct RoutineParameter {
+  // May be empty.
+  std::string name;
+  Type type;
+  ParameterMode mode = ParameterMode::input;
+  StoredDefinition default_expression;
+
+  [[nodiscard]] bool is_input() const {
+    return mode != ParameterMode::output && mode != ParameterMode::table_column;
+  }
+  [[nodiscard]] bool is_output() const {
+    return mode != ParameterMode::input && mode != ParameterMode::variadic;
+  }
+
+  void serialize(auto& archive) { archive(name, type, mode, default_expression); }
+};
+
+enum class RoutineLanguage : std::uint8_t { sql, plpgsql };
+
+// Throws 42704, or 0A000 for a language that PostgreSQL has built in.
+[[nodiscard]] RoutineLanguage resolve_language(std::string_view name);
+
+// A user's function or procedure.
+struct Routine {
+  // Zero for the block of a DO statement.
+  Oid oid = 0;
+  Oid schema_oid = 0;
+  std::string name;
+  AccessControl access;
+  bool is_procedure = false;
+  RoutineLanguage language = RoutineLanguage::sql;
+  std::vector<RoutineParameter> parameters;
+  // `record` if list_result_fields() is not empty.
+  Type result_type = types::void_type;
+  bool returns_set = false;
+  std::string body;
+  // `body` is RETURN or BEGIN ATOMIC. `settings` then has the search_path of its creation, and
+  // body_references the objects that it named, as a definition without a tree.
+  bool has_standard_body = false;
+  StoredDefinition body_references;
+  Volatility volatility = Volatility::volatile_call;
+  bool is_strict = false;
+  bool is_security_definer = false;
+  // As in Role::settings. They apply during a call.
+  std::map<std::string, std::string> settings;
+  // These four are only shown. The last two are numbers, or empty for the default.
+  bool is_leakproof = false;
+  char parallel_safety = 'u';
+  std::string cost;
+  std::string row_count;
+  std::string comment;
+  // Not stored. Has a parameter for each of list_arguments(), and a set has one column.
+  std::shared_ptr<const FunctionDefinition> definition;
+
+  // The parameters to which a call passes a value: all those of a procedure, or else the inputs.
+  [[nodiscard]] std::vector<const RoutineParameter*> list_arguments() const;
+  // With the name, they identify the routine within its schema.
+  [[nodiscard]] std::vector<Oid> list_input_type_oids() const;
+  // The output parameters, if they form a record.
+  [[nodiscard]] std::vector<RecordField> list_result_fields() const;
+  [[nodiscard]] std::string_view get_kind_name() const {
+    return is_procedure ? "procedure" : "function";
+  }
+  // The input types in parentheses: "(integer,text)".
+  [[nodiscard]] std::string format_input_types(const TypeCatalog* catalog) const;
+  // For messages: "function add(integer,text)".
+  [[nodiscard]] std::string describe_signature(const TypeCatalog* catalog) const;
+  // Derives `definition` from the other fields.
+  void create_definition();
+
+  void serialize(auto& archive) {
+    archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
+            returns_set, body, has_standard_body, body_references, volatility, is_strict,
+            is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
+    serialize_tagged_fields(archive);
+  }
+};
+
+}  // namespace quorate::sql

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+
+#include "sql/catalog/descriptors.h"
+#include "sql/functions/function.h"
+
+namespace quorate::sql {
+
+class ValueLog;
+struct Routine;
+
+struct TriggerCall {
+  const Relation& table;
+  const Trigger& trigger;
+  TriggerEvent event;
+  // Records of the visible columns, or NULL.
+  Value old_row;
+  Value new_row;
+  // The transition tables, as such records. Null unless the trigger has one.
+  std::shared_ptr<ValueLog> old_rows;
+  std::shared_ptr<ValueLog> new_rows;
+};
+
+// Runs users' code within the statements of one StatementContext. sql/routines implements it. Not
+// thread-safe, but reentrant.
+class RoutineRunner {
+ public:
+  virtual ~RoutineRunner() = default;
+
+  [[nodiscard]] virtual Value call_function(const FunctionCall& call) = 0;
+  [[nodiscard]] virtual std::unique_ptr<RowGenerator> call_set_function(
+      const FunctionCall& call) = 0;
+  // Returns NULL, or a record with the types of the table's visible columns.
+  virtual Value call_trigger(TriggerCall call) = 0;
+  // Throws if the body is invalid, and sets body_references. `routine` has its definition.
+  virtual void validate_routine(Routine& routine) = 0;
+  // See TypeCatalog.
+  virtual void check_domain_value(const Value& value, Oid domain_oid) = 0;
+};
+
+}  // namespace quorate::sql
