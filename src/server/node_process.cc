@@ -9,6 +9,7 @@
 
 #include "server/allocator.h"
 #include "server/background_log_sink.h"
+#include "server/interrupt_avoidance.h"
 #include "server/node.h"
 
 namespace quorate {
@@ -64,6 +65,7 @@ void run_node_process(const Configuration& configuration, std::string_view node_
   configure_allocator(compute_resources(node_configuration.settings,
                                         configuration.count_nodes_on_host(node_configuration))
                           .memory_budget);
+  InterruptAvoidance interrupt_avoidance;
   int signal_number = restart_signal;
   Configuration current_configuration = configuration;
   while (signal_number == restart_signal) {
