@@ -138,13 +138,4 @@ std::uint64_t DatagramProtocol::count_retransmitted_packets() const {
   return packet_count;
 }
 
-Duration DatagramProtocol::get_majority_round_trip_time() const {
-  std::vector<Duration> round_trip_times{Duration::zero()};
-  for (const auto& [peer, session] : sessions_) {
-    round_trip_times.push_back(session.get_path().get_round_trip_time().value_or(Duration::zero()));
-  }
-  std::ranges::sort(round_trip_times);
-  return round_trip_times[round_trip_times.size() / 2];
-}
-
 }  // namespace quorate

@@ -29,8 +29,6 @@ class DatagramProtocol {
   // Call after each burst of the calls above, and at the time that it returns.
   MonotonicTime transmit_packets(MonotonicTime now);
 
-  // The round trip within which a majority of the nodes, this one included, can be reached.
-  [[nodiscard]] Duration get_majority_round_trip_time() const;
   [[nodiscard]] NodeDelays get_delays(MonotonicTime now) const;
   [[nodiscard]] std::uint64_t count_retransmitted_packets() const;
   [[nodiscard]] NodeId get_local_node() const { return local_node_.id; }

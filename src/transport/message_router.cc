@@ -12,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr char forwarded_message_tag = 3;
+// Compressing less saves at most one packet, and costs more than sending that.
+constexpr std::size_t min_compressed_stream_message_size = 4096;
 // Compressing this much holds up other messages for about 3 ms.
 constexpr std::size_t max_compressed_stream_message_size = std::size_t{1} << 20U;
 // The link timeout, and a round trip between distant sites.
@@ -43,7 +45,8 @@ void MessageRouter::send_message(std::span<const NodeId> destinations, Channel c
                        [&](NodeId node) { return routes_.has_peer(node); });
   const std::size_t byte_count = message.size();
   // Within a site, bandwidth costs less than the processor time to save it.
-  if (channel == Channel::stream && byte_count <= max_compressed_stream_message_size &&
+  if (channel == Channel::stream && byte_count >= min_compressed_stream_message_size &&
+      byte_count <= max_compressed_stream_message_size &&
       std::ranges::any_of(
           peers, [&](NodeId peer) { return routes_.get_site(peer) != routes_.get_local_site(); }) &&
       std::ranges::all_of(peers, [&](NodeId peer) {

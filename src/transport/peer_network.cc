@@ -13,7 +13,6 @@
 #include "common/random.h"
 #include "runtime/epoll_loop.h"
 #include "transport/connection_service.h"
-#include "transport/cycle_limiter.h"
 #include "transport/datagram_protocol.h"
 #include "transport/delivery_queue.h"
 #include "transport/handshake.h"
@@ -333,7 +332,6 @@ class UdpPeerNetwork final : public PeerNetwork,
   }
 
   void exchange_packets() {
-    cycle_limiter_.wait_for_next_cycle();
     receive_packets();
     transmit_packets();
   }
@@ -461,7 +459,6 @@ class UdpPeerNetwork final : public PeerNetwork,
     if (is_statistics_due) {
       select_serving_loop(now);
       next_statistics_time_ = now + statistics_interval;
-      cycle_limiter_.set_round_trip_time(protocol_.get_majority_round_trip_time());
     }
     const std::lock_guard lock(mutex_);
     if (is_statistics_due) {
@@ -542,7 +539,6 @@ class UdpPeerNetwork final : public PeerNetwork,
   DatagramProtocol protocol_;
   MessageRouter router_{protocol_};
   std::map<NodeId, Link> links_;
-  CycleLimiter cycle_limiter_;
   std::vector<OutboundMessage> taken_messages_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   MonotonicTime next_statistics_time_;
