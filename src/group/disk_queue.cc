@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::size_t bytes_per_stall_timeout = std::size_t{16} << 20U;
 
+bool removes_entries(const LogWrite& write) {
+  return write.reset_position || write.truncation_sequence_number;
+}
+
 }  // namespace
 
 DiskQueue::DiskQueue(DurableState state, LogIndex log)
@@ -126,6 +130,11 @@ void DiskQueue::record_stable_prefix() {
   }
 }
 
+bool DiskQueue::is_only_appending() const {
+  return !removes_entries(pending_write_) &&
+         !(outstanding_write_ && outstanding_write_->removes_entries);
+}
+
 SequenceNumber DiskQueue::get_last_evictable_sequence_number() const {
   return synced_.view_sequence_number == log_.get_stable_view().sequence_number
              ? stable_sequence_number_
@@ -161,6 +170,7 @@ std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime c
                  .last_sequence_number = log_.get_last_position().sequence_number,
                  .view_sequence_number = state_.stable_view.sequence_number},
       .is_verified = is_verified,
+      .removes_entries = removes_entries(pending_write_),
       .byte_count = unwritten_byte_count_};
   return std::exchange(pending_write_, {});
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <span>
 
 #include "common/delays.h"
 #include "group/durable_state.h"
@@ -67,6 +68,10 @@ class DiskQueue {
     return synced_.incarnation == state_.incarnation;
   }
   [[nodiscard]] std::size_t get_unwritten_byte_count() const { return unwritten_byte_count_; }
+  // True unless a truncation or a reset awaits the disk, whose log is then no prefix of get_log().
+  [[nodiscard]] bool is_only_appending() const;
+  // The batches that await the end of the outstanding write.
+  [[nodiscard]] std::span<const Batch> get_queued_batches() const { return pending_write_.batches; }
   // No later entry may be evicted: it may be a view that the DurableState lacks.
   [[nodiscard]] SequenceNumber get_last_evictable_sequence_number() const;
   // True if the outstanding write has exceeded `timeout`, scaled by its size.
@@ -80,6 +85,7 @@ class DiskQueue {
     // What becomes true when the write is confirmed.
     SyncedState synced;
     bool is_verified = false;
+    bool removes_entries = false;
     std::size_t byte_count = 0;
   };
 

@@ -128,6 +128,8 @@ class GroupMember {
                                     context_.current_time);
   }
   [[nodiscard]] const LogIndex& get_log() const { return context_.disk.get_log(); }
+  [[nodiscard]] const DiskQueue& get_disk_queue() const { return context_.disk; }
+  [[nodiscard]] bool is_log_suspended() const { return is_log_suspended_; }
   [[nodiscard]] SequenceNumber get_durable_sequence_number() const {
     return context_.disk.get_synced_state().last_sequence_number;
   }

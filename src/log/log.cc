@@ -155,16 +155,24 @@ class Log::Implementation {
     has_deferred_metadata_ = true;
   }
 
-  absl::Status record_stable_position(LogPosition position, bool is_sync_needed) {
-    {
-      const std::lock_guard lock(state_mutex_);
-      stable_position_ = position;
-    }
-    const absl::Status status = stable_position_file_.write_position(position);
-    if (!is_sync_needed) {
+  void set_stable_position(LogPosition position) {
+    const std::lock_guard lock(state_mutex_);
+    // The recovered position may be that of a log that was replaced since.
+    stable_position_ = std::exchange(is_stable_position_recovered_, false)
+                           ? position
+                           : std::max(stable_position_, position);
+  }
+
+  absl::Status store_stable_position(bool is_sync_needed) {
+    const std::lock_guard file_lock(stable_position_mutex_);
+    std::unique_lock lock(state_mutex_);
+    if (is_stable_position_recovered_) {
       return absl::OkStatus();
     }
-    return status.ok() ? stable_position_file_.sync() : status;
+    const LogPosition position = stable_position_;
+    lock.unlock();
+    QUORATE_RETURN_IF_ERROR(stable_position_file_.write_position(position));
+    return is_sync_needed ? stable_position_file_.sync() : absl::OkStatus();
   }
 
   absl::Status check_paths(std::size_t closed_segment_count) {
@@ -236,6 +244,8 @@ class Log::Implementation {
   }
 
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
+    // For a log that no further frame follows. Nothing depends on it within the fault model.
+    store_stable_position(/*is_sync_needed=*/false).IgnoreError();
     QUORATE_DECLARE_OR_RETURN(evicted_ids, unlist_old_segments(retention_bytes, first_required));
     truncated_entries_.sync_copies();
     for (const std::uint64_t id : evicted_ids) {
@@ -450,7 +460,6 @@ class Log::Implementation {
   const LogOptions options_;
   LogRecovery recovery_;
   log_format::SpareSegment spare_;
-  log_format::StablePositionFile stable_position_file_{file_system_};
   log_format::TruncatedEntries truncated_entries_{file_system_};
 
   // The writer thread's state. It changes the writer's file only under manifest_mutex_.
@@ -468,6 +477,10 @@ class Log::Implementation {
   log_format::Manifest manifest_;
   std::size_t checked_extent_count_ = 0;
 
+  // Locked before state_mutex_.
+  std::mutex stable_position_mutex_;
+  log_format::StablePositionFile stable_position_file_{file_system_};
+
   // Never held across I/O.
   mutable std::mutex state_mutex_;
   // Only what is durable.
@@ -475,6 +488,7 @@ class Log::Implementation {
   VersionedMetadata metadata_;
   bool has_deferred_metadata_ = false;
   LogPosition stable_position_;
+  bool is_stable_position_recovered_ = true;
   // Counts truncations and resets.
   std::uint64_t rewrite_count_ = 0;
 };
@@ -546,8 +560,13 @@ void Log::write_metadata_later(std::string metadata) {
   implementation_->write_metadata_later(std::move(metadata));
 }
 
-absl::Status Log::record_stable_position(LogPosition position, bool is_sync_needed) {
-  return implementation_->record_stable_position(position, is_sync_needed);
+void Log::set_stable_position(LogPosition position) {
+  implementation_->set_stable_position(position);
+}
+
+absl::Status Log::sync_stable_position(LogPosition position) {
+  set_stable_position(position);
+  return implementation_->store_stable_position(/*is_sync_needed=*/true);
 }
 
 absl::Status Log::check_paths(std::size_t closed_segment_count) {

@@ -55,8 +55,8 @@ struct LogRecovery {
   std::string description;
   // The last metadata that was written. With `damaged`, it may be an earlier one, or empty.
   std::string metadata;
-  // The argument of some record_stable_position(), or zero. After a crash of the process it is the
-  // last one, and after a power loss at least the last one before the last write().
+  // The argument of some set_stable_position(), or zero. It is at least the last one before the
+  // last write(), and after a crash of the process also the last one before the last evict().
   LogPosition stable_position;
 };
 
@@ -128,8 +128,10 @@ class Log {
   absl::Status write_metadata(std::string_view metadata);
   // The next evict() or reset() makes it durable. Does not block.
   void write_metadata_later(std::string metadata);
-  // Without is_sync_needed, it does not sync and cannot fail. Call it from one thread at a time.
-  absl::Status record_stable_position(LogPosition position, bool is_sync_needed);
+  // Does not block. The next write() and evict() store it.
+  void set_stable_position(LogPosition position);
+  // The same, but it is durable on return.
+  absl::Status sync_stable_position(LogPosition position);
   // FailedPrecondition if the directory, a manifest or the active segment was deleted, moved or
   // replaced. DataLoss if a segment is missing among the next closed_segment_count, in rotation.
   absl::Status check_paths(std::size_t closed_segment_count = 0);

@@ -17,11 +17,16 @@ LogPosition StablePositionFile::read_position() const {
 }
 
 absl::Status StablePositionFile::write_position(LogPosition position) {
+  if (position == written_position_) {
+    return absl::OkStatus();
+  }
   if (!file_) {
     QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(file_name, OpenMode::create_if_missing));
     file_ = std::move(file);
   }
-  return file_->write_bytes(0, frame_record(encode(position)));
+  QUORATE_RETURN_IF_ERROR(file_->write_bytes(0, frame_record(encode(position))));
+  written_position_ = position;
+  return absl::OkStatus();
 }
 
 absl::Status StablePositionFile::sync() {

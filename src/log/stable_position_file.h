@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "common/file_system.h"
 #include "common/identifiers.h"
@@ -22,6 +23,7 @@ class StablePositionFile {
  private:
   FileSystem& file_system_;
   std::shared_ptr<File> file_;
+  std::optional<LogPosition> written_position_;
   bool is_name_synced_ = false;
 };
 

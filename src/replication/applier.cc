@@ -38,6 +38,33 @@ void Applier::resume_applying() {
   }
 }
 
+// A node whose disk has stalled must fall behind and refuse clients, and one that is leaving must
+// be able to flush. Readers of the log rely on it being a prefix of what is applied, or longer.
+bool Applier::can_apply_unsynced_entries() const {
+  const GroupMember& group = parts_.group;
+  return view_.cluster_version >= ClusterVersion::v4 && group.get_service_status().is_synced &&
+         !group.is_disk_stalled() && !group.is_log_suspended() &&
+         group.get_disk_queue().is_only_appending();
+}
+
+void Applier::release_entries() {
+  const GroupMember& group = parts_.group;
+  const SequenceNumber stable = group.get_stable_sequence_number();
+  const SequenceNumber stable_and_synced = std::min(stable, group.get_durable_sequence_number());
+  parts_.storage.set_flush_limit(group.get_durable_sequence_number());
+  if (stable_and_synced >
+      std::max(recorded_sequence_number_, group.get_log().get_base_position().sequence_number)) {
+    recorded_sequence_number_ = stable_and_synced;
+    parts_.log.set_stable_position(
+        {group.get_log().get_epoch_at(stable_and_synced), stable_and_synced});
+  }
+  released_sequence_number_ = std::max(released_sequence_number_, stable_and_synced);
+  if (stable > released_sequence_number_ && can_apply_unsynced_entries()) {
+    parts_.cache.record_queued_batches(group.get_disk_queue().get_queued_batches(), stable);
+    released_sequence_number_ = stable;
+  }
+}
+
 void Applier::apply_stable_batches() {
   if (const ClusterVersion version = parts_.group.get_log().get_stable_view().cluster_version;
       version > cluster_version_) {
@@ -45,6 +72,7 @@ void Applier::apply_stable_batches() {
   }
   parts_.lag_meter.record_progress(parts_.group.compute_stable_upper_bound(),
                                    parts_.group.get_last_quorum_time(), get_sequence_number());
+  release_entries();
   if (!is_busy_ && installation_) {
     start_installation();
   }
@@ -53,8 +81,7 @@ void Applier::apply_stable_batches() {
   }
   is_replacing_storage_ = is_replacing_storage_ && get_lag() > parts_.options.max_lag / 4;
   const SequenceNumber first_sequence_number = get_sequence_number() + 1;
-  const SequenceNumber last_sequence_number = std::min(parts_.group.get_stable_sequence_number(),
-                                                       parts_.group.get_durable_sequence_number());
+  const SequenceNumber last_sequence_number = released_sequence_number_;
   if (is_busy_ || first_sequence_number > last_sequence_number) {
     return;
   }
@@ -83,9 +110,9 @@ void Applier::apply_stable_batches() {
           }
         }
         // Before any client is told of these commits. The record prevents their truncation.
-        if (!batches.empty()) {
-          QUORATE_RETURN_IF_ERROR(parts_.log.record_stable_position(
-              batches.back().get_last_position(), is_sync_needed));
+        if (is_sync_needed && !batches.empty()) {
+          QUORATE_RETURN_IF_ERROR(
+              parts_.log.sync_stable_position(batches.back().get_last_position()));
         }
         auto result =
             apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);
@@ -165,8 +192,13 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
   if (after < installed_sequence_number_.load()) {
     return std::nullopt;
   }
-  absl::StatusOr<SharedBytes> bytes =
-      parts_.log.read(after + 1, parts_.options.max_apply_byte_count);
+  const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
+  // Only the cache has the entries that are not synced yet.
+  if (const auto batches = parts_.cache.read(after + 1, through, max_byte_count);
+      !batches.empty()) {
+    return extract_commits(batches);
+  }
+  absl::StatusOr<SharedBytes> bytes = parts_.log.read(after + 1, max_byte_count);
   if (!bytes.ok()) {
     return std::nullopt;
   }
@@ -176,6 +208,9 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
 std::optional<WallTime> Applier::read_entry_timestamp(SequenceNumber sequence_number) const {
   if (sequence_number <= installed_sequence_number_.load()) {
     return std::nullopt;
+  }
+  if (const std::optional<WallTime> timestamp = parts_.cache.find_timestamp(sequence_number)) {
+    return timestamp;
   }
   const absl::StatusOr<WallTime> timestamp = parts_.log.read_timestamp(sequence_number);
   return timestamp.ok() ? std::optional(*timestamp) : std::nullopt;

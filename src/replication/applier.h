@@ -19,8 +19,9 @@ namespace quorate {
 class CommitTracer;
 class Origin;
 
-// Feeds stable, durable batches to the storage, from the cache or else from the log, one task at a
-// time, and completes the origin's submissions from the same thread.
+// Feeds stable batches to the storage, from the cache or else from the log, one task at a time, and
+// completes the origin's submissions from the same thread. It does not wait for the local log's
+// sync, but the storage's flushes do (journal/apply-before-sync.md).
 class Applier {
  public:
   struct Dependencies {
@@ -30,7 +31,7 @@ class Applier {
     Log& log;
     Storage& storage;
     Executor& apply_executor;
-    const BatchCache& cache;
+    BatchCache& cache;
     LagMeter& lag_meter;
     ReplicaCounters& counters;
   };
@@ -67,6 +68,10 @@ class Applier {
   [[nodiscard]] SequenceNumber get_sequence_number() const {
     return state_.position.sequence_number;
   }
+  // The storage may soon hold the entries through this one, but no later one of the log.
+  [[nodiscard]] SequenceNumber get_released_sequence_number() const {
+    return released_sequence_number_;
+  }
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
   [[nodiscard]] std::uint64_t get_lag_entry_count() const;
@@ -80,6 +85,8 @@ class Applier {
     absl::AnyInvocable<void(absl::Status)> callback;
   };
 
+  [[nodiscard]] bool can_apply_unsynced_entries() const;
+  void release_entries();
   void start_installation();
   void complete_apply(absl::StatusOr<ReplayResult> result);
 
@@ -90,6 +97,9 @@ class Applier {
   // The log may hold entries through this one that were never committed.
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
+  SequenceNumber released_sequence_number_;
+  // The last entry that the log has been told is stable.
+  SequenceNumber recorded_sequence_number_;
   View view_;
   AbsenceTracker absences_{view_, parts_.thread.current_time};
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;

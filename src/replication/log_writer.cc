@@ -59,7 +59,8 @@ void LogWriter::start_write(LogWrite write) {
 }
 
 void LogWriter::dispatch_write() {
-  if (!waiting_write_ || is_suspended_) {
+  if (!waiting_write_ ||
+      (is_suspended_ && parts_.group.get_durable_sequence_number() >= required_sequence_number_)) {
     return;
   }
   parts_.thread.run_async(

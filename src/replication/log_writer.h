@@ -31,6 +31,11 @@ class LogWriter {
   void report_write_progress();
   // A suspended write waits, so the group sees a stalled disk and goes on without this node.
   void set_suspended(bool is_suspended);
+  // No write is suspended until the log has synced this entry. The storage holds it, and could
+  // otherwise never flush, which is what frees the disk.
+  void set_required_sequence_number(SequenceNumber sequence_number) {
+    required_sequence_number_ = sequence_number;
+  }
   // Of the write that is waiting or running.
   [[nodiscard]] std::optional<SequenceNumber> get_pending_truncation() const {
     return truncation_sequence_number_;
@@ -42,6 +47,7 @@ class LogWriter {
   Dependencies parts_;
   std::optional<LogWrite> waiting_write_;
   std::optional<SequenceNumber> truncation_sequence_number_;
+  SequenceNumber required_sequence_number_;
   std::uint64_t sync_count_ = 0;
   bool is_suspended_ = false;
 };

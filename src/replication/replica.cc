@@ -189,6 +189,7 @@ void Replica::Implementation::run_step() {
     return;
   }
   applier_.apply_stable_batches();
+  log_writer_.set_required_sequence_number(applier_.get_released_sequence_number());
   update_peers();
   update_sequencer();
   node_state_.update_state();
@@ -221,7 +222,8 @@ void Replica::Implementation::trace_commits() {
   const auto gap =
       tracer_.record_progress({.epoch = group_.get_promised_epoch(),
                                .received = group_.get_log().get_last_position().sequence_number,
-                               .durable = group_.get_durable_sequence_number(),
+                               .durable = std::max(group_.get_durable_sequence_number(),
+                                                   applier_.get_released_sequence_number()),
                                .stable = group_.get_stable_sequence_number(),
                                .applied = group_.get_service_status().applied_sequence_number,
                                .has_pending_submissions = origin_.awaits_log_entry()},

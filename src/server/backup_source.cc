@@ -15,6 +15,11 @@ constexpr std::uint64_t pending_checkpoint_id = checkpoint_id_mask;
 
 }  // namespace
 
+LogPosition limit_to_synced_log(const LogState& log, LogPosition applied) {
+  // A log that ends in the epoch of a stable entry, and before it, is a prefix of the stable log.
+  return log.last_position.epoch == applied.epoch ? std::min(log.last_position, applied) : applied;
+}
+
 // Applied entries are stable, so no later epoch can replace them. A log that lacks the last one
 // awaits its reset after a snapshot, and may hold a deposed sequencer's entries.
 absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,
@@ -99,14 +104,19 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   }
   const LogPosition applied = storage_.get_applied_state().position;
   // The state is taken first: an entry that is evicted meanwhile cannot be read either.
+  const LogState log_state = log_.get_state();
+  const LogPosition committed = limit_to_synced_log(log_state, applied);
   const absl::Status history_status =
       request.last_epoch
-          ? check_same_history(log_.get_state(), applied,
+          ? check_same_history(log_state, committed,
                                {request.last_epoch, request.first_sequence_number - 1})
           : absl::OkStatus();
-  absl::StatusOr<SharedBytes> bytes =
-      history_status.ok() ? read_committed_batches(log_, applied, request.first_sequence_number)
-                          : history_status;
+  absl::StatusOr<SharedBytes> bytes = SharedBytes();
+  if (!history_status.ok()) {
+    bytes = history_status;
+  } else if (contains_position(log_state, committed)) {
+    bytes = read_committed_batches(log_, committed, request.first_sequence_number);
+  }
   // A log that cannot continue the archive is of no use to it.
   if (absl::IsNotFound(bytes.status()) || !history_status.ok()) {
     log_pins_.erase(request.archive_id);

@@ -11,6 +11,8 @@
 
 namespace quorate {
 
+// The last of the entries through `applied` that `log` is known to hold, or else `applied`.
+LogPosition limit_to_synced_log(const LogState& log, LogPosition applied);
 // Returns whole batches of `log` from first_sequence_number through at most `applied`, the
 // storage's position. The result is empty while no such batch is known to be committed.
 absl::StatusOr<SharedBytes> read_committed_batches(const Log& log, LogPosition applied,

@@ -40,7 +40,13 @@ class DiskStorage final : public Storage {
   }
   void request_flush() override { layers_.request_flush(); }
   absl::Status flush() override { return layers_.wait_for_flush(); }
-  void stop_waiting_for_disk_space() override { flusher_.stop_waiting_for_disk_space(); }
+  void stop_waiting_for_disk_space() override {
+    flusher_.stop_waiting_for_disk_space();
+    layers_.stop_waiting_for_flush_limit();
+  }
+  void set_flush_limit(SequenceNumber sequence_number) override {
+    layers_.set_flush_limit(sequence_number);
+  }
   absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
     return flusher_.get_database()->verify_files(should_continue);
   }

@@ -297,8 +297,34 @@ void LayerStack::wait_for_sealed_table(Duration timeout) {
   changed_.wait_for(lock, timeout, [this] {
     is_flush_requested_ |= has_active_changes_ && SteadyClock::now() >= flush_deadline_;
     seal_if_due();
-    return !sealed_.empty() || is_stopping_;
+    is_flush_limit_awaited_ = !sealed_.empty();
+    return is_stopping_ || (!sealed_.empty() && (!exceeds_flush_limit(sealed_.front()) ||
+                                                 (!waits_for_flush_limit_ && failure_.ok())));
   });
+  is_flush_limit_awaited_ = false;
+  if (!waits_for_flush_limit_ && !sealed_.empty() && exceeds_flush_limit(sealed_.front())) {
+    failure_ = absl::FailedPreconditionError(
+        fmt::format("cannot flush position={}: the log is synced only through sequence_number={}",
+                    sealed_.front().state.position, flush_limit_.load()));
+    changed_.notify_all();
+  }
+}
+
+bool LayerStack::exceeds_flush_limit(const UnflushedTable& table) const {
+  return table.state.position.sequence_number > flush_limit_.load();
+}
+
+void LayerStack::set_flush_limit(SequenceNumber sequence_number) {
+  if (flush_limit_.exchange(sequence_number) != sequence_number && is_flush_limit_awaited_) {
+    const std::scoped_lock lock(mutex_);
+    changed_.notify_all();
+  }
+}
+
+void LayerStack::stop_waiting_for_flush_limit() {
+  const std::scoped_lock lock(mutex_);
+  waits_for_flush_limit_ = false;
+  changed_.notify_all();
 }
 
 std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discards) {
@@ -320,7 +346,9 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
                    std::find_if(sealed_.rbegin(), sealed_.rend(), has_discards).base());
   }
   adjust_flush_rate();
-  return {sealed_.begin(), end};
+  return {sealed_.begin(), std::find_if(sealed_.begin(), end, [this](const UnflushedTable& table) {
+            return exceeds_flush_limit(table);
+          })};
 }
 
 void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <memory>
@@ -50,13 +51,16 @@ class LayerStack {
   [[nodiscard]] LogPosition get_flushed_position() const;
   void request_flush();
   absl::Status wait_for_flush();
+  void set_flush_limit(SequenceNumber sequence_number);
+  void stop_waiting_for_flush_limit();
   // Adds the tables and the row cache to those of the database.
   void add_statistics(StorageStatistics& statistics) const;
 
-  // For the flushing thread. Returns early if a table is sealed, and after stop_flushing().
+  // For the flushing thread. Returns early if a table can be flushed, and after stop_flushing().
   void wait_for_sealed_table(Duration timeout);
   // Returns the oldest sealed table, if any. With includes_discards, also the later tables through
-  // the last one that discards rows, which is sealed for that purpose.
+  // the last one that discards rows, which is sealed for that purpose. Omits those that exceed the
+  // flush limit.
   [[nodiscard]] std::vector<UnflushedTable> get_tables_to_flush(bool includes_discards);
   // Replaces those tables and the base with `base`. Precondition: no reset() in between.
   void finish_flush(std::shared_ptr<const Snapshot> base, std::size_t table_count = 1);
@@ -84,6 +88,7 @@ class LayerStack {
   void begin_active_table(std::size_t apply_size);
   [[nodiscard]] std::size_t sum_used_sizes() const;
   [[nodiscard]] bool can_seal_table() const;
+  [[nodiscard]] bool exceeds_flush_limit(const UnflushedTable& table) const;
   [[nodiscard]] bool is_backlog_full(bool needs_sealed_table) const;
   void seal_if_due();
   void adjust_flush_rate();
@@ -95,6 +100,10 @@ class LayerStack {
   const Duration max_flush_interval_;
   RetiredTables& retired_;
   WritePacer& flush_pacer_;
+
+  std::atomic<SequenceNumber> flush_limit_{{std::numeric_limits<std::uint64_t>::max()}};
+  // Set before the flushing thread compares a sealed table with flush_limit_.
+  std::atomic<bool> is_flush_limit_awaited_ = false;
 
   // Never held during I/O or insertion.
   mutable std::mutex mutex_;
@@ -120,6 +129,7 @@ class LayerStack {
   bool is_applying_ = false;
   bool is_flush_requested_ = false;
   bool is_stopping_ = false;
+  bool waits_for_flush_limit_ = true;
   absl::Status failure_;
   Duration stall_duration_{0};
 

@@ -123,8 +123,13 @@ class Storage {
   virtual void request_flush() = 0;
   // Blocks until what has been applied is flushed.
   virtual absl::Status flush() = 0;
-  // From now on, a flush that finds the disk full fails for good, and so do the calls that wait for
-  // it. By default it is repeated until there is space.
+  // A flush of later entries waits until the limit has reached them, so that the files never run
+  // ahead of the synced log. There is none before the first call. Cheap.
+  virtual void set_flush_limit(SequenceNumber /*sequence_number*/) {}
+  // Scales the rates of the flushes and merges that are not urgent. 0 < factor <= 1. Cheap.
+  virtual void set_background_rate_factor(double /*factor*/) {}
+  // From now on, a flush that finds the disk full or exceeds the flush limit fails for good, and so
+  // do the calls that wait for it. By default it is repeated until there is space.
   virtual void stop_waiting_for_disk_space() {}
   // Reads every byte of the files from the disk, and reports damage as any read does. Calls
   // `should_continue` between files, and false gives Cancelled.

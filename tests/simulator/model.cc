@@ -81,6 +81,11 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
 }
 
 // An entry is visible, and can be acknowledged, from the moment any node applies it.
+void Model::check_flush(std::size_t node_index, LogPosition position) const {
+  QUORATE_EXPECT(find_durable_nodes(position).test(node_index), "flush",
+                 "n{} flushes {}, which its log has not synced", node_index, position);
+}
+
 NodeSet Model::find_durable_nodes(LogPosition position) const {
   const auto next = logged_batches_.upper_bound(position);
   NodeSet nodes;

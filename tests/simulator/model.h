@@ -84,6 +84,7 @@ class Model {
                     std::span<const CommittedMutations> commits, const StorageState& state);
   // The cluster starts from a storage that seed_cluster() has prepared.
   void record_seed(LogPosition position);
+  void check_flush(std::size_t node_index, LogPosition position) const;
   void record_installed_checkpoint(std::size_t node_index, const Storage& storage);
 
   // Returns a function that forgets the entries decided since, when all disks are rolled back.

@@ -205,7 +205,14 @@ class ObservedStorage final : public Storage {
 
   void request_flush() override {
     storage_.request_flush();
-    flush_executor_.post([this] { storage_.complete_requested_flush(); });
+    post_flush();
+  }
+  void set_flush_limit(SequenceNumber sequence_number) override {
+    storage_.set_flush_limit(sequence_number);
+    if (std::exchange(flush_limit_, sequence_number) != sequence_number &&
+        std::exchange(may_flush_be_waiting_, false)) {
+      post_flush();
+    }
   }
 
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {
@@ -239,6 +246,19 @@ class ObservedStorage final : public Storage {
   absl::Status discard_all() override { return storage_.discard_all(); }
 
  private:
+  void post_flush() {
+    flush_executor_.post([this] {
+      const LogPosition previous_position = storage_.get_flushed_position();
+      may_flush_be_waiting_ =
+          !storage_.complete_requested_flush() && storage_.exceeds_flush_limit();
+      if (storage_.get_flushed_position() != previous_position) {
+        model_.check_flush(node_index_, storage_.get_flushed_position());
+      }
+    });
+  }
+
+  SequenceNumber flush_limit_;
+  bool may_flush_be_waiting_ = false;
   MemoryStorage& storage_;
   bool& is_damaged_;
   Executor& flush_executor_;

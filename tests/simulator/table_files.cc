@@ -64,7 +64,7 @@ void TableFiles::crash(MemoryStorage& storage, bool loses_power) {
   tables::throw_if_error(flush_changes(*store, *storage.copy_flushed_state()));
   // A flush takes eight operations. Most crashes must lose it, so that the log is replayed.
   directory_.fail_after(random_.draw_below(random_.draw_percent(80) ? 7 : 24));
-  const bool is_flushed = flush_changes(*store, storage).ok();
+  const bool is_flushed = !storage.exceeds_flush_limit() && flush_changes(*store, storage).ok();
   while (tables::MergeStep* step = store->begin_merge_step()) {
     store->complete_merge_step(*step).IgnoreError();
   }

@@ -281,12 +281,17 @@ class MemoryStorageImplementation final : public MemoryStorage {
     complete_requested_flush();
     return absl::OkStatus();
   }
+  void set_flush_limit(SequenceNumber sequence_number) override {
+    const std::scoped_lock lock(mutex_);
+    flush_limit_ = sequence_number;
+  }
   [[nodiscard]] StorageStatistics get_statistics() const override { return {}; }
 
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() override {
+    // A single-threaded caller cannot wait for the flush limit, so that flush may complete later.
     flush().IgnoreError();
     const std::scoped_lock lock(mutex_);
-    return std::make_shared<MemoryCheckpoint>(*flushed_);
+    return std::make_shared<MemoryCheckpoint>(*applied_);
   }
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
     if (manifest != staged_manifest_) {
@@ -320,13 +325,22 @@ class MemoryStorageImplementation final : public MemoryStorage {
 
   bool complete_requested_flush() override {
     const std::scoped_lock lock(mutex_);
-    if (!requested_flush_) {
+    if (!requested_flush_ ||
+        (flush_limit_ && requested_flush_->get_sequence_number() > *flush_limit_)) {
       return false;
     }
     flushed_ = std::exchange(requested_flush_, nullptr);
     return true;
   }
-  void drop_unflushed_state() override { reset(make_flushed_image()); }
+  [[nodiscard]] bool exceeds_flush_limit() const override {
+    const std::scoped_lock lock(mutex_);
+    return flush_limit_ && applied_->get_sequence_number() > *flush_limit_;
+  }
+  void drop_unflushed_state() override {
+    reset(make_flushed_image());
+    const std::scoped_lock lock(mutex_);
+    flush_limit_.reset();
+  }
   [[nodiscard]] std::unique_ptr<MemoryStorage> copy_flushed_state() const override {
     return std::make_unique<MemoryStorageImplementation>(make_flushed_image());
   }
@@ -346,6 +360,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
   std::shared_ptr<const MemorySnapshot> applied_;
   std::shared_ptr<const MemorySnapshot> flushed_;
   std::shared_ptr<const MemorySnapshot> requested_flush_;
+  std::optional<SequenceNumber> flush_limit_;
   CheckpointManifest staged_manifest_;
   std::string staged_bytes_;
 };

@@ -10,8 +10,10 @@ namespace quorate {
 // version, and flushes only when told to.
 class MemoryStorage : public Storage {
  public:
-  // Makes a pending request_flush() take effect. Returns whether one was pending.
+  // Makes a pending request_flush() take effect. Returns false if none is within the flush limit.
   virtual bool complete_requested_flush() = 0;
+  // While it is true, flush() only requests a flush, instead of waiting for the limit.
+  [[nodiscard]] virtual bool exceeds_flush_limit() const = 0;
   // Returns to the flushed state, as a restart does.
   virtual void drop_unflushed_state() = 0;
   // An independent storage with the flushed state, as a copy of the disk would be.

@@ -251,7 +251,7 @@ TEST_F(LogTest, SectorAtAnotherOffsetIsDamage) {
 TEST_F(LogTest, MetadataTruncationBatchesAndStablePositionTakeOneSync) {
   const std::uint64_t sync_count = file_system.get_sync_count();
   const LogPosition stable_position{Epoch{1}, SequenceNumber{64}};
-  ASSERT_TRUE(log->record_stable_position(stable_position, false).ok());
+  log->set_stable_position(stable_position);
   const std::string copy_name = log->save_entries_after({66}).value().substr(std::strlen("log/"));
   const Batch batch = make_batch(2, 67, 1, "opening entry");
   ASSERT_TRUE(log->write({"new promise", SequenceNumber{66}, {&batch, 1}}).ok());
@@ -264,6 +264,13 @@ TEST_F(LogTest, MetadataTruncationBatchesAndStablePositionTakeOneSync) {
   EXPECT_EQ(reopen_log().metadata, "new promise");
   EXPECT_EQ(log->get_recovery().stable_position, stable_position);
   EXPECT_EQ(log->get_state().last_position, batch.get_last_position());
+}
+
+TEST_F(LogTest, EvictionStoresTheStablePositionOfAnIdleLog) {
+  const LogPosition stable_position{Epoch{1}, SequenceNumber{64}};
+  log->set_stable_position(stable_position);
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  EXPECT_EQ(reopen_log().stable_position, stable_position);
 }
 
 TEST_F(LogTest, TruncationsSurviveTheLossOfBothManifests) {

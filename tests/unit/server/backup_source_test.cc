@@ -40,6 +40,15 @@ TEST_F(CommittedBatchesTest, EntriesAfterTheAppliedPositionAreWithheld) {
   EXPECT_THAT(read_sequence_numbers({{1}, {4}}, 3), ElementsAre(3, 4));
 }
 
+TEST_F(CommittedBatchesTest, LogBehindTheStorageIsReadToItsEndOnlyInTheSameEpoch) {
+  EXPECT_THAT(read_sequence_numbers(limit_to_synced_log(log->get_state(), {{1}, {9}}), 3),
+              ElementsAre(3, 4));
+  EXPECT_THAT(read_sequence_numbers(limit_to_synced_log(log->get_state(), {{1}, {3}}), 3),
+              ElementsAre(3));
+  EXPECT_THAT(read_sequence_numbers(limit_to_synced_log(log->get_state(), {{2}, {9}}), 3),
+              IsEmpty());
+}
+
 // Epoch 2 may have replaced the entries 3 and 4, whether the snapshot ends before or after them.
 TEST_F(CommittedBatchesTest, LogOfADeposedSequencerIsWithheldBehindAnInstalledSnapshot) {
   EXPECT_THAT(read_sequence_numbers({{2}, {3}}, 3), IsEmpty());
