@@ -15,6 +15,9 @@ class Executor {
   virtual ~Executor() = default;
   virtual void post(Task task) = 0;
   virtual void post_after(Duration delay, Task task) = 0;
+  // Like post_after(), but it may discard the task of the previous call, and rounds no delay up.
+  // Precondition: called by a task of this executor.
+  virtual void replace_timer(Duration delay, Task task) { post_after(delay, std::move(task)); }
 };
 
 }  // namespace quorate

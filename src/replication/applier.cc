@@ -94,34 +94,45 @@ void Applier::apply_stable_batches() {
       (parts_.group.can_rollback_lose_entry(last_sequence_number) ||
        view_.configuration_sequence_number !=
            parts_.group.get_log().get_latest_view().configuration_sequence_number);
-  const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
-  parts_.thread.run_async(
-      parts_.apply_executor,
-      [=, this, state = state_, boot = parts_.group.get_identity().boot,
-       batches = parts_.cache.read(first_sequence_number, last_sequence_number,
-                                   max_byte_count)]() mutable -> absl::StatusOr<ReplayResult> {
-        if (batches.empty()) {
-          absl::StatusOr<SharedBytes> bytes =
-              parts_.log.read(first_sequence_number, max_byte_count);
-          if (bytes.ok()) {
-            batches = parse_batches(*std::move(bytes), last_sequence_number);
-          } else if (!absl::IsAborted(bytes.status())) {
-            return bytes.status();
-          }
-        }
-        // Before any client is told of these commits. The record prevents their truncation.
-        if (is_sync_needed && !batches.empty()) {
-          QUORATE_RETURN_IF_ERROR(
-              parts_.log.sync_stable_position(batches.back().get_last_position()));
-        }
-        auto result =
-            apply_batches(batches, std::move(state), boot, parts_.storage, handle_marker_);
-        if (result.ok()) {
-          result->first_send_time = origin_.complete_submissions(result->outcomes);
-        }
-        return result;
-      },
-      [this](absl::StatusOr<ReplayResult> result) { complete_apply(std::move(result)); });
+  ApplyTask task{.state = state_,
+                 .boot = parts_.group.get_identity().boot,
+                 .batches = parts_.cache.read(first_sequence_number, last_sequence_number,
+                                              parts_.options.max_apply_byte_count),
+                 .last_sequence_number = last_sequence_number,
+                 .is_sync_needed = is_sync_needed};
+  dispatched_sequence_number_ = task.batches.empty()
+                                    ? first_sequence_number
+                                    : task.batches.back().get_last_position().sequence_number;
+  parts_.apply_executor.post([this, task = std::move(task)]() mutable {
+    parts_.thread.post_deferrable_event(
+        [this, result = run_task(std::move(task))](MonotonicTime time) mutable {
+          apply_time_ = time;
+          complete_apply(std::move(result));
+        });
+  });
+}
+
+absl::StatusOr<ReplayResult> Applier::run_task(ApplyTask task) {
+  if (task.batches.empty()) {
+    absl::StatusOr<SharedBytes> bytes = parts_.log.read(task.state.position.sequence_number + 1,
+                                                        parts_.options.max_apply_byte_count);
+    if (bytes.ok()) {
+      task.batches = parse_batches(*std::move(bytes), task.last_sequence_number);
+    } else if (!absl::IsAborted(bytes.status())) {
+      return bytes.status();
+    }
+  }
+  // Before any client is told of these commits. The record prevents their truncation.
+  if (task.is_sync_needed && !task.batches.empty()) {
+    QUORATE_RETURN_IF_ERROR(
+        parts_.log.sync_stable_position(task.batches.back().get_last_position()));
+  }
+  auto result =
+      apply_batches(task.batches, std::move(task.state), task.boot, parts_.storage, handle_marker_);
+  if (result.ok()) {
+    result->first_submission_times = origin_.complete_submissions(result->outcomes);
+  }
+  return result;
 }
 
 void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
@@ -141,9 +152,11 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
                  view_.view_id, view_.sequence_number, parts_.group.get_node_name(view_.sequencer),
                  view_.reason);
   }
-  if (result->first_send_time) {
-    tracer_.record_ordering(*result->first_send_time,
-                            result->outcomes.front().second.sequence_number);
+  if (const auto& times = result->first_submission_times) {
+    if (const auto stages = tracer_.record_commit(result->outcomes.front().second.sequence_number,
+                                                  *times, apply_time_)) {
+      parts_.counters.slow_commits.add_sample(*stages);
+    }
   }
   origin_.set_applied_epoch(state_.position.epoch);
 }

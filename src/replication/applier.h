@@ -72,6 +72,12 @@ class Applier {
   [[nodiscard]] SequenceNumber get_released_sequence_number() const {
     return released_sequence_number_;
   }
+  // When the storage reached get_sequence_number().
+  [[nodiscard]] MonotonicTime get_apply_time() const { return apply_time_; }
+  // True if entries wait for the end of the running task.
+  [[nodiscard]] bool has_backlog() const {
+    return is_busy_ && released_sequence_number_ > dispatched_sequence_number_;
+  }
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
   [[nodiscard]] std::uint64_t get_lag_entry_count() const;
@@ -85,6 +91,17 @@ class Applier {
     absl::AnyInvocable<void(absl::Status)> callback;
   };
 
+  struct ApplyTask {
+    StorageState state;
+    BootId boot;
+    // Read from the log if empty.
+    std::vector<Batch> batches;
+    SequenceNumber last_sequence_number;
+    bool is_sync_needed = false;
+  };
+
+  // On the apply thread.
+  [[nodiscard]] absl::StatusOr<ReplayResult> run_task(ApplyTask task);
   [[nodiscard]] bool can_apply_unsynced_entries() const;
   void release_entries();
   void start_installation();
@@ -97,7 +114,10 @@ class Applier {
   // The log may hold entries through this one that were never committed.
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
+  MonotonicTime apply_time_;
   SequenceNumber released_sequence_number_;
+  // The running task applies at least the entries through this one.
+  SequenceNumber dispatched_sequence_number_;
   // The last entry that the log has been told is stable.
   SequenceNumber recorded_sequence_number_;
   View view_;

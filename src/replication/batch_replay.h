@@ -17,8 +17,8 @@ struct ReplayResult {
   StorageState state;
   // The outcomes of the local boot's submissions, by counter.
   std::vector<std::pair<std::uint64_t, Outcome>> outcomes;
-  // When the first of those was sent. Set by the caller.
-  std::optional<MonotonicTime> first_send_time;
+  // Of the first of those. Set by the caller.
+  std::optional<SubmissionTimes> first_submission_times;
   std::vector<View> views;
   std::uint64_t commit_count = 0;
   std::uint64_t conflict_count = 0;

@@ -43,20 +43,33 @@ std::optional<CommitTracer::Gap> CommitTracer::record_progress(const Progress& p
   }
   auto blocking_stage =
       progress.has_pending_submissions ? std::optional(CommitStage::ordering) : std::nullopt;
+  const bool has_applied = positions.back() > unapplied_.completed;
+  unapplied_.advance(positions.front(), positions.back(), current_time, [](auto...) {});
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const auto stage =
         static_cast<CommitStage>(static_cast<std::size_t>(CommitStage::log_write) + index);
+    MonotonicTime end_time = current_time;
+    if (stage == CommitStage::apply) {
+      end_time = std::min(end_time, progress.apply_time);
+    } else {
+      for (auto arrival = std::ranges::upper_bound(unapplied_.arrivals, queues_[index].completed,
+                                                   {}, &Arrival::last_sequence_number);
+           arrival != unapplied_.arrivals.end() &&
+           arrival->last_sequence_number <= positions[index + 1];
+           ++arrival) {
+        arrival->end_times[index] = current_time;
+      }
+    }
     queues_[index].advance(positions[index], positions[index + 1], current_time,
                            [&](MonotonicTime time, std::uint64_t count) {
-                             add_samples(stage, current_time - time, count);
+                             add_samples(stage, std::max(end_time, time) - time, count);
                            });
     if (positions[index] > positions[index + 1]) {
       blocking_stage = stage;
     }
   }
-  const std::optional<Gap> gap = update_gap(
-      positions.back() > unapplied_.completed || !blocking_stage, progress.epoch, current_time);
-  unapplied_.advance(positions.front(), positions.back(), current_time, [](auto...) {});
+  const std::optional<Gap> gap =
+      update_gap(has_applied || !blocking_stage, progress.epoch, current_time);
   blocking_stage_ = blocking_stage;
   return gap;
 }
@@ -80,12 +93,22 @@ std::optional<CommitTracer::Gap> CommitTracer::update_gap(bool has_ended, Epoch 
   return gap.duration > min_gap_duration ? std::optional(gap) : std::nullopt;
 }
 
-void CommitTracer::record_ordering(MonotonicTime send_time, SequenceNumber sequence_number) {
+std::optional<StageDurations> CommitTracer::record_commit(SequenceNumber sequence_number,
+                                                          SubmissionTimes times,
+                                                          MonotonicTime apply_time) {
   const auto arrival = std::ranges::lower_bound(unapplied_.arrivals, sequence_number, {},
                                                 &Arrival::last_sequence_number);
-  if (arrival != unapplied_.arrivals.end()) {
-    add_samples(CommitStage::ordering, arrival->time - send_time, 1);
+  if (arrival == unapplied_.arrivals.end()) {
+    return std::nullopt;
   }
+  add_samples(CommitStage::ordering, arrival->time - times.send_time, 1);
+  const auto [durable_time, stable_time] = arrival->end_times;
+  if (stable_time == MonotonicTime() || stable_time > apply_time) {
+    return std::nullopt;
+  }
+  return StageDurations{times.send_time - times.submit_time, arrival->time - times.send_time,
+                        durable_time - arrival->time, stable_time - durable_time,
+                        apply_time - stable_time};
 }
 
 }  // namespace quorate

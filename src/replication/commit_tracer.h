@@ -22,6 +22,8 @@ class CommitTracer {
     SequenceNumber stable;
     SequenceNumber applied;
     bool has_pending_submissions = false;
+    // When `applied` was reached, if that was before this call.
+    MonotonicTime apply_time = MonotonicTime::max();
   };
   // A time in which entries or submissions waited, and none was applied.
   struct Gap {
@@ -41,13 +43,16 @@ class CommitTracer {
   void record_submission_wait(Duration duration) {
     add_samples(CommitStage::submission, duration, 1);
   }
-  // Call it before the progress that has applied `sequence_number`.
-  void record_ordering(MonotonicTime send_time, SequenceNumber sequence_number);
+  // Call it before the progress that has applied `sequence_number`. Returns that commit's stages.
+  std::optional<StageDurations> record_commit(SequenceNumber sequence_number, SubmissionTimes times,
+                                              MonotonicTime apply_time);
 
  private:
   struct Arrival {
     SequenceNumber last_sequence_number;
     MonotonicTime time;
+    // When the entries left log_write and quorum. Only in unapplied_.
+    std::array<MonotonicTime, 2> end_times{};
   };
   // The entries that are in one stage.
   struct StageQueue {
@@ -72,7 +77,7 @@ class CommitTracer {
   MonotonicTime previous_time_;
   // Where the oldest work has been since previous_time_.
   std::optional<CommitStage> blocking_stage_;
-  std::array<Duration, commit_stage_names.size()> gap_durations_{};
+  StageDurations gap_durations_{};
   Duration longest_pause_{0};
   Epoch gap_start_epoch_;
 };

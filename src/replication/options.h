@@ -31,7 +31,7 @@ struct ReplicaOptions {
 
   Duration tick_interval = std::chrono::milliseconds(5);
   // Work that arrives sooner after the previous batch or submission message waits for the next
-  // one. An idle node sends at once.
+  // one. An idle node sends at once. BatchPacing lengthens it between distant sites.
   Duration min_batch_interval = std::chrono::microseconds(400);
   // An idle sequencer orders an empty entry this often, which advances the cluster's clock.
   Duration idle_entry_interval = std::chrono::seconds(1);

@@ -56,15 +56,14 @@ std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
   for (std::size_t byte_count = 0;
        send_counter_ < get_end_counter() && byte_count < options_.target_batch_size;
        ++send_counter_) {
-    auto& [submission, callback, barrier_scope, send_time] =
-        pending_[send_counter_ - first_counter_];
+    auto& [submission, callback, barrier_scope, times] = pending_[send_counter_ - first_counter_];
     if (send_counter_ == unsent_counter_) {
       if (outstanding_byte_count_ >= options_.max_outstanding_byte_count) {
         break;
       }
       outstanding_byte_count_ += submission.get_size();
       ++unsent_counter_;
-      send_time = current_time;
+      times.send_time = current_time;
     }
     byte_count += submission.get_size();
     batch.submissions.push_back(submission);
@@ -88,7 +87,7 @@ void Origin::handle_gap(const SubmissionGap& gap, MonotonicTime current_time) {
   }
 }
 
-std::optional<MonotonicTime> Origin::complete_submissions(
+std::optional<SubmissionTimes> Origin::complete_submissions(
     std::span<std::pair<std::uint64_t, Outcome>> outcomes) {
   std::vector<LocalSubmission> completed(outcomes.size());
   std::unique_lock lock(mutex_);
@@ -114,9 +113,8 @@ std::optional<MonotonicTime> Origin::complete_submissions(
       completed[index].callback(std::move(outcomes[index].second));
     }
   }
-  return !completed.empty() && completed.front().callback
-             ? std::optional(completed.front().send_time)
-             : std::nullopt;
+  return !completed.empty() && completed.front().callback ? std::optional(completed.front().times)
+                                                          : std::nullopt;
 }
 
 void Origin::check_counters() const {

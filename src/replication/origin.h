@@ -8,6 +8,7 @@
 
 #include "group/group_member.h"
 #include "replication/barrier_tracker.h"
+#include "replication/commit_stages.h"
 #include "replication/messages.h"
 #include "replication/options.h"
 #include "replication/submission.h"
@@ -18,7 +19,7 @@ struct LocalSubmission {
   Submission submission;
   OutcomeCallback callback;
   BarrierScope barrier_scope = BarrierScope::commits;
-  MonotonicTime send_time;
+  SubmissionTimes times;
 };
 
 // This node's submissions, from their arrival to their outcome. Each is sent in one epoch, again if
@@ -38,8 +39,8 @@ class Origin {
   // Returns the next message for the sequencer, if one is due.
   [[nodiscard]] std::optional<SubmissionBatch> take_batch(MonotonicTime current_time);
   void handle_gap(const SubmissionGap& gap, MonotonicTime current_time);
-  // Takes outcomes by counter. Returns when the first of them was sent, unless it was abandoned.
-  std::optional<MonotonicTime> complete_submissions(
+  // Takes outcomes by counter. Returns the times of the first of them, unless it was abandoned.
+  std::optional<SubmissionTimes> complete_submissions(
       std::span<std::pair<std::uint64_t, Outcome>> outcomes);
   // Call it after the outcomes of the entries applied.
   void set_applied_epoch(Epoch epoch);
@@ -51,6 +52,10 @@ class Origin {
     return !pending_.empty();
   }
   [[nodiscard]] bool is_idle() const { return barriers_.is_idle() && !awaits_log_entry(); }
+  [[nodiscard]] std::size_t get_pending_count() const {
+    const std::scoped_lock lock(mutex_);
+    return pending_.size();
+  }
 
  private:
   // They share one entry.

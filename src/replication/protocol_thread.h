@@ -9,6 +9,8 @@
 
 namespace quorate {
 
+using TimedTask = absl::AnyInvocable<void(MonotonicTime)>;
+
 // The thread that the parts of a replica run on.
 struct ProtocolThread {
   // When the current event or step began.
@@ -17,6 +19,11 @@ struct ProtocolThread {
   // parts act on the new state after it.
   absl::AnyInvocable<void(Task) const> post_event;
   absl::AnyInvocable<void(absl::Status) const> stop_replica;
+  // Like post_event, but under load the task may wait a fraction of a batch interval for another
+  // event. It receives the time of this call.
+  absl::AnyInvocable<void(TimedTask) const> post_deferrable_event = [this](TimedTask task) {
+    post_event([this, task = std::move(task)]() mutable { task(current_time); });
+  };
 
   // Runs `work` on `executor`, then `complete` with its result as an event.
   template <typename Work, typename Complete>

@@ -43,7 +43,9 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                     environment_.protocol_executor.post(
                         [this, task = std::move(task)]() mutable { run_event([&] { task(); }); });
                   },
-              .stop_replica = [this](absl::Status status) { stop_replica(std::move(status)); }},
+              .stop_replica = [this](absl::Status status) { stop_replica(std::move(status)); },
+              .post_deferrable_event =
+                  [this](TimedTask task) { post_deferrable_event(std::move(task)); }},
       runtime_record_(std::move(recovered.runtime_record)),
       group_(make_group(options, environment, recovered, random_)) {
   if (!recovered.confirmation_reason.empty()) {
@@ -67,18 +69,27 @@ void Replica::Implementation::read_clock() {
 }
 
 void Replica::Implementation::run_event(absl::FunctionRef<void()> handle_event) {
-  if (has_failed_) {
-    drain_inbox();
-    return;
+  if (!has_failed_) {
+    read_clock();
+    handle_event();
   }
-  read_clock();
-  handle_event();
   if (!std::exchange(is_step_posted_, true)) {
     environment_.protocol_executor.post([this] { run_step(); });
   }
 }
 
+void Replica::Implementation::post_deferrable_event(TimedTask task) {
+  if (deferred_events_.add_event(
+          [task = std::move(task), time = environment_.clock.get_monotonic_time()]() mutable {
+            task(time);
+          })) {
+    environment_.protocol_executor.post([this] { run_event([] {}); });
+  }
+}
+
 void Replica::Implementation::handle_tick() {
+  pacing_ = compute_batch_pacing(options_, estimate_majority_round_trip(group_),
+                                 origin_.get_pending_count());
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
   if (thread_.current_time >= next_delay_time_) {
     next_delay_time_ = thread_.current_time + delay_interval;
@@ -178,14 +189,23 @@ void Replica::Implementation::handle_relayed_batch(const RelayedBatch& batch) {
 
 void Replica::Implementation::run_step() {
   is_step_posted_ = false;
-  if (has_failed_) {
-    return;
-  }
+  std::vector<Task> events = deferred_events_.begin_step();
   read_clock();
+  for (Task& event : events) {
+    if (!has_failed_) {
+      event();
+    }
+  }
   // Before a client or a peer can learn of what the log has synced.
-  if (absl::Status status = runtime_record_.store_progress(group_.get_confirmed_progress());
+  if (absl::Status status = has_failed_
+                                ? absl::OkStatus()
+                                : runtime_record_.store_progress(group_.get_confirmed_progress());
       !status.ok()) {
     stop_replica(std::move(status));
+  }
+  if (has_failed_) {
+    drain_inbox();
+    schedule_next_step(MonotonicTime::max());
     return;
   }
   applier_.apply_stable_batches();
@@ -193,29 +213,34 @@ void Replica::Implementation::run_step() {
   update_peers();
   update_sequencer();
   node_state_.update_state();
-  if (inbox_time_) {
-    // The sequencer paces its own batches.
-    const MonotonicTime drain_time =
-        last_drain_time_ + options_.min_batch_interval / (sequencer_ ? 2 : 1);
-    if (thread_.current_time >= drain_time) {
-      drain_inbox();
-    } else {
-      schedule_step_at(drain_time);
-    }
-  }
+  const MonotonicTime drain_time = drain_inbox_if_due();
   update_barriers();
   send_submissions();
-  if (sequencer_) {
-    // The inbox may have held submissions that followed the previous reading.
-    read_clock();
-    if (const auto step_time = sequencer_->order_submissions(applier_.get_state())) {
-      schedule_step_at(*step_time);
-    }
-  }
+  const MonotonicTime order_time = order_submissions();
   joiner_.send_due_requests();
   perform_group_effects();
   administration_.poll_operations();
   trace_commits();
+  schedule_next_step(std::min(drain_time, order_time));
+}
+
+MonotonicTime Replica::Implementation::drain_inbox_if_due() {
+  // The sequencer sends no message, and paces its own batches.
+  const MonotonicTime drain_time = last_drain_time_ + pacing_.submission_interval;
+  if (inbox_time_ && (sequencer_ || thread_.current_time >= drain_time)) {
+    drain_inbox();
+  }
+  return inbox_time_ ? drain_time + pacing_.max_deferral : MonotonicTime::max();
+}
+
+MonotonicTime Replica::Implementation::order_submissions() {
+  if (!sequencer_) {
+    return MonotonicTime::max();
+  }
+  // The inbox may have held submissions that followed the previous reading.
+  read_clock();
+  return sequencer_->order_submissions(applier_.get_state(), pacing_.batch_interval)
+      .value_or(MonotonicTime::max());
 }
 
 void Replica::Implementation::trace_commits() {
@@ -226,24 +251,36 @@ void Replica::Implementation::trace_commits() {
                                                    applier_.get_released_sequence_number()),
                                .stable = group_.get_stable_sequence_number(),
                                .applied = group_.get_service_status().applied_sequence_number,
-                               .has_pending_submissions = origin_.awaits_log_entry()},
+                               .has_pending_submissions = origin_.awaits_log_entry(),
+                               .apply_time = applier_.get_apply_time()},
                               thread_.current_time);
   if (gap && node_state_.get_state() == NodeState::synced) {
     gap_reporter_.report_gap(*gap, thread_.current_time);
   }
 }
 
-void Replica::Implementation::schedule_step_at(MonotonicTime time) {
-  if (scheduled_step_time_ && *scheduled_step_time_ <= time) {
+void Replica::Implementation::schedule_next_step(MonotonicTime time) {
+  const bool has_recent_submission =
+      thread_.current_time < last_drain_time_ + 4 * pacing_.batch_interval;
+  const bool defers_events = has_recent_submission && pacing_.max_deferral > Duration::zero() &&
+                             !applier_.has_backlog() && !has_failed_;
+  if (defers_events && time == MonotonicTime::max()) {
+    time = std::max(thread_.current_time, last_drain_time_ + pacing_.submission_interval) +
+           pacing_.max_deferral;
+  }
+  if (deferred_events_.finish_step(defers_events)) {
+    run_event([] {});
+  }
+  if (std::exchange(scheduled_step_time_, time) == time || time == MonotonicTime::max()) {
     return;
   }
-  scheduled_step_time_ = time;
-  environment_.protocol_executor.post_after(time - thread_.current_time, [this, time] {
-    if (scheduled_step_time_ == time) {
-      scheduled_step_time_.reset();
-      run_event([] {});
-    }
-  });
+  environment_.protocol_executor.replace_timer(
+      std::max(time - environment_.clock.get_monotonic_time(), Duration::zero()), [this, time] {
+        if (scheduled_step_time_ == time) {
+          scheduled_step_time_ = MonotonicTime::max();
+          run_event([] {});
+        }
+      });
 }
 
 void Replica::Implementation::update_sequencer() {
@@ -266,15 +303,17 @@ void Replica::Implementation::submit(Submission submission, OutcomeCallback call
   QUORATE_ASSERT(submission.get_size() <= max_submission_size, "submission size={}",
                  submission.get_size());
   if (inbox_.push({std::move(submission), std::move(callback), barrier_scope})) {
-    thread_.post_event(
-        [this, time = environment_.clock.get_monotonic_time()] { inbox_time_ = time; });
+    post_deferrable_event([this](MonotonicTime time) { inbox_time_ = time; });
   }
 }
 
 void Replica::Implementation::drain_inbox() {
   std::vector<LocalSubmission> submissions = inbox_.take_all();
-  if (const auto time = std::exchange(inbox_time_, std::nullopt); time && !has_failed_) {
-    tracer_.record_submission_wait(thread_.current_time - *time);
+  const MonotonicTime submit_time =
+      std::exchange(inbox_time_, std::nullopt).value_or(thread_.current_time);
+  tracer_.record_submission_wait(thread_.current_time - submit_time);
+  for (LocalSubmission& local : submissions) {
+    local.times.submit_time = submit_time;
   }
   last_drain_time_ = thread_.current_time;
   // A refused release of a lock is repeated only when the node is next reported as synced.

@@ -6,6 +6,8 @@
 
 #include "replication/administration.h"
 #include "replication/applier.h"
+#include "replication/batch_pacing.h"
+#include "replication/deferred_events.h"
 #include "replication/disk_maintenance.h"
 #include "replication/donor.h"
 #include "replication/gap_reporter.h"
@@ -40,7 +42,11 @@ class Replica::Implementation {
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
   void trace_commits();
-  void schedule_step_at(MonotonicTime time);
+  void post_deferrable_event(TimedTask task);
+  // These two return the latest time for the next step.
+  [[nodiscard]] MonotonicTime drain_inbox_if_due();
+  [[nodiscard]] MonotonicTime order_submissions();
+  void schedule_next_step(MonotonicTime time);
   void update_sequencer();
   void update_peers();
   void drain_inbox();
@@ -100,7 +106,9 @@ class Replica::Implementation {
   std::optional<Sequencer> sequencer_;
 
   bool is_step_posted_ = false;
-  std::optional<MonotonicTime> scheduled_step_time_;
+  DeferredEvents deferred_events_;
+  BatchPacing pacing_;
+  MonotonicTime scheduled_step_time_ = MonotonicTime::max();
   MonotonicTime next_delay_time_;
   bool has_failed_ = false;
   SequenceNumber archive_pin_;

@@ -66,7 +66,8 @@ std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
   return std::nullopt;
 }
 
-std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& applied_state) {
+std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& applied_state,
+                                                          Duration batch_interval) {
   GroupMember& group = parts_.group;
   const ReplicaOptions& options = parts_.options;
   if (!group.can_order()) {
@@ -101,8 +102,8 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   }
   const bool may_admit = !accepted_.empty() && has_capacity();
   const bool has_work = may_admit || orderer_->has_unflushed_entries();
-  if (has_work && current_time - last_batch_time_ < options.min_batch_interval) {
-    return last_batch_time_ + options.min_batch_interval;
+  if (has_work && current_time - last_batch_time_ < batch_interval) {
+    return last_batch_time_ + batch_interval;
   }
   // Without work, a flush still advances the timestamp and orders view changes.
   if (has_work || current_time - last_flush_time_ >= options.tick_interval) {

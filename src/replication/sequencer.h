@@ -39,7 +39,8 @@ class Sequencer {
   [[nodiscard]] std::optional<SubmissionGap> accept_batch(NodeId sender, BootId boot,
                                                           SubmissionBatch batch);
   // Orders what is due. Returns the time of the next call if work waits only for the pacing.
-  [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state);
+  [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state,
+                                                               Duration batch_interval);
 
   [[nodiscard]] Epoch get_epoch() const { return opening_position_.epoch; }
   // True if every quorum has a peer that lags too much to be synced.

@@ -62,6 +62,7 @@ struct ReplicaCounters {
   std::uint64_t view_change_count = 0;
   std::uint64_t donated_byte_count = 0;
   StageHistograms stage_histograms;
+  SlowCommitStatistics slow_commits;
 };
 
 struct ReplicaStatus {

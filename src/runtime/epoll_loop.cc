@@ -41,6 +41,7 @@ EpollLoop::EpollLoop(std::string thread_name)
 EpollLoop::~EpollLoop() {
   stop();
   long_tasks_.clear();
+  timer_task_ = nullptr;
   // A task's destructor may post another task.
   while (!pending_tasks_.empty() || !delayed_tasks_.empty()) {
     std::exchange(pending_tasks_, {}).clear();
@@ -66,6 +67,11 @@ void EpollLoop::post_after(Duration delay, Task task) {
   if (position == delayed_tasks_.begin()) {
     wake_and_unlock(lock);
   }
+}
+
+void EpollLoop::replace_timer(Duration delay, Task task) {
+  timer_deadline_ = SystemClock().get_monotonic_time() + delay;
+  timer_task_ = std::move(task);
 }
 
 void EpollLoop::post_long_task(Duration run_time, Task task) {
@@ -128,6 +134,21 @@ int EpollLoop::prepare_wait() {
   return static_cast<int>(std::clamp<std::int64_t>(delay.count(), 0, 3'600'000));
 }
 
+int EpollLoop::wait_for_events(std::span<epoll_event> events) {
+  const int timeout_ms = prepare_wait();
+  const auto capacity = static_cast<int>(events.size());
+  if (timer_task_ && timeout_ms != 0) {
+    const Duration delay =
+        std::max(timer_deadline_ - SystemClock().get_monotonic_time(), Duration::zero());
+    if (timeout_ms < 0 || delay < std::chrono::milliseconds(timeout_ms)) {
+      const timespec timeout{.tv_sec = delay.count() / 1'000'000,
+                             .tv_nsec = delay.count() % 1'000'000 * 1000};
+      return epoll_pwait2(epoll_descriptor_, events.data(), capacity, &timeout, nullptr);
+    }
+  }
+  return epoll_wait(epoll_descriptor_, events.data(), capacity, timeout_ms);
+}
+
 // Returns false once the loop is stopping.
 bool EpollLoop::take_ready_tasks(std::vector<Task>& tasks) {
   const std::lock_guard lock(mutex_);
@@ -136,6 +157,9 @@ bool EpollLoop::take_ready_tasks(std::vector<Task>& tasks) {
     return false;
   }
   tasks.swap(pending_tasks_);
+  if (timer_task_ && timer_deadline_ <= SystemClock().get_monotonic_time()) {
+    tasks.push_back(std::exchange(timer_task_, nullptr));
+  }
   if (!delayed_tasks_.empty()) {
     const MonotonicTime current_time = SystemClock().get_monotonic_time();
     while (!delayed_tasks_.empty() && delayed_tasks_.begin()->first <= current_time) {
@@ -157,8 +181,7 @@ void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
   while (true) {
-    const int event_count =
-        epoll_wait(epoll_descriptor_, events.data(), events.size(), prepare_wait());
+    const int event_count = wait_for_events(events);
     if (!take_ready_tasks(tasks)) {
       return;
     }

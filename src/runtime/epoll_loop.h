@@ -4,11 +4,14 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "common/executor.h"
+
+struct epoll_event;
 
 namespace quorate {
 
@@ -20,8 +23,8 @@ class DescriptorHandler {
 };
 
 // A named thread that runs tasks and reports the readiness of descriptors. Unlike Asio, it costs
-// no system call and no allocation per wait, and it never reads speculatively. Delays are rounded
-// up to milliseconds. Tasks must not throw.
+// no system call and no allocation per wait, and it never reads speculatively. post_after() rounds
+// its delay up to milliseconds. Tasks must not throw.
 class EpollLoop : public Executor {
  public:
   // Starts the thread.
@@ -32,6 +35,7 @@ class EpollLoop : public Executor {
 
   void post(Task task) final;
   void post_after(Duration delay, Task task) final;
+  void replace_timer(Duration delay, Task task) final;
   // Queues the next slice of a computation that has run for `run_time`. Such slices run after the
   // events and other tasks, and those of shorter computations first.
   // Precondition: is_current_thread().
@@ -54,6 +58,7 @@ class EpollLoop : public Executor {
   void run_loop();
   void run_long_tasks(Duration min_duration);
   int prepare_wait();
+  int wait_for_events(std::span<epoll_event> events);
   bool take_ready_tasks(std::vector<Task>& tasks);
   void wake_and_unlock(std::unique_lock<std::mutex>& lock);
 
@@ -62,8 +67,10 @@ class EpollLoop : public Executor {
   std::mutex mutex_;
   std::vector<Task> pending_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
-  // Not guarded by mutex_.
+  // These three are not guarded by mutex_.
   std::multimap<MonotonicTime, Task> long_tasks_;
+  Task timer_task_;
+  MonotonicTime timer_deadline_;
   bool is_waiting_ = false;
   // Threads that are writing to wake_descriptor_, although their task may already have run.
   std::atomic<int> waker_count_ = 0;

@@ -119,7 +119,13 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
     metrics.add_histogram("quorate_commit_stage_seconds", "Time that commits spend in each stage",
                           StageHistogram::bucket_microseconds, 1e6, histogram.counts, histogram.sum,
                           {{"stage", std::string(commit_stage_names[index])}});
+    metrics.add_value("quorate_slow_commit_stage_seconds_total",
+                      "Time that the slowest 1% of the sampled commits spent in each stage",
+                      counters.slow_commits.get_sums()[index],
+                      {{"stage", std::string(commit_stage_names[index])}});
   }
+  metrics.add_value("quorate_slow_commits_total", "The slowest 1% of the sampled commits",
+                    counters.slow_commits.get_commit_count());
   metrics.add_value("quorate_view_changes_total", "View changes", counters.view_change_count);
   metrics.add_value("quorate_donated_bytes_total", "Bytes sent to nodes that catch up",
                     counters.donated_byte_count);

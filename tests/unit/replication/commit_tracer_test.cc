@@ -39,12 +39,23 @@ TEST_F(CommitTracerTest, EachEntryCountsOnceInEachStage) {
   advance_by(1ms, {103, 102, 100, 100});
   advance_by(2ms, {103, 102, 103, 100});
   advance_by(4ms, {103, 103, 103, 100});
-  tracer_.record_ordering(send_time, {103});
+  EXPECT_EQ(tracer_.record_commit({103}, {send_time - 3ms, send_time}, now_ + 8ms),
+            (StageDurations{3ms, 13ms, 6ms, 0ms, 8ms}));
   EXPECT_FALSE(advance_by(8ms, {103, 103, 103, 103}));
   EXPECT_EQ(get_sum(CommitStage::ordering), 13ms);
   EXPECT_EQ(get_sum(CommitStage::log_write), 2 * 1ms + 6ms);
   EXPECT_EQ(get_sum(CommitStage::quorum), 2 * 2ms);
   EXPECT_EQ(get_sum(CommitStage::apply), 2 * 12ms + 8ms);
+}
+
+TEST(SlowCommitStatisticsTest, SumsCoverTheSlowestPercent) {
+  SlowCommitStatistics statistics;
+  for (int index = 0; index < 100'000; ++index) {
+    const Duration log_write_duration = index % 200 == 199 ? 30ms : 0ms;
+    statistics.add_sample({0ms, 12ms + Duration(index * 7919 % 1000), log_write_duration});
+  }
+  EXPECT_NEAR(static_cast<double>(statistics.get_commit_count()), 1000, 50);
+  EXPECT_EQ(statistics.get_sums()[static_cast<std::size_t>(CommitStage::log_write)], 500 * 30ms);
 }
 
 TEST_F(CommitTracerTest, GapExcludesIdleTimeAndNamesItsLongestStage) {

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+
+#include "common/time.h"
+#include "replication/options.h"
+
+namespace quorate {
+
+class GroupMember;
+
+// How long work is accumulated. A batch, a message and a wake-up each cost far more than an
+// entry, so between distant sites a small share of the round trip saves most of them. See
+// journal/commit-pipeline.md.
+struct BatchPacing {
+  // The least time between two batches of the sequencer.
+  Duration batch_interval{0};
+  // The same for an origin's messages.
+  Duration submission_interval{0};
+  // How much longer a submission may wait for a wake-up that has another cause.
+  Duration max_deferral{0};
+};
+
+// The round trip within which this node reaches a majority of its reachable peers and itself.
+[[nodiscard]] Duration estimate_majority_round_trip(const GroupMember& group);
+// `pending_count` is the number of this node's submissions that await their outcomes.
+[[nodiscard]] BatchPacing compute_batch_pacing(const ReplicaOptions& options, Duration round_trip,
+                                               std::size_t pending_count);
+
+}  // namespace quorate
