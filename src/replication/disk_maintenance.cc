@@ -153,13 +153,18 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
       .space = is_below_write_limit(storage_space) ? storage_space : space,
       .load = load,
       .needs_flush = is_log_too_long || load.new_data_capacity == 0 ||
-                     space.free_bytes < DiskReserve(space.total_bytes).pinned_log_limit};
+                     space.free_bytes < DiskReserve(space.total_bytes).pinned_log_limit,
+      .shares_disk = shares_disk};
 }
 
 void DiskMaintenance::complete_pass(const PassResult& result) {
   is_running_ = false;
   parts_.group.handle_log_eviction(result.base_position);
   parts_.load = result.load;
+  if (const ReplicaCounters& counters = parts_.counters; result.shares_disk) {
+    parts_.storage.set_background_rate_factor(rate_controller_.update_factor(
+        {counters.log_sync_count, counters.log_sync_duration, counters.appended_byte_count}));
+  }
   if (result.needs_flush && parts_.thread.current_time >= next_flush_time_ &&
       flushed_commit_count_ != parts_.counters.applied_commit_count) {
     flushed_commit_count_ = parts_.counters.applied_commit_count;

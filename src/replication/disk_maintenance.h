@@ -6,6 +6,7 @@
 #include "common/disk_reserve.h"
 #include "group/group_member.h"
 #include "log/log.h"
+#include "replication/background_rate_controller.h"
 #include "replication/log_writer.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
@@ -74,6 +75,7 @@ class DiskMaintenance {
     NodeLoad load;
     // A flush would free space, by allowing eviction or by removing dropped tables.
     bool needs_flush = false;
+    bool shares_disk = false;
   };
 
   // Blocks. Uses only the thread-safe members of parts_.
@@ -82,6 +84,7 @@ class DiskMaintenance {
 
   Dependencies parts_;
   LogWriter& log_writer_;
+  BackgroundRateController rate_controller_;
   SequenceNumber yielding_pin_;
   bool is_running_ = false;
   bool is_disk_full_ = false;

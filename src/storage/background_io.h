@@ -15,7 +15,9 @@ struct BackgroundIo {
   explicit BackgroundIo(const DiskStorageOptions& options)
       : remover(options.directory, 4 * options.reserved_disk_size) {}
 
-  WritePacer flush_pacer;
+  // See Storage::set_background_rate_factor().
+  std::atomic<double> rate_factor = 1;
+  WritePacer flush_pacer{rate_factor};
   // The database uses direct I/O, where the file system supports it, and its checkpoints drop each
   // file from the page cache once it is sent.
   std::atomic<bool> bypasses_page_cache = false;

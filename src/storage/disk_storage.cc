@@ -47,6 +47,7 @@ class DiskStorage final : public Storage {
   void set_flush_limit(SequenceNumber sequence_number) override {
     layers_.set_flush_limit(sequence_number);
   }
+  void set_background_rate_factor(double factor) override { io_->rate_factor = factor; }
   absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
     return flusher_.get_database()->verify_files(should_continue);
   }

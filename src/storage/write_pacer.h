@@ -16,6 +16,10 @@ class WritePacer {
   // Larger writes delay a sync that is queued behind them.
   static constexpr std::size_t piece_size = std::size_t{256} << 10U;
 
+  WritePacer() = default;
+  // `rate_factor` scales every rate, and must outlive the pacer.
+  explicit WritePacer(const std::atomic<double>& rate_factor) : rate_factor_(&rate_factor) {}
+
   void set_rate(double bytes_per_second) {
     bytes_per_second_.store(bytes_per_second, std::memory_order_relaxed);
   }
@@ -23,6 +27,7 @@ class WritePacer {
   void wait_before_write(std::size_t byte_count);
 
  private:
+  const std::atomic<double>* rate_factor_ = nullptr;
   std::atomic<double> bytes_per_second_ = unlimited_rate;
   std::mutex mutex_;
   std::chrono::steady_clock::time_point next_write_time_;

@@ -173,7 +173,7 @@ class TableDatabase final : public Database {
   DamageMarker damage_marker_{directory_, options_.handle_damage};
   // check_damage_marker() has removed a marker that it could not confirm.
   const bool is_damaged_ = has_damage_marker(directory_);
-  WritePacer merge_pacer_;
+  WritePacer merge_pacer_{io_->rate_factor};
   std::atomic<bool> is_obsolete_ = false;
   std::unique_ptr<FileSystem> file_system_;
   std::unique_ptr<TableStore> store_;
