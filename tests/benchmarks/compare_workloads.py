@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""Runs pgbench at READ COMMITTED on Quorate and on PostgreSQL with quorum commit, alternately.
+"""Runs standard workloads on Quorate and on PostgreSQL with quorum commit, alternately.
 
-Each system has five nodes on the emulated three-site network, which needs root. The clients are
-spread evenly over the nodes' sites. Prints a Markdown table.
+Each system has five nodes on the emulated three-site network, which needs root. The clients use TLS
+and are spread evenly over the nodes' sites. Prints a Markdown table.
 """
 
 import argparse
@@ -11,96 +11,107 @@ import json
 import re
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from measure import create_directory
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "library"))
-
-from cluster import ADMIN_PASSWORD, BINARY_DIRECTORY, REPOSITORY_DIRECTORY, Cluster  # noqa: E402
+from measure import (
+    BINARY_DIRECTORY,
+    PROCESSORS,
+    REPOSITORY_DIRECTORY,
+    Cluster,
+    create_directory,
+    make_cheap_verifier,
+)
+from standard_workloads import WORKLOADS, Target
 
 PEER_CLUSTER = REPOSITORY_DIRECTORY / "tools/peers/peer_cluster.py"
+# The system and the PGOPTIONS of each column. Read-only workloads omit those with options.
+CONFIGURATIONS = {
+    "postgres": ("postgres", ""),
+    "default": ("quorate", ""),
+    "read-committed": ("quorate", r"-c default_transaction_isolation=read\ committed"),
+    "replay": ("quorate", "-c quorate.replay_transactions=on"),
+}
 
 
-def list_pgbench_commands(directory):
-    """Returns one command for the clients of each node."""
-    endpoints = json.loads((directory / "endpoints.json").read_text())
-    options = (
-        f"user={endpoints.get('user', 'admin')} dbname={endpoints.get('database', 'quorate')} "
-        rf"password={ADMIN_PASSWORD} options='-c default_transaction_isolation=read\\ committed'"
-    )
-    return [
-        [
-            "nsenter",
-            f"--net={node['network_namespace']}",
-            "pgbench",
-            f"host={node['host']} port={node['port']} {options}",
-        ]
-        for node in endpoints["nodes"]
-        if not node.get("is_standby")
-    ]
+@contextlib.contextmanager
+def start_system(system, directory):
+    if system == "quorate":
+        settings = {
+            "memory_budget": "6GiB",
+            "log_retention_size": "256MiB",
+            "sql_thread_count": max(len(PROCESSORS) // 5 // 2, 1),
+        }
+        with Cluster(directory, 5, settings, is_emulated=True) as cluster:
+            cluster.initialize_cluster()
+            cluster.nodes[0].execute_sql(f"ALTER ROLE admin PASSWORD '{make_cheap_verifier()}'")
+            yield
+        return
+    command = [PEER_CLUSTER, "--directory", directory]
+    command += ["--emulator", BINARY_DIRECTORY / "quorate-emulator"]
+    try:
+        subprocess.run([*command, system], check=True, stdout=sys.stderr)
+        yield
+    finally:
+        subprocess.run([*command, "remove"], check=True)
 
 
-def run_pgbench(commands, client_count, duration_s):
-    """Returns the transactions per second, and the number of failed ones."""
-    options = [
-        "-n",
-        "-M",
-        "prepared",
-        f"--client={client_count // len(commands)}",
-        f"--time={duration_s}",
-    ]
-    with ThreadPoolExecutor(len(commands)) as executor:
-        report = "".join(
-            executor.map(
-                lambda command: subprocess.check_output(command + options, text=True), commands
-            )
-        )
-    return (
-        sum(map(float, re.findall(r"tps = ([0-9.]+)", report))),
-        sum(map(int, re.findall(r"failed transactions: (\d+)", report))),
-    )
+def format_results(results):
+    rates = " / ".join(f"{result.rate:,.0f}" for result in results)
+    failure_count = sum(result.failure_count for result in results)
+    failures = f", {failure_count} failed" if failure_count else ""
+    return f"{rates} ({max(result.p99_ms for result in results):,.1f} ms{failures})"
+
+
+def compare_workload(workload, targets, arguments):
+    """Yields one row of the table per client count."""
+    for client_count in arguments.client_counts:
+        results = {}
+        for name, target in arguments.repeat_count * list(targets.items()):
+            if not (workload.is_read_only and target.options):
+                result = workload.run_clients(target, client_count, arguments.duration)
+                print(workload.name, name, client_count, result, flush=True)
+                results.setdefault(name, []).append(result)
+        cells = [format_results(results[name]) if name in results else "" for name in targets]
+        yield [workload.name, str(client_count), *cells]
+
+
+def print_row(cells):
+    print(f"| {' | '.join(cells)} |", file=sys.__stdout__, flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scale", type=int, default=10)
-    parser.add_argument("--client-counts", type=int, nargs="+", default=[5, 100])
+    parser.add_argument("--filter", default="", help="a regular expression for workload names")
+    parser.add_argument(
+        "--configurations", nargs="+", choices=CONFIGURATIONS, default=list(CONFIGURATIONS)
+    )
+    parser.add_argument(
+        "--scale", type=int, default=10, help="branches, warehouses, or units of 100,000 rows"
+    )
+    parser.add_argument("--client-counts", type=int, nargs="+", default=[5, 100, 1000])
     parser.add_argument("--duration", type=int, default=10, help="seconds per run")
     parser.add_argument("--repeat-count", type=int, default=3)
     arguments = parser.parse_args()
-    lines = ["| System | Clients | Transactions/s | Mean latency, ms | Failed |", "|---" * 5 + "|"]
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(create_directory())
-        directory.chmod(0o755)
         stack.enter_context(contextlib.redirect_stdout(sys.stderr))
-        stack.enter_context(
-            Cluster(directory / "Quorate", 5, is_emulated=True)
-        ).initialize_cluster()
-        options = [
-            "--directory",
-            directory / "PostgreSQL",
-            "--emulator",
-            BINARY_DIRECTORY / "quorate-emulator",
-        ]
-        stack.callback(subprocess.run, [PEER_CLUSTER, "remove", *options], check=True)
-        subprocess.run([PEER_CLUSTER, "postgres", *options], check=True)
-        systems = {
-            name: list_pgbench_commands(directory / name) for name in ("Quorate", "PostgreSQL")
-        }
-        for commands in systems.values():
-            subprocess.run(
-                [*commands[0], "-iq", "-I", "dtpGv", f"--scale={arguments.scale}"], check=True
-            )
-        for client_count in arguments.client_counts:
-            for name, commands in arguments.repeat_count * list(systems.items()):
-                rate, failure_count = run_pgbench(commands, client_count, arguments.duration)
-                latency_ms = 1000 * client_count / rate
-                lines.append(
-                    f"| {name} | {client_count} | {rate:.0f} | {latency_ms:.0f} | {failure_count} |"
-                )
-    print("\n".join(lines))
+        targets, systems = {}, {}
+        for name in arguments.configurations:
+            system, options = CONFIGURATIONS[name]
+            if system not in systems:
+                stack.enter_context(start_system(system, directory / system))
+            endpoints = json.loads((directory / system / "endpoints.json").read_text())
+            systems[system] = Target(directory / system, endpoints, arguments.scale)
+            targets[name] = Target(directory / system, endpoints, arguments.scale, options)
+        print_row(["Transactions/s (worst p99)", "Clients", *targets])
+        print_row(["---"] * (2 + len(targets)))
+        loaded_types = set()
+        for workload in (each for each in WORKLOADS if re.search(arguments.filter, each.name)):
+            for target in systems.values() if type(workload) not in loaded_types else []:
+                workload.load_tables(target)
+                target.wait_for_replication()
+            loaded_types.add(type(workload))
+            for row in compare_workload(workload, targets, arguments):
+                print_row(row)
 
 
 if __name__ == "__main__":

@@ -77,6 +77,9 @@ class DatabaseError : public std::runtime_error {
   DatabaseError(Outcome outcome, const std::string& message)
       : std::runtime_error(message), outcome_(outcome) {}
   [[nodiscard]] Outcome get_outcome() const { return outcome_; }
+  [[nodiscard]] bool is_transient() const {
+    return outcome_ != Outcome::error && outcome_ != Outcome::duplicate_key;
+  }
 
  private:
   Outcome outcome_;
@@ -109,6 +112,13 @@ class BlockingConnection {
   }
 };
 
+class PostgresConnection : public BlockingConnection {
+ public:
+  // Prepares `sql`, a string literal, at its first use. The parameters are in text format.
+  virtual void run_prepared_query(const char* sql, std::span<const std::string> parameters,
+                                  RowHandler handle_row) = 0;
+};
+
 // Thread-safe. Connecting blocks, and throws DatabaseError.
 class Backend {
  public:
@@ -132,5 +142,8 @@ std::vector<std::string> get_table_statements(std::string_view timestamp_type,
 std::unique_ptr<Backend> make_mariadb_backend(const Options& options);
 // For Quorate and PostgreSQL. `options` must outlive the result.
 std::unique_ptr<Backend> make_postgres_backend(const Options& options);
+// Blocks, and throws DatabaseError.
+std::unique_ptr<PostgresConnection> connect_to_postgres(const Options& options,
+                                                        const Endpoint& endpoint);
 
 }  // namespace quorate::bench

@@ -26,8 +26,7 @@ void run_with_retries(const Backend& backend, const Endpoint& endpoint,
       job(*connection);
       return;
     } catch (const DatabaseError& error) {
-      if (error.get_outcome() == Outcome::error || error.get_outcome() == Outcome::duplicate_key ||
-          SystemClock().get_monotonic_time() > deadline) {
+      if (!error.is_transient() || SystemClock().get_monotonic_time() > deadline) {
         throw std::runtime_error(fmt::format("node {}: {}", endpoint.name, error.what()));
       }
       if (is_first_attempt) {

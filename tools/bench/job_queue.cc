@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "bench/histogram.h"
+#include "bench/flat_report.h"
 #include "bench/network_namespace.h"
 
 namespace quorate::bench {
@@ -100,7 +100,7 @@ WorkerResult run_worker(const Options& options, const Backend& backend, const En
         connection->execute_statement("ROLLBACK");
       }
     } catch (const DatabaseError& error) {
-      if (error.get_outcome() == Outcome::error || error.get_outcome() == Outcome::duplicate_key) {
+      if (!error.is_transient()) {
         throw;
       }
       connection.reset();
@@ -178,27 +178,16 @@ bool run_job_queue(const Options& options, const Backend& backend, ReportFormat 
   load_jobs(*connect_to_node(backend, options.endpoints.front()));
   const WorkerResult total = run_workers(options, backend);
   const std::vector<std::string> wrong_nodes = find_wrong_nodes(options, backend, total);
-  const auto get_quantile_ms = [&](double fraction) {
-    return std::chrono::duration<double, std::milli>(
-               total.latencies.compute_quantile(fraction).value_or(Duration::max()))
-        .count();
-  };
   const nlohmann::ordered_json report{
       {"worker_count", options.connection_count},
       {"jobs_per_second",
        total.latencies.get_finite_count() / (options.duration / std::chrono::seconds(1))},
-      {"p50_ms", get_quantile_ms(0.5)},
-      {"p99_ms", get_quantile_ms(0.99)},
+      {"p50_ms", compute_quantile_ms(total.latencies, 0.5)},
+      {"p99_ms", compute_quantile_ms(total.latencies, 0.99)},
       {"abort_count", total.abort_count},
       {"undecided_count", total.undecided_ids.size()},
       {"nodes_with_wrong_data", wrong_nodes}};
-  if (format == ReportFormat::json) {
-    fmt::print("{}\n", report.dump(2));
-  } else {
-    for (const auto& item : report.items()) {
-      fmt::print("{:24}{}\n", item.key(), item.value().dump());
-    }
-  }
+  print_flat_report(report, format);
   return wrong_nodes.empty();
 }
 

@@ -13,6 +13,7 @@
 #include "bench/loader.h"
 #include "bench/report.h"
 #include "bench/runner.h"
+#include "bench/tpcc/tpcc.h"
 
 namespace quorate::bench {
 namespace {
@@ -80,13 +81,15 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       "  quorate-bench scan --node 127.0.0.1:5432 --user postgres --database postgres "
       "--connections 90");
   app.option_defaults()->always_capture_default();
-  add_choice_option(app, "workload", options.workload,
-                    {{"evening-sort", Workload::evening_sort},
-                     {"scan", Workload::scan},
-                     {"trailer-sort", Workload::trailer_sort},
-                     {"hot-row", Workload::hot_row},
-                     {"job-queue", Workload::job_queue}},
-                    "The full mix, scans alone or in blocks, increments of one row, or a job queue")
+  add_choice_option(
+      app, "workload", options.workload,
+      {{"evening-sort", Workload::evening_sort},
+       {"scan", Workload::scan},
+       {"trailer-sort", Workload::trailer_sort},
+       {"hot-row", Workload::hot_row},
+       {"job-queue", Workload::job_queue},
+       {"tpcc", Workload::tpcc}},
+      "The full mix, scans alone or in blocks, increments of one row, a job queue, or order entry")
       ->required();
   auto* servers = app.add_option_group("Servers");
   servers->add_option("--directory", arguments.directory, "A cluster made by `quorate dev up`");
@@ -134,6 +137,9 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   app.add_option("--trailers", options.trailer_count,
                  "For trailer-sort, which drops the table trailers")
       ->check(CLI::Range(1, 100'000));
+  app.add_option("--warehouses", options.warehouse_count,
+                 "For tpcc, which drops the nine tables of that benchmark")
+      ->check(CLI::Range(1, 100'000));
   app.add_option("--events-per-parcel", options.events_per_parcel,
                  "Events to load first; --retention then defaults to the time in which as many "
                  "arrive at --rate")
@@ -176,6 +182,9 @@ void complete_options(const CLI::App& app, Arguments& arguments) {
   }
   if (options.workload == Workload::job_queue && app.count("--connections") == 0) {
     options.connection_count = 30;
+  }
+  if (options.workload == Workload::tpcc && app.count("--connections") == 0) {
+    options.connection_count = std::size_t{10} * options.warehouse_count;
   }
   if (arguments.nodes.empty()) {
     read_endpoints_file(arguments.directory.empty() ? arguments.endpoints_file
@@ -225,6 +234,9 @@ int run_benchmark(Arguments& arguments) {
   const ReportFormat format = arguments.prints_json ? ReportFormat::json : ReportFormat::table;
   if (options.workload == Workload::job_queue) {
     return run_job_queue(options, *backend, format) ? 0 : 1;
+  }
+  if (options.workload == Workload::tpcc) {
+    return tpcc::run_workload(options, arguments.skips_load, arguments.skips_check, format) ? 0 : 1;
   }
   Ledger ledger(options);
   if (is_coordinator && !arguments.skips_load) {

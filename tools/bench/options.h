@@ -25,7 +25,7 @@ struct Endpoint {
 };
 
 enum class Protocol : std::uint8_t { postgres, mariadb };
-enum class Workload : std::uint8_t { evening_sort, scan, trailer_sort, hot_row, job_queue };
+enum class Workload : std::uint8_t { evening_sort, scan, trailer_sort, hot_row, job_queue, tpcc };
 enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
 
 struct Options {
@@ -55,6 +55,7 @@ struct Options {
   std::int64_t parcel_count = 10'000'000;
   std::int64_t depot_count = 300;
   std::int64_t trailer_count = 3000;
+  int warehouse_count = 10;
   // Loaded before the run; see InitialEvents.
   std::int64_t events_per_parcel = 0;
   RetentionMode retention_mode = RetentionMode::batched_delete;

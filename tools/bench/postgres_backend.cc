@@ -1,4 +1,5 @@
 #include <cstring>
+#include <map>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
@@ -222,22 +223,31 @@ class PostgresAsyncConnection final : public AsyncConnection {
   Reply reply_;
 };
 
-class PostgresBlockingConnection final : public BlockingConnection {
+class PostgresBlockingConnection final : public PostgresConnection {
  public:
   explicit PostgresBlockingConnection(ConnectionHandle connection)
       : connection_(std::move(connection)) {}
 
   void run_query(const std::string& sql, RowHandler handle_row) override {
-    const ResultHandle result = check_result(PQexec(connection_.get(), sql.c_str()));
-    std::vector<std::string_view> columns(PQnfields(result.get()));
-    for (int row_index = 0; row_index < PQntuples(result.get()); ++row_index) {
-      for (int column_index = 0; column_index < std::ssize(columns); ++column_index) {
-        columns[column_index] =
-            std::string_view(PQgetvalue(result.get(), row_index, column_index),
-                             PQgetlength(result.get(), row_index, column_index));
-      }
-      handle_row(columns);
+    visit_rows(check_result(PQexec(connection_.get(), sql.c_str())), handle_row);
+  }
+
+  void run_prepared_query(const char* sql, std::span<const std::string> parameters,
+                          RowHandler handle_row) override {
+    std::string& name = statement_names_[sql];
+    if (name.empty()) {
+      const std::string new_name = std::to_string(++preparation_count_);
+      check_result(PQprepare(connection_.get(), new_name.c_str(), sql, 0, nullptr));
+      name = new_name;
     }
+    absl::InlinedVector<const char*, 16> values;
+    for (const std::string& parameter : parameters) {
+      values.push_back(parameter.c_str());
+    }
+    visit_rows(check_result(PQexecPrepared(connection_.get(), name.c_str(),
+                                           static_cast<int>(values.size()), values.data(), nullptr,
+                                           nullptr, 0)),
+               handle_row);
   }
 
   void load_rows(std::string_view table_name, std::string_view rows) override {
@@ -259,6 +269,18 @@ class PostgresBlockingConnection final : public BlockingConnection {
   }
 
  private:
+  static void visit_rows(const ResultHandle& result, RowHandler handle_row) {
+    std::vector<std::string_view> columns(PQnfields(result.get()));
+    for (int row_index = 0; row_index < PQntuples(result.get()); ++row_index) {
+      for (int column_index = 0; column_index < std::ssize(columns); ++column_index) {
+        columns[column_index] =
+            std::string_view(PQgetvalue(result.get(), row_index, column_index),
+                             PQgetlength(result.get(), row_index, column_index));
+      }
+      handle_row(columns);
+    }
+  }
+
   ResultHandle check_result(PGresult* raw_result) {
     ResultHandle result(raw_result);
     const ExecStatusType status = PQresultStatus(raw_result);
@@ -269,6 +291,8 @@ class PostgresBlockingConnection final : public BlockingConnection {
   }
 
   ConnectionHandle connection_;
+  std::map<const char*, std::string> statement_names_;
+  int preparation_count_ = 0;
 };
 
 class PostgresBackend final : public Backend {
@@ -291,12 +315,9 @@ class PostgresBackend final : public Backend {
 
   [[nodiscard]] std::unique_ptr<BlockingConnection> connect_blocking(
       const Endpoint& endpoint) const override {
-    auto connection = std::make_unique<PostgresBlockingConnection>(open_connection(endpoint));
-    connection->execute_statement("SET TIME ZONE 'UTC'");
-    return connection;
+    return connect_to_postgres(options_, endpoint);
   }
 
- private:
   [[nodiscard]] ConnectionHandle open_connection(const Endpoint& endpoint) const {
     enter_network_namespace(endpoint.network_namespace);
     const std::string port = std::to_string(endpoint.port);
@@ -330,6 +351,14 @@ class PostgresBackend final : public Backend {
 };
 
 }  // namespace
+
+std::unique_ptr<PostgresConnection> connect_to_postgres(const Options& options,
+                                                        const Endpoint& endpoint) {
+  auto connection = std::make_unique<PostgresBlockingConnection>(
+      PostgresBackend(options).open_connection(endpoint));
+  connection->execute_statement("SET TIME ZONE 'UTC'");
+  return connection;
+}
 
 std::unique_ptr<Backend> make_postgres_backend(const Options& options) {
   return std::make_unique<PostgresBackend>(options);

@@ -155,11 +155,18 @@ def start_postgres(nodes: list[Node]) -> dict[str, object]:
         *as_nobody, POSTGRES_BINARIES / "initdb", "-U", "bench", "-A", "trust", "--locale=C",
         primary.directory,
     )  # fmt: skip
+    # Clients choose whether to use TLS.
+    primary.run_command(
+        *as_nobody, "openssl", "req", "-x509", "-noenc", "-subj", "/CN=peer", "-newkey", "ec",
+        "-pkeyopt", "ec_paramgen_curve:P-256", "-keyout", primary.directory / "server.key",
+        "-out", primary.directory / "server.crt",
+    )  # fmt: skip
     with (primary.directory / "pg_hba.conf").open("a") as rules:
         rules.write("host all,replication all 198.18.0.0/15 trust\n")
     with (primary.directory / "postgresql.conf").open("a") as configuration:
         configuration.write("""listen_addresses='*'
 unix_socket_directories=''
+ssl=on
 max_connections=4000
 shared_buffers=6GB
 max_wal_size=3GB
