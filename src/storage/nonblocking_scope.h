@@ -12,6 +12,8 @@ class NonblockingScope {
  public:
   // Rows that one read_next() may skip within a scope.
   static constexpr int max_skipped_row_count = 1000;
+  // A larger read is that of a wide row, and always goes through the FileReader.
+  static constexpr std::size_t max_narrow_read_size = std::size_t{1} << 20U;
 
   // With `file_reader`, a read waits for the disk through that function.
   explicit NonblockingScope(FileReader file_reader = nullptr) {

@@ -25,9 +25,6 @@ namespace {
 // The process's blocking disk reads in flight.
 constexpr std::size_t reader_thread_count = 32;
 
-// A larger read is that of a wide row.
-constexpr std::size_t max_concurrent_read_size = std::size_t{1} << 20U;
-
 // That of the running fiber's read, or null.
 constinit thread_local TransactionClient* reading_client = nullptr;
 
@@ -69,7 +66,7 @@ void read_files(std::span<FileRead> reads) {
   const absl::Cleanup restore_client = [client = reading_client] { reading_client = client; };
   std::optional<WideReadLock> lock;
   if (std::ranges::any_of(reads, [](const FileRead& read) {
-        return read.buffer.size() > max_concurrent_read_size;
+        return read.buffer.size() > NonblockingScope::max_narrow_read_size;
       })) {
     lock.emplace(reading_client);
   }

@@ -89,4 +89,17 @@ const StoredRow* MergingCursor::read_next() {
   return &order_[0]->get_row();
 }
 
+std::span<const StoredRow> MergingCursor::read_batch(std::size_t max_row_count) {
+  if (read_next() == nullptr) {
+    return {};
+  }
+  std::span<const StoredRow> rows = order_[0]->get_decoded_rows(max_row_count);
+  if (order_.size() > 1) {
+    const ScanDirection direction = is_forward_ ? ScanDirection::forward : ScanDirection::reverse;
+    rows = rows.first(1 + count_rows_before(rows.subspan(1), order_[1]->get_row().key, direction));
+  }
+  order_[0]->skip_decoded_rows(rows.size() - 1);
+  return rows;
+}
+
 }  // namespace quorate::tables

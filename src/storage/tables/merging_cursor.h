@@ -22,6 +22,8 @@ class MergingCursor {
 
   // Null at the end. The row is valid until the next call.
   const StoredRow* read_next();
+  // As RowIterator::read_batch().
+  std::span<const StoredRow> read_batch(std::size_t max_row_count);
   // Whether runs[run_index] has a row in the range. Call before read_next().
   [[nodiscard]] bool has_rows(std::size_t run_index) const;
   // Whether the block cache held that row.

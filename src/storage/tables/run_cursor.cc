@@ -7,6 +7,7 @@ namespace {
 
 // A longer scan leaves the block cache to others.
 constexpr std::size_t max_cached_block_count = 128;
+constexpr std::size_t short_range_block_count = 16;
 
 // Returns a chunk with only the pages of `block`.
 std::shared_ptr<const Chunk> extract_block(std::shared_ptr<const Chunk> chunk, Section block) {
@@ -59,8 +60,14 @@ std::optional<ChunkRead> RunCursor::prepare_block() {
     }
     return std::nullopt;
   }
-  const std::uint64_t max_size =
-      std::min(2 * (visited_block_count_ + 1) * page_size, max_read_size_);
+  // Another request to the disk costs more than the rest of a short range.
+  const std::size_t remaining_count =
+      is_forward_ ? last_block_index_ - block_index_ : block_index_ - last_block_index_;
+  const bool reads_whole_range =
+      remaining_count < short_range_block_count && file_->uses_direct_io();
+  const std::size_t block_count =
+      visited_block_count_ + (reads_whole_range ? short_range_block_count : 1);
+  const std::uint64_t max_size = std::min(2 * block_count * page_size, max_read_size_);
   for (std::size_t index = block_index_; index != last_block_index_;) {
     const Section next = index_->locate_block(is_forward_ ? ++index : --index);
     const Section extended{std::min(section.begin, next.begin), std::max(section.end, next.end)};
@@ -98,6 +105,18 @@ bool RunCursor::enter_block() {
     return false;
   }
   return is_row_within_bounds();
+}
+
+std::span<const StoredRow> RunCursor::get_decoded_rows(std::size_t max_row_count) const {
+  std::span<const StoredRow> rows = reader_.get_decoded_rows();
+  rows = take_rows(rows, max_row_count);
+  if (block_index_ != last_block_index_) {
+    return rows;
+  }
+  return rows.first(
+      1 + (is_forward_
+               ? count_rows_before(rows.subspan(1), bounds_.end, ScanDirection::forward)
+               : count_rows_before(rows.subspan(1), bounds_.begin, ScanDirection::reverse)));
 }
 
 void RunCursor::read_released_block() {

@@ -36,6 +36,10 @@ class RunCursor {
   // Valid until advance().
   [[nodiscard]] const StoredRow& get_row() const { return reader_.get_row(); }
   [[nodiscard]] bool is_block_cached() const { return cached_chunk_ != nullptr; }
+  // The current row, and later ones that are decoded and within the range.
+  [[nodiscard]] std::span<const StoredRow> get_decoded_rows(std::size_t max_row_count) const;
+  // Precondition: row_count is below the size of that result.
+  void skip_decoded_rows(std::size_t row_count) { reader_.skip_decoded_rows(row_count); }
   // Frees the current block if it has a wide row. Only the key and version of the row stay valid,
   // and restore_block() must precede any other use.
   void release_wide_block() {

@@ -55,7 +55,9 @@ void read_chunks(std::span<const ChunkRead> reads) {
     const int descriptor = file->file_->get_descriptor();
     if (!NonblockingScope::can_read_files() || descriptor < 0) {
       blocking_reads.push_back({file, chunk});
-    } else if (file->uses_direct_io_ || !read_from_page_cache(descriptor, *chunk)) {
+    } else if (file->uses_direct_io_ ||
+               chunk->get_memory_size() > NonblockingScope::max_narrow_read_size ||
+               !read_from_page_cache(descriptor, *chunk)) {
       file_reads.push_back({descriptor, chunk->offset, chunk->buffer.get_bytes()});
       started_reads.push_back({file, chunk});
     }

@@ -28,25 +28,40 @@ class TableIterator final : public RowIterator {
         is_counted_(is_counted),
         remaining_partitions_(layout_->find_partitions(range)) {}
 
-  const StoredRow* read_next() override {
-    const StoredRow* row = nullptr;
+  const StoredRow* read_next() override { return get_first_row(read_batch(1)); }
+  std::span<const StoredRow> read_batch(std::size_t max_row_count) override {
+    std::span<const StoredRow> rows;
     if (status_.ok()) {
       if (absl::Status status = catch_error([&] {
-            row = read_stored_row();
-            track_garbage(row);
+            rows = read_stored_rows(max_row_count);
+            track_garbage(rows);
           });
           !status.ok()) {
         status_ = source_.report_error(std::move(status));
       }
     }
-    return row;
+    return rows;
   }
+  void expect_bulk_read() override { policy_.is_bulk_read = true; }
   [[nodiscard]] absl::Status get_status() const override { return status_; }
 
  private:
   // Shorter gaps do not cost a copy of their first key.
   static constexpr std::size_t min_gap_row_count = 4;
   static constexpr std::size_t min_garbage_row_count = 1000;
+
+  void track_garbage(std::span<const StoredRow> rows) {
+    // A batch is shorter than any gap that is reported.
+    if (gap_row_count_ == 0 && (rows.empty() || expiry_.is_live(rows.back()))) {
+      return;
+    }
+    if (rows.empty()) {
+      track_garbage(nullptr);
+    }
+    for (const StoredRow& row : rows) {
+      track_garbage(&row);
+    }
+  }
 
   // `row` is null at the end.
   void track_garbage(const StoredRow* row) {
@@ -63,16 +78,16 @@ class TableIterator final : public RowIterator {
     }
   }
 
-  const StoredRow* read_stored_row() {
-    const StoredRow* row = cursor_ ? cursor_->read_next() : nullptr;
-    while (row == nullptr && !remaining_partitions_.empty()) {
+  std::span<const StoredRow> read_stored_rows(std::size_t max_row_count) {
+    auto rows = cursor_ ? cursor_->read_batch(max_row_count) : std::span<const StoredRow>();
+    while (rows.empty() && !remaining_partitions_.empty()) {
       const bool is_forward = direction_ == ScanDirection::forward;
       open_partition(is_forward ? remaining_partitions_.front() : remaining_partitions_.back());
       remaining_partitions_ =
           remaining_partitions_.subspan(is_forward ? 1 : 0, remaining_partitions_.size() - 1);
-      row = cursor_->read_next();
+      rows = cursor_->read_batch(max_row_count);
     }
-    return row;
+    return rows;
   }
 
   void open_partition(const Partition& partition) {
@@ -99,7 +114,7 @@ class TableIterator final : public RowIterator {
       };
       runs.erase(std::remove_if(runs.begin(), runs.end(), lacks_prefix), runs.end());
     }
-    cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, ReadPolicy());
+    cursor_.emplace(runs, KeyRange{begin_, end_}, direction_, policy_);
     for (std::size_t index = 0; is_counted_ && index < runs.size(); ++index) {
       if (cursor_->has_rows(index)) {
         count_extra_cost(partition, runs, index);
@@ -142,6 +157,7 @@ class TableIterator final : public RowIterator {
   const ScanDirection direction_;
   const bool is_counted_;
   std::span<const Partition> remaining_partitions_;
+  ReadPolicy policy_;
   std::optional<MergingCursor> cursor_;
   // The removed and expired rows since the last live one.
   std::size_t gap_row_count_ = 0;
