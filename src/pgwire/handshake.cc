@@ -130,6 +130,7 @@ void Handshake::answer_encryption_request(bool& was_requested, bool is_accepted)
   stream_.write_all(is_accepted ? "S" : "N");
   if (is_accepted) {
     stream_.start_tls();
+    request_.is_encrypted = true;
   }
 }
 

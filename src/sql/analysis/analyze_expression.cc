@@ -7,6 +7,8 @@
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/types/array.h"
+#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -26,7 +28,8 @@ ResolvedPtr analyze_constant(const PgQuery__AConst& constant) {
       return make_resolved_constant(Value::from_string(constant.sval->sval), types::unknown,
                                     constant.location);
     case PG_QUERY__A__CONST__VAL_BSVAL:
-      throw_unsupported("type bit");
+      return make_resolved_constant(parse_text_value(constant.bsval->bsval, types::bit, {}),
+                                    types::bit);
     default:
       return make_resolved_constant({}, types::unknown);
   }
@@ -262,11 +265,16 @@ ResolvedPtr ExpressionAnalyzer::analyze_choice(ResolvedKind kind, NodeList nodes
 
 ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                                               std::optional<Type> element_type) {
-  ResolvedList elements = analyze_expressions(QUORATE_NODES(array, elements));
-  if (std::ranges::any_of(get_types(elements), is_array_type)) {
-    throw_unsupported("a multidimensional array");
+  ResolvedList elements;
+  for (const Node* node : QUORATE_NODES(array, elements)) {
+    elements.push_back(node->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR
+                           ? analyze_array(*node->a_array_expr, element_type)
+                           : analyze_expression(*node));
   }
   if (element_type) {
+    if (!is_vector_type(*element_type) && std::ranges::any_of(get_types(elements), is_array_type)) {
+      element_type = get_array_type(*element_type);
+    }
     for (ResolvedPtr& element : elements) {
       element = coercer_.coerce_exactly(element, *element_type);
     }
@@ -276,7 +284,7 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
-  return make_resolved(ResolvedKind::array_constructor, get_array_type(*element_type),
+  return make_resolved(ResolvedKind::array_constructor, get_stacked_type(*element_type),
                        std::move(elements));
 }
 
@@ -297,12 +305,17 @@ ResolvedPtr ExpressionAnalyzer::analyze_indirection(const Node& base, NodeList s
       entry != nullptr ? find_named_column(entry->columns, get_string(*steps[0])) : nullptr;
   ResolvedPtr result = column != nullptr ? column->make_reference() : analyze_expression(base);
   steps = steps.subspan(column != nullptr ? 1 : 0);
-  for (const Node* step : steps) {
-    if (step->node_case == PG_QUERY__NODE__NODE_A_INDICES) {
-      if ((result->kind == ResolvedKind::subscript || result->kind == ResolvedKind::slice) &&
-          step != steps.front() && !result->type.is(types::jsonb)) {
-        throw_unsupported("a multidimensional array subscript");
-      }
+  while (!steps.empty()) {
+    const NodeList subscripts(steps.begin(), std::ranges::find_if(steps, [](const Node* node) {
+                                return node->node_case != PG_QUERY__NODE__NODE_A_INDICES;
+                              }));
+    if (!subscripts.empty() && is_array_type(result->type)) {
+      result = analyze_array_subscripts(result, subscripts);
+      steps = steps.subspan(subscripts.size());
+      continue;
+    }
+    const Node* step = std::exchange(steps, steps.subspan(1)).front();
+    if (!subscripts.empty()) {
       result = analyze_subscript(result, *step->a_indices);
       continue;
     }
@@ -337,32 +350,42 @@ ResolvedPtr ExpressionAnalyzer::analyze_subscript(const ResolvedPtr& container,
     return make_resolved(ResolvedKind::subscript, types::jsonb,
                          {container, analyze_json_subscript(*indices.uidx)});
   }
-  if (container->type.is(types::name) && indices.is_slice == 0) {
-    return make_resolved(ResolvedKind::subscript, types::internal_char,
-                         {container, analyze_array_position(*indices.uidx)});
-  }
-  if (!is_array_type(container->type)) {
+  const bool is_point = container->type.is(types::point);
+  if (!is_point && !container->type.is(types::name)) {
     throw_sql_error(SqlState::datatype_mismatch,
                     "cannot subscript type {} because it does not support subscripting",
                     coercer_.describe_type(container->type));
   }
-  const Type element_type = get_element_type(container->type);
-  if (indices.is_slice == 0) {
-    return make_resolved(ResolvedKind::subscript, element_type,
-                         {container, analyze_array_position(*indices.uidx)});
+  if (indices.is_slice != 0) {
+    throw_unsupported("a slice of a name or a point");
   }
-  const auto analyze_bound = [&](const Node* node, std::int32_t default_value) {
-    return node != nullptr
-               ? analyze_array_position(*node)
-               : make_resolved_constant(Value::from_integer(default_value), types::int4);
+  return make_resolved(ResolvedKind::subscript, is_point ? types::float8 : types::internal_char,
+                       {container, analyze_array_position(*indices.uidx)});
+}
+
+ResolvedPtr ExpressionAnalyzer::analyze_array_subscripts(const ResolvedPtr& array, NodeList steps) {
+  check_dimension_count(steps.size(), {});
+  const bool is_slice =
+      std::ranges::any_of(steps, [](const Node* step) { return step->a_indices->is_slice != 0; });
+  const Type element_type = get_element_type(array->type);
+  ResolvedExpression result{.kind = is_slice ? ResolvedKind::slice : ResolvedKind::subscript,
+                            .type = is_slice ? get_array_type(element_type) : element_type,
+                            .arguments = {array}};
+  const auto add_position = [&](const Node* node, std::int32_t default_value) {
+    result.index |=
+        node == nullptr && default_value != 1 ? 1U << (result.arguments.size() - 1) : 0U;
+    result.arguments.push_back(
+        node != nullptr ? analyze_array_position(*node)
+                        : make_resolved_constant(Value::from_integer(default_value), types::int4));
   };
-  return make_resolved(
-      {.kind = ResolvedKind::slice,
-       .type = get_array_type(element_type),
-       .arguments = {container,
-                     analyze_bound(indices.lidx, std::numeric_limits<std::int32_t>::min()),
-                     analyze_bound(indices.uidx, std::numeric_limits<std::int32_t>::max())},
-       .index = (indices.lidx == nullptr ? 1U : 0U) | (indices.uidx == nullptr ? 2U : 0U)});
+  for (const Node* step : steps) {
+    if (is_slice) {
+      // Beside a slice, [n] means [1:n].
+      add_position(step->a_indices->lidx, step->a_indices->is_slice != 0 ? INT32_MIN : 1);
+    }
+    add_position(step->a_indices->uidx, INT32_MAX);
+  }
+  return make_resolved(std::move(result));
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_json_subscript(const Node& node) {

@@ -270,13 +270,18 @@ ResolvedAction QueryAnalyzer::analyze_assignments(const Relation& target, NodeLi
       assignment.column = resolve_target_column(target, syntax.name);
       const Column& column = target.columns[assignment.column];
       if (syntax.n_indirection > 0) {
-        const Node& step = *syntax.indirection[0];
-        if (syntax.n_indirection > 1 || step.node_case != PG_QUERY__NODE__NODE_A_INDICES ||
-            step.a_indices->is_slice != 0 || !is_array_type(column.type) ||
-            assignment.value == nullptr) {
-          throw_unsupported("assigning to a part of a column other than one array element");
+        ResolvedList positions;
+        for (const Node* step : QUORATE_NODES(syntax, indirection)) {
+          if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES || step->a_indices->is_slice != 0 ||
+              !is_array_type(column.type) || assignment.value == nullptr) {
+            throw_unsupported("assigning to a part of a column other than one array element");
+          }
+          positions.push_back(analyze_array_position(*step->a_indices->uidx));
         }
-        assignment.position = analyze_array_position(*step.a_indices->uidx);
+        // Those of several dimensions are passed as an array.
+        assignment.position = positions.size() == 1 ? positions[0]
+                                                    : make_resolved(ResolvedKind::array_constructor,
+                                                                    types::int4_array, positions);
         assignment.value = coercer_.coerce_to_column(
             assignment.value, {.name = column.name, .type = get_element_type(column.type)});
       } else if (assignment.value != nullptr) {

@@ -66,6 +66,8 @@ class ExpressionAnalyzer {
   ResolvedPtr analyze_row(const PgQuery__RowExpr& row);
   ResolvedPtr analyze_indirection(const Node& base, NodeList steps);
   ResolvedPtr analyze_subscript(const ResolvedPtr& container, const PgQuery__AIndices& indices);
+  // `steps` has the subscript or the slice of each dimension.
+  ResolvedPtr analyze_array_subscripts(const ResolvedPtr& array, NodeList steps);
   ResolvedPtr analyze_json_subscript(const Node& node);
   void expand_record(std::vector<NamedValue>& columns, const Node& base, NodeList steps);
   void require_no_variables(const ResolvedExpression& value, std::string_view clause_name) const;

@@ -40,7 +40,10 @@ RangeEntry NameResolver::make_relation_entry(const Relation& relation, std::stri
   RangeEntry entry{.alias = std::string(alias), .range = range, .relation = &relation};
   entry.columns.reserve(relation.columns.size());
   for (ColumnIndex index = 0; const Column& column : relation.columns) {
-    if (column.is_visible() && !is_later_column(relation, index)) {
+    // Stored text may mean a system column with its former type.
+    const bool is_visible = column.is_visible() || (stored_text_rules_ != nullptr &&
+                                                    relation.kind == RelationKind::virtual_table);
+    if (is_visible && !is_later_column(relation, index)) {
       entry.columns.push_back({column.name, column.type, range, index, {relation.oid, index}});
     }
     ++index;

@@ -72,6 +72,11 @@ RecordShape make_row_shape(const ResolvedList& fields) {
   return shape;
 }
 
+bool is_array_of_arrays(const ResolvedExpression& expression) {
+  return expression.kind == ResolvedKind::array_constructor && !expression.arguments.empty() &&
+         expression.arguments[0]->type.is(expression.type);
+}
+
 std::string_view get_underlying_function_name(ValueFunction function) {
   switch (function) {
     case ValueFunction::current_role:

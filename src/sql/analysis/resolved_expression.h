@@ -65,8 +65,8 @@ enum class ResolvedKind : std::uint8_t {
   row_comparison,  // for each field, a call of the same one of <, <=, > and >=
   // The field `index`, named `value`, or else the column `index` of a row of `relation_oid`.
   field_selection,
-  subscript,    // container, position or key
-  slice,        // array, lower bound, upper bound; bit 0 or 1 of `index` marks an omitted one
+  subscript,    // container, key or one position per dimension
+  slice,        // array, two bounds per dimension; a bit of `index` marks each omitted one
   any_element,  // left operand, array; `call` is the operator
   all_elements,
   subquery,  // `index` is a SubqueryForm; one operator_call per compared column
@@ -172,6 +172,8 @@ struct ResolvedExpression {
 [[nodiscard]] RecordShape make_row_shape(const ResolvedList& fields);
 // The built-in function whose result, after a cast, is the value.
 [[nodiscard]] std::string_view get_underlying_function_name(ValueFunction function);
+// Whether it is an ARRAY[...] whose elements become a further dimension.
+[[nodiscard]] bool is_array_of_arrays(const ResolvedExpression& expression);
 [[nodiscard]] bool is_ordered_set_aggregate(std::string_view name);
 
 }  // namespace quorate::sql

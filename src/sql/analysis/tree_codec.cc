@@ -206,12 +206,14 @@ class TreeReader : public RangeRelations {
     std::string_view name;
     decoder_(name);
     const Relation& relation = context_.catalog->get_relation(relation_oid);
-    const std::optional<ColumnIndex> column = relation.find_column(name);
-    if (!column || !relation.columns[*column].type.is(node.type)) {
+    const auto column = std::ranges::find_if(relation.columns, [&](const Column& candidate) {
+      return candidate.name == name && candidate.type.is(node.type);
+    });
+    if (column == relation.columns.end()) {
       throw_sql_error(SqlState::undefined_column, "column {}.{} of type {} does not exist",
                       relation.name, name, format_type(node.type));
     }
-    node.index = *column;
+    node.index = static_cast<std::uint32_t>(column - relation.columns.begin());
   }
 
  private:

@@ -1,5 +1,6 @@
 #include "sql/analysis/type_names.h"
 
+#include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
 
@@ -7,7 +8,7 @@ namespace quorate::sql {
 namespace {
 
 std::optional<Type> find_named_type(QualifiedName name, const StatementContext& context) {
-  if (name.schema.empty() || name.schema == "pg_catalog") {
+  if (name.schema.empty() || name.schema == "pg_catalog" || name.name == citext_extension.name) {
     if (const std::optional<Type> type = find_builtin_type(name.name)) {
       return type;
     }

@@ -18,11 +18,14 @@ struct Extension {
 };
 
 inline constexpr Extension uuid_extension{"uuid-ossp", "1.1", "UUID generation"};
+inline constexpr Extension citext_extension{"citext", "1.6", "text that compares without case"};
 inline constexpr std::array builtin_extensions = {
+    citext_extension,
     Extension{"pg_stat_statements", "1.10", "calls, rows and execution times"},
     Extension{"pgcrypto", "1.3", "only gen_random_uuid()"},
     Extension{"plpgsql", "1.0", "accepted by name; stored functions are not supported"},
-    Extension{"quorate", "1", "the schema quorate"}, uuid_extension};
+    Extension{"quorate", "1", "the schema quorate"},
+    uuid_extension};
 
 // Throws 0A000.
 inline void require_builtin_extension(std::string_view name) {

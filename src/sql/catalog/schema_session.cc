@@ -6,7 +6,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/routine_runner.h"
-#include "sql/functions/builtins.h"
+#include "sql/functions/postgresql_functions.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
 
@@ -196,6 +196,15 @@ std::optional<Type> SchemaSession::find_type(Oid oid) const {
   return context_.catalog != nullptr ? context_.catalog->find_type(oid) : std::nullopt;
 }
 
+bool SchemaSession::is_below_version_4() const {
+  return context_.transaction == nullptr ||
+         context_.transaction->get_cluster_version() < ClusterVersion::v4;
+}
+
+bool SchemaSession::has_builtin_function(Oid oid) const {
+  return find_implementation(*context_.functions, *postgresql::find_function(oid)) != nullptr;
+}
+
 std::span<const EnumLabel> SchemaSession::get_enum_labels(Oid enum_oid) const {
   const EnumDescriptor* enumeration =
       context_.catalog != nullptr ? context_.catalog->find_enum(enum_oid) : nullptr;
@@ -245,11 +254,6 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
   const auto get_oid = [](const auto* descriptor) {
     return descriptor != nullptr ? std::optional(descriptor->oid) : std::nullopt;
   };
-  if ((reference_type.is(types::regproc) || reference_type.is(types::regprocedure)) &&
-      (schema_name.empty() || schema_name == "pg_catalog") &&
-      (!context_.functions->get_overloads(name).empty() || is_unimplemented_function(name))) {
-    throw_unsupported(fmt::format("the OID of function {}", name));
-  }
   if (!schema_name.empty() &&
       (reference_type.is(types::regclass) || reference_type.is(types::regtype))) {
     if (const Schema* schema = catalog.find_schema(schema_name)) {

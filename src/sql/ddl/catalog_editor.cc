@@ -104,6 +104,20 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
   }
 }
 
+void reject_version_4_types(const Relation& relation) {
+  const auto check_column = [](const Column& column) {
+    if (get_descriptor(column.type).needs_version_4) {
+      throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                      "column \"{}\" cannot have type {} until every node is upgraded", column.name,
+                      format_type(column.type));
+    }
+  };
+  std::ranges::for_each(relation.columns, check_column);
+  if (relation.column_rewrite) {
+    check_column(relation.column_rewrite->column);
+  }
+}
+
 void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
                               const Relation* old_table) {
   for (const Index& index : table.indexes) {
@@ -153,6 +167,9 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
       throw_sql_error(SqlState::program_limit_exceeded,
                       "table \"{}\" exceeds the limit of {} indexes and constraints",
                       relation->name, max_table_element_count);
+    }
+    if (context_.transaction->get_cluster_version() < ClusterVersion::v4) {
+      reject_version_4_types(*relation);
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&

@@ -134,6 +134,9 @@ void ExpressionWriter::write_sort_keys(const std::vector<ResolvedSortKey>& keys)
 std::string ExpressionWriter::format_type_name(Type type) const {
   // "character" alone would mean a length of 1.
   std::string name = format_type(type, context_.evaluation->catalog);
+  if (name == "bit" || name == "bit[]") {
+    return "\"bit\"" + name.substr(3);
+  }
   return name == "character" ? "bpchar" : name == "character[]" ? "bpchar[]" : name;
 }
 
@@ -339,8 +342,9 @@ void ExpressionWriter::write_indirection(const ResolvedExpression& expression) {
                                                  .name));
   }
   for (std::size_t position = 1; position < expression.arguments.size(); ++position) {
-    write_text(position == 1 ? "[" : ":");
-    if ((expression.index & position) == 0) {
+    const bool is_upper_bound = expression.kind == ResolvedKind::slice && position % 2 == 0;
+    write_text(position == 1 ? "[" : is_upper_bound ? ":" : "][");
+    if ((expression.index & (1U << (position - 1))) == 0) {
       write_expression(*expression.arguments[position], Casts::hidden);
     }
   }

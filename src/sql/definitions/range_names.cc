@@ -73,7 +73,9 @@ std::optional<std::string> RangeNames::find_reference(const ResolvedExpression& 
            quote_identifier(column.name);
   };
   if (expression.kind == ResolvedKind::column) {
-    return format_column(columns_.at({expression.range, expression.index}));
+    // A system column with its former type has the name of its predecessor.
+    const bool is_named = columns_.contains({expression.range, expression.index});
+    return format_column(columns_.at({expression.range, expression.index - (is_named ? 0 : 1)}));
   }
   if (expression.reads_range()) {
     return quote_identifier(items_.at(expression.range).alias) +

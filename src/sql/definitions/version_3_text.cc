@@ -10,6 +10,7 @@
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/version_3_system_tables.h"
 #include "sql/definitions/join_alias_repair.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
@@ -32,7 +33,8 @@ class Version3Rules final : public StoredTextRules {
   [[nodiscard]] bool is_later_column(const Relation& relation,
                                      std::size_t column_index) const override {
     if (relation.kind == RelationKind::virtual_table) {
-      return is_later_system_column(relation, relation.columns[column_index].name);
+      return !is_version_3_column(relation, column_index) ||
+             is_later_system_column(relation, relation.columns[column_index].name);
     }
     const ViewDependency* dependency = find_dependency(relation.oid);
     return dependency != nullptr && column_index >= dependency->column_count;
@@ -87,8 +89,9 @@ class Version3Rules final : public StoredTextRules {
     const ViewDependency* dependency = find_dependency(table.name == "pg_stat_activity" ? 12003
                                                        : table.name == "sessions"       ? 12004
                                                                                         : 0);
+    const std::size_t old_column_count = table.name == "sessions" ? 18 : 14;
     return dependency != nullptr && std::ranges::count(added_names, name) > 0 &&
-           dependency->column_count == table.columns.size() - added_names.size();
+           dependency->column_count == old_column_count;
   }
 
   const Relation& owner_;
@@ -121,7 +124,7 @@ const Node* unwrap_view_query(const Node* query) {
 }
 
 bool is_version_4_function(const FunctionDefinition& function) {
-  return function.name == "pg_blocking_pids" ||
+  return function.needs_version_4 || function.name == "pg_blocking_pids" ||
          function.name == "pg_isolation_test_session_is_blocked" ||
          (function.name == "pg_get_ruledef" && function.parameter_types.size() == 2);
 }
@@ -131,7 +134,25 @@ bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/
     throw_sql_error(SqlState::undefined_function, "that release lacks function {}",
                     node.get_overload().name);
   }
+  if (is_array_of_arrays(node) ||
+      (node.kind == ResolvedKind::subscript && node.arguments.size() > 2) ||
+      (node.kind == ResolvedKind::slice && node.arguments.size() > 3) ||
+      (node.kind == ResolvedKind::subquery &&
+       node.get_variant<SubqueryForm>() == SubqueryForm::array &&
+       node.query->targets[0].value->type.is(node.type))) {
+    throw_sql_error(SqlState::undefined_object, "that release lacks multidimensional arrays");
+  }
+  if (get_descriptor(node.type).needs_version_4) {
+    throw_sql_error(SqlState::undefined_object, "that release lacks type {}",
+                    format_type(node.type));
+  }
   return true;
+}
+
+SqlError make_upgrade_error(const Relation& owner) {
+  return {SqlState::object_not_in_prerequisite_state,
+          fmt::format("{} \"{}\" cannot have this definition until every node is upgraded",
+                      owner.get_kind_name(), owner.name)};
 }
 
 // `resolve_text` returns a pointer to a tree.
@@ -149,10 +170,21 @@ void require_same_tree(const auto& tree, const auto& resolve_text, const Relatio
     }
     problem = "is invalid: " + error.message;
   }
-  throw SqlError(SqlState::object_not_in_prerequisite_state,
-                 fmt::format("{} \"{}\" cannot have this definition until every node is upgraded",
-                             owner.get_kind_name(), owner.name))
-      .with_detail(fmt::format("Release 0.3 needs it as text, but {} {}.", text, problem));
+  throw make_upgrade_error(owner).with_detail(
+      fmt::format("Release 0.3 needs it as text, but {} {}.", text, problem));
+}
+
+// Throws 55000 if release 0.3 lacks `relation`.
+ColumnIndex count_version_3_columns(const Relation& relation, const Relation& view) {
+  ColumnIndex count = 0;
+  for (std::size_t index = 0; index < relation.columns.size(); ++index) {
+    count += relation.kind != RelationKind::virtual_table || is_version_3_column(relation, index);
+  }
+  if (count == 0 && relation.kind == RelationKind::virtual_table) {
+    throw make_upgrade_error(view).with_detail(
+        fmt::format("Release 0.3 lacks relation \"{}\".", relation.name));
+  }
+  return count;
 }
 
 }  // namespace
@@ -196,7 +228,7 @@ void write_view_text(Relation& view, const ResolvedQuery& query, StatementContex
     if (column) {
       dependencies.back().read_columns.push_back(*column);
     } else if (const Relation* relation = context.catalog->find_relation(oid)) {
-      dependencies.push_back({oid, static_cast<ColumnIndex>(relation->columns.size())});
+      dependencies.push_back({oid, count_version_3_columns(*relation, view)});
     }
   }
   require_same_tree(

@@ -74,6 +74,7 @@ std::string ExpressionPrinter::print(const Expression& expression) const {
     case ExpressionKind::least:
       return enclose("LEAST(", ", ", ")");
     case ExpressionKind::array_constructor:
+    case ExpressionKind::array_stack:
       return enclose("ARRAY[", ", ", "]");
     case ExpressionKind::row_constructor:
       return enclose("ROW(", ", ", ")");
@@ -82,7 +83,8 @@ std::string ExpressionPrinter::print(const Expression& expression) const {
     case ExpressionKind::subscript:
     case ExpressionKind::slice:
       return fmt::format("{}[{}]", print_argument(0),
-                         print_list(std::span(arguments).subspan(1), ":"));
+                         print_list(std::span(arguments).subspan(1),
+                                    expression.kind == ExpressionKind::slice ? ":" : "]["));
     case ExpressionKind::element_update:
       return fmt::format("{}[{}] := {}", print_argument(0), print_argument(1), print_argument(2));
     case ExpressionKind::any_element:

@@ -1,6 +1,7 @@
 #include "sql/executor/subquery_runner.h"
 
 #include "sql/executor/scan_worker.h"
+#include "sql/types/array.h"
 
 namespace quorate::sql {
 
@@ -144,6 +145,10 @@ Value SubqueryRunner::compute_value() {
     while (read_row()) {
       charge.add_bytes(sizeof(Value) + row_[0].get_heap_size());
       elements.push_back(std::move(row_[0]));
+    }
+    if (const Type type = subquery_.outputs[0]->type; get_stacked_type(type).is(type)) {
+      std::ranges::for_each(elements, require_stackable_array);
+      return stack_arrays(elements, *instance_.get_context().evaluation);
     }
     return Value::from_array(std::move(elements));
   }

@@ -5,6 +5,7 @@
 
 #include "common/assert.h"
 #include "sql/expression/execution_state.h"
+#include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -137,48 +138,23 @@ Value evaluate_extreme(const Expression& expression, Frame& frame) {
 }
 
 Value evaluate_subscript(const Expression& expression, Frame& frame) {
-  const Value array = evaluate_expression(*expression.arguments[0], frame);
-  const Value first = evaluate_expression(*expression.arguments[1], frame);
-  const bool is_slice = expression.kind == ExpressionKind::slice;
-  const Value last = is_slice ? evaluate_expression(*expression.arguments[2], frame) : first;
-  if (array.is_null() || first.is_null() || last.is_null()) {
+  absl::InlinedVector<Value, 3> arguments;
+  for (const ExpressionPtr& argument : expression.arguments) {
+    arguments.push_back(evaluate_expression(*argument, frame));
+  }
+  if (std::ranges::any_of(arguments, &Value::is_null)) {
     return {};
   }
-  const std::span<const Value> elements = array.get_elements();
-  const std::int64_t begin =
-      std::max<std::int64_t>(first.get_integer() - array.get_lower_bound(), 0);
-  const std::int64_t end =
-      std::min(last.get_integer() - array.get_lower_bound() + 1, std::ssize(elements));
-  if (!is_slice) {
-    return begin < end ? elements[begin] : Value();
-  }
-  return Value::from_array(begin < end
-                               ? std::vector(elements.begin() + begin, elements.begin() + end)
-                               : std::vector<Value>());
+  const auto select = expression.kind == ExpressionKind::slice ? slice_array : find_array_element;
+  return select(arguments[0], std::span(arguments).subspan(1));
 }
 
 Value evaluate_element_update(const Expression& expression, Frame& frame) {
   const std::vector<Value> arguments = evaluate_arguments(expression, frame);
-  const Value& array = arguments[0];
-  if (arguments[1].is_null()) {
-    throw SqlError(SqlState::null_value_not_allowed,
-                   "array subscript in assignment must not be null");
-  }
-  const std::int64_t position = arguments[1].get_integer();
-  const std::span<const Value> old_elements =
-      array.is_null() ? std::span<const Value>() : array.get_elements();
-  const std::int64_t old_lower_bound = old_elements.empty() ? position : array.get_lower_bound();
-  const std::int64_t lower_bound = std::min(position, old_lower_bound);
-  const auto size = static_cast<std::size_t>(
-      std::max(position + 1, old_lower_bound + std::ssize(old_elements)) - lower_bound);
-  if (size > max_array_element_count) {
-    throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
-                    max_array_element_count);
-  }
-  std::vector<Value> elements(size);
-  std::ranges::copy(old_elements, elements.begin() + (old_lower_bound - lower_bound));
-  elements[position - lower_bound] = arguments[2];
-  return Value::from_array(std::move(elements), static_cast<std::int32_t>(lower_bound));
+  const bool has_several = arguments[1].get_kind() == ValueKind::array;
+  return replace_array_element(
+      arguments[0], has_several ? arguments[1].get_elements() : std::span(&arguments[1], 1),
+      arguments[2], *frame.evaluation);
 }
 
 Value evaluate_array_comparison(const Expression& expression, Frame& frame) {
@@ -249,6 +225,8 @@ Value compute_operation(const Expression& expression, Frame& frame) {
       return evaluate_extreme(expression, frame);
     case ExpressionKind::array_constructor:
       return Value::from_array(evaluate_arguments(expression, frame));
+    case ExpressionKind::array_stack:
+      return stack_arrays(evaluate_arguments(expression, frame), *frame.evaluation);
     case ExpressionKind::row_constructor:
       return Value::from_record(evaluate_arguments(expression, frame), expression.record_shape);
     case ExpressionKind::field_selection: {

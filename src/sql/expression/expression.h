@@ -63,9 +63,10 @@ enum class ExpressionKind : std::uint8_t {
   greatest,
   least,
   array_constructor,
+  array_stack,  // ARRAY[...] of arrays
   row_constructor,
   field_selection,  // the field `index` of a record
-  subscript,        // array, position
+  subscript,        // array, one position per dimension
   slice,            // array, lower bound, upper bound
   element_update,   // array, position, new element
   any_element,      // left operand, array; `function` is the operator

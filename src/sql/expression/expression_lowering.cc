@@ -102,7 +102,8 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::least:
       return lower_as(ExpressionKind::least);
     case ResolvedKind::array_constructor:
-      return lower_as(ExpressionKind::array_constructor);
+      return lower_as(is_array_of_arrays(expression) ? ExpressionKind::array_stack
+                                                     : ExpressionKind::array_constructor);
     case ResolvedKind::row_constructor:
       return make_row(lower_expressions(expression.arguments),
                       make_row_shape(expression.arguments));
@@ -111,7 +112,8 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::field_selection:
       return lower_field_selection(expression);
     case ResolvedKind::subscript:
-      return lower_subscript(expression);
+      return is_array_type(expression.arguments[0]->type) ? lower_as(ExpressionKind::subscript)
+                                                          : lower_subscript(expression);
     case ResolvedKind::slice:
       return lower_as(ExpressionKind::slice);
     case ResolvedKind::any_element:
@@ -257,7 +259,7 @@ ExpressionPtr ExpressionLowering::lower_subscript(const ResolvedExpression& subs
                                                         make_builtin_call("+", {key, one}), one}),
                            types::internal_char);
   }
-  return finish_expression(ExpressionKind::subscript, subscript.type, {container, key});
+  return make_builtin_call("point_coordinate", {container, key});
 }
 
 }  // namespace quorate::sql

@@ -201,6 +201,13 @@ class ArrayAccumulator final : public Accumulator {
 
 }  // namespace
 
+void add_extremum_aggregates(FunctionRegistry& registry, Type type) {
+  registry.add_aggregate("min", {type}, type, make_fold<keep_extreme<std::less_equal<>>>)
+      .requires_comparable_elements = true;
+  registry.add_aggregate("max", {type}, type, make_fold<keep_extreme<std::greater_equal<>>>)
+      .requires_comparable_elements = true;
+}
+
 void register_aggregates(FunctionRegistry& registry) {
   using namespace types;
   registry.add_aggregate("count", {}, int8, make_accumulator<CountAccumulator>);
@@ -224,10 +231,7 @@ void register_aggregates(FunctionRegistry& registry) {
                          make_sequential_fold<add_interval, average_interval>);
   for (const Type type : {int2, int4, int8, float4, float8, numeric, text, bpchar, oid, date,
                           types::time, timestamp, timestamptz, interval, anyarray, anyenum}) {
-    registry.add_aggregate("min", {type}, type, make_fold<keep_extreme<std::less_equal<>>>)
-        .requires_comparable_elements = true;
-    registry.add_aggregate("max", {type}, type, make_fold<keep_extreme<std::greater_equal<>>>)
-        .requires_comparable_elements = true;
+    add_extremum_aggregates(registry, type);
   }
   for (const char* aggregate_name : {"bool_and", "every"}) {
     registry.add_aggregate(aggregate_name, {boolean}, boolean,
@@ -238,7 +242,7 @@ void register_aggregates(FunctionRegistry& registry) {
     registry.add_aggregate("string_agg", {type, type}, type, make_accumulator<StringAccumulator>,
                            non_strict_options);
   }
-  registry.add_aggregate("array_agg", {anyelement}, anyarray, make_accumulator<ArrayAccumulator>,
+  registry.add_aggregate("array_agg", {anynonarray}, anyarray, make_accumulator<ArrayAccumulator>,
                          non_strict_options);
 }
 

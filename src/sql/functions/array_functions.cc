@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "sql/functions/builtins.h"
+#include "sql/types/array.h"
 #include "sql/types/comparison.h"
 #include "sql/types/integer.h"
 #include "sql/types/value_io.h"
@@ -15,30 +16,59 @@ std::span<const Value> get_elements_or_none(const Value& array) {
   return array.is_null() ? std::span<const Value>() : array.get_elements();
 }
 
-std::int64_t get_upper_bound(const Value& array) {
-  return array.get_lower_bound() + std::ssize(array.get_elements()) - 1;
+// The dimension of the first argument that the second one numbers.
+std::optional<ArrayDimension> find_dimension(const FunctionCall& call) {
+  const std::vector<ArrayDimension> dimensions = call[0].list_dimensions();
+  const auto index = static_cast<std::size_t>(call.get_integer(1) - 1);
+  return index < dimensions.size() ? std::optional(dimensions[index]) : std::nullopt;
 }
 
-// An empty array has no dimensions.
-bool has_dimension(const FunctionCall& call) {
-  return !call[0].get_elements().empty() &&
-         (call.get_argument_count() < 2 || call.get_integer(1) == 1);
+template <auto property>
+Value get_dimension_property(const FunctionCall& call) {
+  const std::optional<ArrayDimension> dimension = find_dimension(call);
+  return dimension ? Value::from_integer(std::invoke(property, *dimension)) : Value();
+}
+
+void require_one_dimension(const Value& array, SqlState sqlstate) {
+  if (array.is_multidimensional()) {
+    throw_sql_error(sqlstate, "this function needs an array of at most one dimension");
+  }
+}
+
+Value join_elements(std::span<const Value> left, std::span<const Value> right,
+                    const std::vector<ArrayDimension>& dimensions) {
+  std::vector<Value> elements;
+  elements.reserve(count_array_elements(dimensions));
+  elements.insert(elements.end(), left.begin(), left.end());
+  elements.insert(elements.end(), right.begin(), right.end());
+  return Value::from_array(std::move(elements), dimensions);
 }
 
 // The result has the lower bound of `model_array`.
 Value join_elements(std::span<const Value> left, std::span<const Value> right,
                     const Value& model_array) {
-  std::vector<Value> elements(left.begin(), left.end());
-  elements.insert(elements.end(), right.begin(), right.end());
-  return Value::from_array(std::move(elements),
-                           model_array.is_null() ? 1 : model_array.get_lower_bound());
+  require_one_dimension(model_array, SqlState::data_exception);
+  return join_elements(left, right,
+                       {{model_array.is_null() ? 1 : model_array.get_lower_bound(),
+                         std::ssize(left) + std::ssize(right)}});
 }
 
 Value concatenate_arrays(const FunctionCall& call) {
-  if (call[1].is_null() || get_elements_or_none(call[0]).empty()) {
-    return call[1].is_null() ? call[0] : call[1];
+  const std::vector<ArrayDimension> left = call[0].list_dimensions();
+  const std::vector<ArrayDimension> right = call[1].list_dimensions();
+  if (left.empty() || right.empty()) {
+    return call[left.empty() && !call[1].is_null() ? 1 : 0];
   }
-  return join_elements(call[0].get_elements(), call[1].get_elements(), call[0]);
+  // An array with one dimension fewer becomes one element of the other.
+  std::vector<ArrayDimension> dimensions = left.size() >= right.size() ? left : right;
+  const std::span<const ArrayDimension> added = left.size() >= right.size() ? right : left;
+  const bool has_same_depth = left.size() == right.size();
+  if (!std::ranges::equal(std::span(dimensions).subspan(1),
+                          added.subspan(has_same_depth ? 1 : 0))) {
+    throw_sql_error(SqlState::array_subscript_error, "cannot concatenate incompatible arrays");
+  }
+  dimensions[0].length += has_same_depth ? added[0].length : 1;
+  return join_elements(call[0].get_elements(), call[1].get_elements(), dimensions);
 }
 
 Value append_element(const FunctionCall& call) {
@@ -75,6 +105,7 @@ Value test_containment(const FunctionCall& call) {
 }
 
 std::vector<Value> find_positions(const FunctionCall& call) {
+  require_one_dimension(call[0], SqlState::feature_not_supported);
   std::vector<Value> positions;
   std::int64_t position = call[0].get_lower_bound();
   for (const Value& element : call[0].get_elements()) {
@@ -118,6 +149,10 @@ Value replace_elements(const FunctionCall& call) {
       elements.push_back(call[2]);
     }
   }
+  if (call.get_argument_count() > 2) {
+    return Value::from_array(std::move(elements), call[0].list_dimensions());
+  }
+  require_one_dimension(call[0], SqlState::feature_not_supported);
   return Value::from_array(std::move(elements), call[0].get_lower_bound());
 }
 
@@ -145,33 +180,59 @@ Value join_array(const FunctionCall& call) {
 }
 
 Value fill_array(const FunctionCall& call) {
-  if (call[1].is_null() || std::ranges::any_of(call[1].get_elements(), &Value::is_null)) {
-    throw_sql_error(SqlState::null_value_not_allowed, "dimension values cannot be null");
+  std::vector<ArrayDimension> dimensions(get_elements_or_none(call[1]).size());
+  for (const Value& numbers : call.arguments.subspan(1)) {
+    require_one_dimension(numbers, SqlState::array_subscript_error);
+    if (numbers.is_null() || std::ranges::any_of(numbers.get_elements(), &Value::is_null)) {
+      throw_sql_error(SqlState::null_value_not_allowed, "dimension values cannot be null");
+    }
+    if (numbers.get_elements().size() != dimensions.size()) {
+      throw_sql_error(SqlState::array_subscript_error, "wrong number of array subscripts");
+    }
+    for (std::size_t index = 0; ArrayDimension & dimension : dimensions) {
+      (&numbers == &call[1] ? dimension.length : dimension.lower_bound) =
+          numbers.get_elements()[index++].get_integer();
+    }
   }
-  const std::span<const Value> dimensions = call[1].get_elements();
-  if (dimensions.size() > 1) {
-    throw_unsupported("a multidimensional array");
-  }
-  const auto element_count =
-      dimensions.empty() ? 0 : static_cast<std::size_t>(dimensions[0].get_integer());
-  if (element_count > max_array_element_count) {
-    throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
-                    max_array_element_count);
-  }
-  return Value::from_array(std::vector<Value>(element_count, call[0]));
+  check_dimension_count(dimensions.size(), call.context);
+  return Value::from_array(std::vector<Value>(count_array_elements(dimensions), call[0]),
+                           dimensions);
 }
 
 Value trim_array(const FunctionCall& call) {
-  const std::span<const Value> elements = call[0].get_elements();
-  const auto trimmed_count = static_cast<std::size_t>(call.get_integer(1));
-  if (trimmed_count > elements.size()) {
+  const std::int64_t length =
+      call[0].get_elements().empty() ? 0 : call[0].list_dimensions()[0].length;
+  if (call.get_integer(1) < 0 || call.get_integer(1) > length) {
     throw_sql_error(SqlState::array_subscript_error,
-                    "number of elements to trim must be between 0 and {}", elements.size());
+                    "number of elements to trim must be between 0 and {}", length);
   }
-  return join_elements(elements.first(elements.size() - trimmed_count), {}, Value());
+  const std::int64_t first = call[0].get_lower_bound();
+  return slice_array(call[0],
+                     std::array{Value::from_integer(first),
+                                Value::from_integer(first + length - 1 - call.get_integer(1))});
 }
 
+class StackAccumulator final : public Accumulator {
+ public:
+  void add_row(const FunctionCall& call) override {
+    require_stackable_array(call[0]);
+    check_dimension_count(call[0].list_dimensions().size() + 1, call.context);
+    heap_size_ += sizeof(Value) + call[0].get_heap_size();
+    check_value_size(heap_size_);
+    arrays_.push_back(call[0]);
+  }
+  [[nodiscard]] Value get_result() const override {
+    return arrays_.empty() ? Value() : stack_arrays(arrays_, {});
+  }
+  [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
+
+ private:
+  std::vector<Value> arrays_;
+  std::size_t heap_size_ = 0;
+};
+
 Value find_threshold_bucket(const FunctionCall& call) {
+  require_one_dimension(call[1], SqlState::array_subscript_error);
   const std::span<const Value> thresholds = call[1].get_elements();
   if (std::ranges::any_of(thresholds, &Value::is_null)) {
     throw_sql_error(SqlState::null_value_not_allowed, "thresholds array must not contain NULLs");
@@ -209,8 +270,9 @@ std::unique_ptr<RowGenerator> generate_elements(const FunctionCall& call) {
 
 std::unique_ptr<RowGenerator> generate_subscripts(const FunctionCall& call) {
   std::vector<Value> subscripts;
-  for (std::int64_t subscript = call[0].get_lower_bound();
-       has_dimension(call) && subscript <= get_upper_bound(call[0]); ++subscript) {
+  const ArrayDimension dimension = find_dimension(call).value_or(ArrayDimension());
+  for (std::int64_t subscript = dimension.lower_bound; subscript <= dimension.get_upper_bound();
+       ++subscript) {
     subscripts.push_back(Value::from_integer(subscript));
   }
   if (call.get_argument_count() > 2 && call.get_bool(2)) {
@@ -224,27 +286,33 @@ void register_dimension_functions(FunctionRegistry& registry) {
   registry.add_function("cardinality", {anyarray}, int4, [](const FunctionCall& call) {
     return Value::from_integer(std::ssize(call[0].get_elements()));
   });
-  registry.add_function("array_length", {anyarray, int4}, int4, [](const FunctionCall& call) {
-    return has_dimension(call) ? Value::from_integer(std::ssize(call[0].get_elements())) : Value();
-  });
-  registry.add_function("array_lower", {anyarray, int4}, int4, [](const FunctionCall& call) {
-    return has_dimension(call) ? Value::from_integer(call[0].get_lower_bound()) : Value();
-  });
-  registry.add_function("array_upper", {anyarray, int4}, int4, [](const FunctionCall& call) {
-    return has_dimension(call) ? Value::from_integer(get_upper_bound(call[0])) : Value();
-  });
+  registry.add_function("array_length", {anyarray, int4}, int4,
+                        get_dimension_property<&ArrayDimension::length>);
+  registry.add_function("array_lower", {anyarray, int4}, int4,
+                        get_dimension_property<&ArrayDimension::lower_bound>);
+  registry.add_function("array_upper", {anyarray, int4}, int4,
+                        get_dimension_property<&ArrayDimension::get_upper_bound>);
   registry.add_function("array_ndims", {anyarray}, int4, [](const FunctionCall& call) {
-    return has_dimension(call) ? Value::from_integer(1) : Value();
+    return call[0].get_elements().empty()
+               ? Value()
+               : Value::from_integer(std::ssize(call[0].list_dimensions()));
   });
   registry.add_function("array_dims", {anyarray}, text, [](const FunctionCall& call) {
-    return has_dimension(call)
-               ? Value::from_string(
-                     fmt::format("[{}:{}]", call[0].get_lower_bound(), get_upper_bound(call[0])))
-               : Value();
+    return call[0].get_elements().empty()
+               ? Value()
+               : Value::from_string(format_dimensions(call[0].list_dimensions()));
   });
 }
 
 }  // namespace
+
+void register_array_stacking(FunctionRegistry& registry) {
+  using namespace types;
+  registry.add_function("array_fill", {anyelement, int4_array, int4_array}, anyarray, fill_array,
+                        non_strict_options);
+  registry.add_aggregate("array_agg", {anyarray}, anyarray, make_accumulator<StackAccumulator>,
+                         non_strict_options);
+}
 
 void register_array_functions(FunctionRegistry& registry) {
   using namespace types;

@@ -29,52 +29,18 @@ class ListGenerator final : public RowGenerator {
 
 }  // namespace
 
-bool is_unimplemented_function(std::string_view name) {
-  static constexpr std::string_view prefixes[] = {"json_",
-                                                  "jsonb_",
-                                                  "pg_",
-                                                  "lo_",
-                                                  "ts_",
-                                                  "to_ts",
-                                                  "txid_",
-                                                  "xml",
-                                                  "xpath",
-                                                  "inet_",
-                                                  "range_",
-                                                  "regr_",
-                                                  "regexp_",
-                                                  "percentile_",
-                                                  "int4range",
-                                                  "int8range",
-                                                  "numrange",
-                                                  "daterange",
-                                                  "tsrange",
-                                                  "tstzrange",
-                                                  "plainto_tsquery",
-                                                  "websearch_to_tsquery"};
-  static constexpr std::string_view names =
-      " abbrev acosd area array_to_tsvector asind atan2d atand bit_count bound_box broadcast "
-      "cash_words center convert cosd cotd current_query datemultirange diagonal diameter "
-      "family getdatabaseencoding has_column_privilege has_database_privilege "
-      "has_foreign_data_wrapper_privilege has_function_privilege has_language_privilege "
-      "has_parameter_privilege has_server_privilege has_tablespace_privilege has_type_privilege "
-      "hashtext hashtextextended height host hostmask int4multirange int8multirange "
-      "is_normalized isclosed isempty isopen line lower_inc lower_inf lseg makeaclitem masklen "
-      "multirange netmask network normalize npoints nummultirange numnode oidvectortypes "
-      "parse_ident pclose phraseto_tsquery point popen query_to_xml querytree radius "
-      "row_security_active set_masklen setweight sind slope strip table_to_xml tand timeofday "
-      "timetz to_ascii to_number tsmultirange tstzmultirange unistr upper_inc upper_inf width ";
-  return std::ranges::any_of(prefixes, [name](auto prefix) { return name.starts_with(prefix); }) ||
-         (name.find(' ') == std::string_view::npos &&
-          names.find(" " + std::string(name) + " ") != std::string_view::npos);
-}
-
 std::unique_ptr<RowGenerator> make_list_generator(std::vector<Value> values) {
   return std::make_unique<ListGenerator>(std::move(values));
 }
 
 std::string format_argument(const FunctionCall& call, std::size_t index) {
   return format_value(call[index], call.function.argument_types[index], call.context);
+}
+
+Value cast_argument(const FunctionCall& call) {
+  return resolve_cast(call.function.argument_types[0], call.function.result_type,
+                      CastContext::explicit_cast)
+      .apply(call[0], call.context);
 }
 
 Value cast_argument_to_text(const FunctionCall& call, std::size_t index) {

@@ -44,8 +44,20 @@ void register_pattern_matching(FunctionRegistry& registry);
 void register_statistical_aggregates(FunctionRegistry& registry);
 void register_string_functions(FunctionRegistry& registry);
 
-// Whether PostgreSQL has a function of this name that is known to be missing here.
-[[nodiscard]] bool is_unimplemented_function(std::string_view name);
+// From cluster version 4 on.
+void register_bit_functions(FunctionRegistry& registry);
+void register_array_stacking(FunctionRegistry& registry);
+void register_citext_functions(FunctionRegistry& registry);
+void register_json_path_functions(FunctionRegistry& registry);
+void register_log_position_functions(FunctionRegistry& registry);
+void register_network_functions(FunctionRegistry& registry);
+void register_point_functions(FunctionRegistry& registry);
+void register_range_functions(FunctionRegistry& registry);
+void register_routine_lookups(FunctionRegistry& registry);
+
+// The six comparisons, and min() and max(), by compare_values().
+void add_comparison_operators(FunctionRegistry& registry, Type type);
+void add_extremum_aggregates(FunctionRegistry& registry, Type type);
 
 // Fills each row with the next consecutive `values`.
 [[nodiscard]] std::unique_ptr<RowGenerator> make_list_generator(std::vector<Value> values);
@@ -62,6 +74,8 @@ template <typename ConcreteAccumulator>
 // The text output of argument `index`, which must not be NULL.
 [[nodiscard]] std::string format_argument(const FunctionCall& call, std::size_t index);
 
+// Casts the first argument to the result type.
+[[nodiscard]] Value cast_argument(const FunctionCall& call);
 // Argument `index` as CAST(... AS text) would give it.
 [[nodiscard]] Value cast_argument_to_text(const FunctionCall& call, std::size_t index);
 

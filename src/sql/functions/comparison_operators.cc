@@ -37,6 +37,10 @@ void add_comparisons(FunctionRegistry& registry, Type left_type, Type right_type
 
 }  // namespace
 
+void add_comparison_operators(FunctionRegistry& registry, Type type) {
+  add_comparisons(registry, type, type);
+}
+
 void register_comparison_operators(FunctionRegistry& registry) {
   using namespace types;
   const auto add_all_pairs = [&registry](std::span<const Type> family) {

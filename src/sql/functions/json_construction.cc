@@ -2,15 +2,12 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/json_support.h"
+#include "sql/types/array.h"
 #include "sql/types/datetime.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
-
-bool is_composite(const Value& value) {
-  return value.get_kind() == ValueKind::array || value.get_kind() == ValueKind::record;
-}
 
 bool is_json_type(Type type) {
   return type.is(types::json) || type.is(types::jsonb);
@@ -33,21 +30,17 @@ void append_json(std::string& output, const Value& value, Type type,
   check_value_size(output.size());
   if (value.is_null()) {
     output += "null";
-  } else if (is_composite(value)) {
-    const bool is_record = value.get_kind() == ValueKind::record;
-    const std::span<const Value> elements = value.get_elements();
-    output += is_record ? '{' : '[';
-    for (std::size_t index = 0; index < elements.size(); ++index) {
-      output += index == 0 ? "" : separator;
-      if (is_record) {
-        const RecordField& field = (*value.get_record_shape())[index];
-        append_json_string(output, field.name);
-        append_json(output.append(":"), elements[index], field.type, context);
-      } else {
-        append_json(output, elements[index], get_element_type(type), context);
-      }
+  } else if (is_array_type(type)) {
+    append_nested_elements(output, value, "[]", separator, [&](const Value& element) {
+      append_json(output, element, get_element_type(type), context);
+    });
+  } else if (value.get_kind() == ValueKind::record) {
+    output += '{';
+    for (std::size_t index = 0; const RecordField& field : *value.get_record_shape()) {
+      append_json_string(output += index == 0 ? "" : separator, field.name);
+      append_json(output.append(":"), value.get_elements()[index++], field.type, context);
     }
-    output += is_record ? '}' : ']';
+    output += '}';
   } else {
     const std::string text = format_scalar(value, type, context);
     // NaN and the infinities are not JSON numbers.
@@ -69,7 +62,7 @@ void append_argument(std::string& output, const FunctionCall& call, std::size_t 
 void append_member(std::string& output, const FunctionCall& call, std::size_t key_index) {
   const Value& key = call[key_index];
   const Type key_type = call.function.argument_types[key_index];
-  if (key.is_null() || is_composite(key) || is_json_type(key_type)) {
+  if (key.is_null() || is_array_type(key_type) || is_row_type(key_type) || is_json_type(key_type)) {
     throw_sql_error(SqlState::invalid_parameter_value,
                     "argument {}: key must be a scalar that is not null", key_index + 1);
   }
@@ -110,6 +103,11 @@ Value build_object_from_arrays(const FunctionCall& call) {
   const std::span<const Value> keys = call[0].get_elements();
   const std::span<const Value> values = call.arguments.back().get_elements();
   const std::size_t stride = call.get_argument_count() == 1 ? 2 : 1;
+  const std::vector<ArrayDimension> dimensions = call[0].list_dimensions();
+  const bool has_pairs = stride == 2 && dimensions.size() == 2 && dimensions[1].length == 2;
+  if (!has_pairs && std::ranges::any_of(call.arguments, &Value::is_multidimensional)) {
+    throw_sql_error(SqlState::array_subscript_error, "wrong number of array subscripts");
+  }
   if (keys.size() % stride != 0 || keys.size() != values.size()) {
     throw_sql_error(SqlState::array_subscript_error, "the numbers of keys and values differ");
   }
@@ -134,7 +132,12 @@ class JsonAccumulator final : public Accumulator {
     if (output_.empty()) {
       output_ = is_object_ ? "{ " : "[";
     } else {
-      output_ += !is_object_ && is_composite(call[0]) ? ", \n " : ", ";
+      output_ += !is_object_ &&
+                         (is_array_type(call.function.argument_types[0]) ||
+                          is_row_type(call.function.argument_types[0])) &&
+                         !call[0].is_null()
+                     ? ", \n "
+                     : ", ";
     }
     if (is_object_) {
       append_member(output_, call, 0);

@@ -106,12 +106,6 @@ Value count_null_arguments(const FunctionCall& call) {
   return Value::from_integer(std::ranges::count(call.arguments, counts_nulls, &Value::is_null));
 }
 
-Value cast_argument(const FunctionCall& call) {
-  return resolve_cast(call.function.argument_types[0], call.function.result_type,
-                      CastContext::explicit_cast)
-      .apply(call[0], call.context);
-}
-
 Value find_object(const FunctionCall& call) {
   const std::optional<Oid> oid =
       find_referenced_oid(call.get_string(0), call.function.result_type, call.context);
@@ -128,8 +122,8 @@ Value format_type_argument(const FunctionCall& call) {
     return Value::from_string("-");
   }
   // An explicit absence of length must not read back as "character", which means char(1).
-  if (!call[1].is_null() && type == types::bpchar) {
-    return Value::from_string("bpchar");
+  if (!call[1].is_null() && (type == types::bpchar || type == types::bit)) {
+    return Value::from_string(type == types::bit ? "\"bit\"" : "bpchar");
   }
   return Value::from_string(
       format_type(resolve_type(type, call.context.catalog), call.context.catalog));
@@ -178,6 +172,13 @@ void register_cast_functions(FunctionRegistry& registry) {
 }
 
 }  // namespace
+
+void register_routine_lookups(FunctionRegistry& registry) {
+  for (const Type type : {types::regprocedure, types::regoper, types::regoperator}) {
+    registry.add_function("to_" + format_type(type), {types::text}, type, find_object,
+                          stable_options);
+  }
+}
 
 void register_miscellaneous_functions(FunctionRegistry& registry) {
   using namespace types;

@@ -44,7 +44,7 @@ class PercentileAccumulator final : public Accumulator {
     for (const Value& fraction : fractions_.get_elements()) {
       results.push_back(find_percentile(fraction));
     }
-    return Value::from_array(std::move(results), fractions_.get_lower_bound());
+    return Value::from_array(std::move(results), fractions_.list_dimensions());
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
 

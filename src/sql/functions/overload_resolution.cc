@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "sql/types/range.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -23,6 +24,7 @@ struct PolymorphicBinding {
   // For anyelement and its relatives. Unset if every such argument is unknown.
   std::optional<Type> element_type;
   std::optional<Type> array_type;
+  const RangeFamily* range_family = nullptr;
   // For anycompatible and anycompatiblearray.
   Type compatible_type = types::text;
 };
@@ -63,6 +65,14 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
                       unify_type(binding.array_type, argument_type) &&
                       unify_type(binding.element_type, get_element_type(argument_type));
         break;
+      case types::anyrange.oid:
+      case types::anymultirange.oid:
+        binding.range_family = find_range_family(argument_type);
+        is_accepted =
+            binding.range_family != nullptr &&
+            is_multirange_type(argument_type) == parameter_type.is(types::anymultirange) &&
+            unify_type(binding.element_type, binding.range_family->subtype);
+        break;
       case types::anycompatible.oid:
         compatible_types.push_back(argument_type);
         break;
@@ -94,19 +104,30 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
   return binding;
 }
 
+[[noreturn]] void throw_undetermined_type() {
+  throw_sql_error(SqlState::datatype_mismatch,
+                  "could not determine polymorphic type because input has type unknown");
+}
+
 Type substitute_type(Type type, const PolymorphicBinding& binding) {
   switch (type.oid) {
     case types::anycompatible.oid:
       return binding.compatible_type;
     case types::anycompatiblearray.oid:
       return get_array_type(binding.compatible_type);
+    case types::anyrange.oid:
+    case types::anymultirange.oid:
+      if (binding.range_family == nullptr) {
+        throw_undetermined_type();
+      }
+      return type.is(types::anyrange) ? binding.range_family->range_type
+                                      : binding.range_family->multirange_type;
     case types::anyelement.oid:
     case types::anynonarray.oid:
     case types::anyenum.oid:
     case types::anyarray.oid:
       if (!binding.element_type) {
-        throw_sql_error(SqlState::datatype_mismatch,
-                        "could not determine polymorphic type because input has type unknown");
+        throw_undetermined_type();
       }
       if (!type.is(types::anyarray)) {
         return *binding.element_type;

@@ -14,7 +14,7 @@
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
-#include "sql/functions/regex_parser.h"
+#include "sql/types/regex_parser.h"
 
 namespace quorate::sql {
 

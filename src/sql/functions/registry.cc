@@ -7,6 +7,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/functions/postgresql_functions.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -35,6 +36,7 @@ std::string describe_operator(std::string_view name, std::span<const Type> argum
 FunctionDefinition& FunctionRegistry::add_definition(OverloadMap& overloads,
                                                      FunctionDefinition definition) {
   FunctionDefinition& stored = definitions_.emplace_back(std::move(definition));
+  assign_parameter_names(stored);
   std::vector<const FunctionDefinition*>& same_name_overloads = overloads[stored.name];
   std::erase_if(same_name_overloads, [&stored](const FunctionDefinition* other) {
     return other->parameter_types == stored.parameter_types;
@@ -93,6 +95,20 @@ std::span<const FunctionDefinition* const> FunctionRegistry::get_overloads(
   return entry == functions_.end() ? std::span<const FunctionDefinition* const>() : entry->second;
 }
 
+std::span<const FunctionDefinition* const> FunctionRegistry::get_operators(
+    std::string_view name) const {
+  const auto entry = operators_.find(name);
+  return entry == operators_.end() ? std::span<const FunctionDefinition* const>() : entry->second;
+}
+
+void FunctionRegistry::add_version_4_definitions(void (*register_definitions)(FunctionRegistry&)) {
+  const std::size_t first_index = definitions_.size();
+  register_definitions(*this);
+  for (std::size_t index = first_index; index < definitions_.size(); ++index) {
+    definitions_[index].needs_version_4 = true;
+  }
+}
+
 const FunctionDefinition& FunctionRegistry::resolve_signature(
     std::string_view name, std::span<const Type> parameter_types) const {
   for (const OverloadMap* overloads : {&operators_, &functions_}) {
@@ -112,9 +128,6 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
                                                     std::span<const Type> argument_types,
                                                     const TypeCatalog* catalog) const {
   const std::span<const FunctionDefinition* const> overloads = get_overloads(name);
-  if (overloads.empty() && is_unimplemented_function(name)) {
-    throw_unsupported(fmt::format("function {}", name));
-  }
   const Overloads matches = select_overloads(overloads, argument_types);
   if (matches.size() == 1) {
     return instantiate_function(*matches[0], argument_types);
@@ -124,6 +137,9 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
     throw_unsupported("AT TIME ZONE on a time, whose result is a time with time zone,");
   }
   const std::string description = describe_function(name, argument_types, catalog);
+  if (matches.empty() && is_postgresql_function(name, argument_types)) {
+    throw_unsupported(fmt::format("function {}", overloads.empty() ? name : description));
+  }
   if (matches.empty()) {
     throw SqlError(SqlState::undefined_function,
                    fmt::format("function {} does not exist", description))
@@ -152,13 +168,14 @@ ResolvedFunction FunctionRegistry::resolve_operator(std::string_view name,
       }
     }
     matches = select_overloads(entry->second, argument_types);
-  } else if (name == "@@" || name == "@?") {
-    throw_unsupported(fmt::format("operator {}", name));
   }
   if (matches.size() == 1) {
     return instantiate_function(*matches[0], argument_types);
   }
   const std::string description = describe_operator(name, argument_types, catalog);
+  if (matches.empty() && is_postgresql_operator(name, argument_types)) {
+    throw_unsupported(fmt::format("operator {}", description));
+  }
   if (matches.empty()) {
     throw SqlError(SqlState::undefined_function,
                    fmt::format("operator does not exist: {}", description))
@@ -194,6 +211,13 @@ FunctionRegistry make_builtin_registry() {
   register_pattern_matching(registry);
   register_statistical_aggregates(registry);
   register_string_functions(registry);
+  for (const auto register_definitions :
+       {register_array_stacking, register_bit_functions, register_citext_functions,
+        register_json_path_functions, register_log_position_functions, register_network_functions,
+        register_point_functions, register_range_functions, register_routine_lookups,
+        register_support_functions}) {
+    registry.add_version_4_definitions(register_definitions);
+  }
   return registry;
 }
 

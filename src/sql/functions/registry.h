@@ -48,6 +48,9 @@ class FunctionRegistry {
   FunctionDefinition& add_window_function(std::string name, std::vector<Type> parameter_types,
                                           Type result_type);
 
+  // Sets FunctionDefinition::needs_version_4 for all that `register_definitions` adds.
+  void add_version_4_definitions(void (*register_definitions)(FunctionRegistry&));
+
   // Resolves a function of any kind. `name` has no schema; count(*) is "count" with no arguments.
   // Throws 42883, 42725 or 42804, or 0A000 for a PostgreSQL function that is not implemented.
   // `catalog` only names enums in messages.
@@ -65,6 +68,8 @@ class FunctionRegistry {
 
   // Empty if no function has this name.
   [[nodiscard]] std::span<const FunctionDefinition* const> get_overloads(
+      std::string_view name) const;
+  [[nodiscard]] std::span<const FunctionDefinition* const> get_operators(
       std::string_view name) const;
   [[nodiscard]] const std::deque<FunctionDefinition>& get_definitions() const {
     return definitions_;

@@ -32,6 +32,8 @@ struct EngineOptions {
   std::function<std::int64_t()> measure_free_memory;
   // Where sorts spill. If empty, they fail at their memory limit instead.
   std::string temporary_directory;
+  // Only reported, as the setting max_connections.
+  std::size_t max_connection_count = 0;
   // Such as quorate.nodes; see make_virtual_table() in sql/system/virtual_table.h.
   std::vector<Relation> virtual_tables;
 };

@@ -158,14 +158,27 @@ void list_locks(StatementContext& context,
     const LockTarget target = describe_target(request, *context.catalog);
     const bool has_identity_key = request.kind == LockKind::statement &&
                                   request.intervals.back().begin.starts_with(advisory_key_prefix);
-    emit_row(std::array{
-        Value::from_string(target.type), Value::from_integer(database_oid), target.relation,
-        Value(), Value(), Value(), Value(), target.advisory_key[0], target.advisory_key[1],
-        target.advisory_key[2], Value(), Value::from_integer(request.process_id),
-        Value::from_string(get_mode_name(request.mode)), Value::from_bool(lock.is_granted()),
-        Value::from_bool(false), Value(), Value::from_string(request.node_name),
-        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
-        Value::from_integer(std::ssize(request.intervals) - (has_identity_key ? 1 : 0))});
+    emit_row(
+        std::array{Value::from_string(target.type),
+                   Value::from_integer(database_oid),
+                   target.relation,
+                   Value(),
+                   Value(),
+                   Value(),
+                   Value(),
+                   target.advisory_key[0],
+                   target.advisory_key[1],
+                   target.advisory_key[2],
+                   Value(),
+                   Value::from_integer(request.process_id),
+                   Value::from_string(get_mode_name(request.mode)),
+                   Value::from_bool(lock.is_granted()),
+                   Value::from_bool(false),
+                   Value(),
+                   Value::from_string(request.node_name),
+                   Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
+                   Value::from_integer(std::ssize(request.intervals) - (has_identity_key ? 1 : 0)),
+                   Value()});
   }
 }
 
@@ -202,7 +215,9 @@ Relation make_locks_view() {
                              {"waitstart", types::timestamptz},
                              {"node_name", types::text},
                              {"cause", types::text},
-                             {"key_count", types::int8}},
+                             {"key_count", types::int8},
+                             // That of type oid remains for the definitions of release 0.3.
+                             {"transactionid", types::xid}},
                             list_locks);
 }
 

@@ -24,6 +24,7 @@ struct StartupRequest {
   std::vector<std::pair<std::string, std::string>> settings;
   std::string client_address;
   std::uint16_t client_port = 0;
+  bool is_encrypted = false;
   // Set by find_password_verifier().
   std::optional<Credentials> credentials;
   std::string salt_key;

@@ -6,6 +6,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/functions/registry.h"
 #include "sql/session/lock_functions.h"
+#include "sql/session/monitoring/activity_views.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 
@@ -150,6 +151,21 @@ Value terminate_backend(const FunctionCall& call) {
   return Value::from_bool(target != nullptr);
 }
 
+void register_connection_functions(FunctionRegistry& registry) {
+  registry.add_function(
+      "inet_client_addr", {}, types::inet,
+      [](const FunctionCall& call) {
+        return make_client_address(get_session(call).monitor.get_record());
+      },
+      stable_options);
+  registry.add_function(
+      "inet_client_port", {}, types::int4,
+      [](const FunctionCall& call) {
+        return Value::from_integer(get_session(call).monitor.get_record().client_port);
+      },
+      stable_options);
+}
+
 }  // namespace
 
 void register_session_functions(FunctionRegistry& registry) {
@@ -194,6 +210,7 @@ void register_session_functions(FunctionRegistry& registry) {
       "pg_is_in_recovery", {}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
   register_lock_functions(registry);
+  registry.add_version_4_definitions(register_connection_functions);
   registry.add_function("pg_stat_statements_reset", {}, types::void_type,
                         reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,

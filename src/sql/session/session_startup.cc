@@ -172,6 +172,8 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   assign_session_role(*settings, role);
   const auto threshold = std::chrono::floor<std::chrono::milliseconds>(
       std::max(engine.get_state().options.slow_query_threshold, Duration(-1)));
+  assign_setting(*settings, "max_connections",
+                 std::to_string(engine.get_state().options.max_connection_count));
   constexpr std::string_view threshold_name = "log_min_duration_statement";
   assign_setting(*settings, threshold_name,
                  normalize_setting(threshold_name, std::to_string(threshold.count())));
@@ -196,6 +198,7 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   record.role_oid = session.authenticated_role_oid;
   record.user_name = request.user_name;
   record.client_address = request.client_address;
+  record.is_encrypted = request.is_encrypted;
   record.client_port = request.client_port;
   record.start_time = SystemClock().get_wall_time();
   record.request_termination = std::move(request_termination);

@@ -46,11 +46,12 @@ class StatisticsService {
   [[nodiscard]] bool is_current(const CachedStatistics& statistics, const Relation& table,
                                 StatementContext& context, bool can_wait);
   void analyze_table(const Relation& table, StatementContext& context);
+  // Null if there are none. Takes no sample.
+  [[nodiscard]] std::shared_ptr<const CachedStatistics> find_statistics(const Relation& table);
 
  private:
   using StatisticsPointer = std::shared_ptr<const CachedStatistics>;
 
-  [[nodiscard]] StatisticsPointer find_statistics(const Relation& table);
   StatisticsPointer replace_statistics(const Relation& table, StatementContext& context,
                                        SampleQuality quality);
   void request_refresh(Oid table_oid);

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/functions/registry.h"
+#include "sql/system/builtin_tables.h"
 #include "sql/system/expression_nodes.h"
+#include "sql/system/function_arguments.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
@@ -19,51 +18,8 @@
 namespace quorate::sql {
 namespace {
 
-constexpr FunctionOptions stable{.volatility = Volatility::stable};
 constexpr FunctionOptions stable_with_option{.volatility = Volatility::stable,
                                              .optional_parameter_count = 1};
-
-StatementContext& get_context(const FunctionCall& call) {
-  return call.context.get_service<SchemaSession>().get_context();
-}
-
-const Catalog& get_catalog(const FunctionCall& call) {
-  return *get_context(call).catalog;
-}
-
-Oid get_oid(const FunctionCall& call, std::size_t index) {
-  return static_cast<Oid>(call.get_integer(index));
-}
-
-// Accepts an OID, or a name in the syntax of `reference_type`.
-Oid resolve_oid(const FunctionCall& call, std::size_t index, Type reference_type) {
-  return call[index].get_kind() == ValueKind::integer
-             ? get_oid(call, index)
-             : static_cast<Oid>(
-                   parse_text_value(call.get_string(index), reference_type, call.context)
-                       .get_integer());
-}
-
-bool get_optional_bool(const FunctionCall& call, std::size_t index) {
-  return index < call.get_argument_count() && call.get_bool(index);
-}
-
-class RowListGenerator final : public RowGenerator {
- public:
-  explicit RowListGenerator(std::vector<Row> rows) : rows_(std::move(rows)) {}
-
-  bool generate_row(std::span<Value> row) override {
-    if (next_index_ == rows_.size()) {
-      return false;
-    }
-    std::ranges::move(rows_[next_index_++], row.begin());
-    return true;
-  }
-
- private:
-  std::vector<Row> rows_;
-  std::size_t next_index_ = 0;
-};
 
 Value get_expression_text(const FunctionCall& call) {
   return format_node_tree(call.get_string(0), get_oid(call, 1), get_context(call),
@@ -170,94 +126,6 @@ Value find_comment(const FunctionCall& call, std::int64_t column_number) {
   return result;
 }
 
-Value get_default_access_list(const FunctionCall& call) {
-  const auto kind = static_cast<char>(call.get_integer(0));
-  const Oid owner = get_oid(call, 1);
-  const std::uint16_t privileges = kind == 'r'   ? all_table_privileges
-                                   : kind == 's' ? all_sequence_privileges
-                                   : kind == 'n' ? all_schema_privileges
-                                                 : combine_privileges(Privilege::usage);
-  std::vector<Value> items;
-  if (kind == 'T') {
-    items.push_back(Value::from_string(
-        format_access_item(get_catalog(call), public_role_oid, owner, privileges)));
-  }
-  items.push_back(
-      Value::from_string(format_access_item(get_catalog(call), owner, owner, privileges)));
-  return Value::from_array(std::move(items));
-}
-
-// The arguments are ([role,] object, privileges).
-Oid get_tested_role(const FunctionCall& call) {
-  if (call.get_argument_count() == 2) {
-    return get_context(call).role_oid;
-  }
-  if (call[0].get_kind() == ValueKind::integer) {
-    return get_oid(call, 0);
-  }
-  return call.get_string(0) == "public" ? public_role_oid
-                                        : get_catalog(call).resolve_role(call.get_string(0)).oid;
-}
-
-Value has_any_privilege(const FunctionCall& call, const auto* descriptor,
-                        std::uint16_t valid_privileges) {
-  if (descriptor == nullptr) {
-    return {};
-  }
-  bool is_granted = false;
-  const std::vector<std::string> keywords =
-      absl::StrSplit(absl::AsciiStrToLower(std::string(call.arguments.back().get_string())), ',');
-  for (std::string keyword : keywords) {
-    absl::StripAsciiWhitespace(&keyword);
-    const PrivilegeName* name =
-        std::ranges::find(privilege_names, keyword, &PrivilegeName::keyword);
-    if (name == std::end(privilege_names) ||
-        (combine_privileges(name->privilege) & valid_privileges) == 0) {
-      throw_sql_error(SqlState::invalid_parameter_value, "unrecognized privilege type: \"{}\"",
-                      keyword);
-    }
-    is_granted |= has_privilege(get_catalog(call), get_tested_role(call), descriptor->access,
-                                name->privilege);
-  }
-  return Value::from_bool(is_granted);
-}
-
-Value has_relation_privilege(const FunctionCall& call) {
-  const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regclass);
-  return has_any_privilege(call, get_catalog(call).find_relation(oid), all_table_privileges);
-}
-
-Value has_sequence_privilege(const FunctionCall& call) {
-  const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regclass);
-  const Relation* relation = get_catalog(call).find_relation(oid);
-  if (relation != nullptr && !relation->sequence) {
-    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a sequence", relation->name);
-  }
-  return has_any_privilege(call, relation, all_sequence_privileges);
-}
-
-Value has_schema_privilege(const FunctionCall& call) {
-  const Value& schema = call[call.get_argument_count() - 2];
-  return has_any_privilege(
-      call,
-      schema.get_kind() == ValueKind::integer
-          ? get_catalog(call).find_schema(static_cast<Oid>(schema.get_integer()))
-          : &get_catalog(call).resolve_schema(schema.get_string()),
-      all_schema_privileges);
-}
-
-Value has_role(const FunctionCall& call) {
-  const Catalog& catalog = get_catalog(call);
-  const Value& role = call[call.get_argument_count() - 2];
-  const Oid role_oid = role.get_kind() == ValueKind::integer
-                           ? static_cast<Oid>(role.get_integer())
-                           : catalog.resolve_role(role.get_string()).oid;
-  const bool tests_usage =
-      absl::AsciiStrToLower(std::string(call.arguments.back().get_string())) == "usage";
-  return Value::from_bool((tests_usage ? has_privileges_of_role : is_member_of_role)(
-      catalog, get_tested_role(call), role_oid));
-}
-
 // Estimates the stored bytes of a table's rows, its secondary indexes or both, or of one index.
 template <bool includes_rows, bool includes_indexes>
 Value estimate_relation_size(const FunctionCall& call) {
@@ -282,67 +150,112 @@ Value estimate_relation_size(const FunctionCall& call) {
 }
 
 std::unique_ptr<RowGenerator> split_options(const FunctionCall& call) {
-  std::vector<Row> rows;
+  std::vector<Value> cells;
   for (const Value& element : call[0].get_elements()) {
     const std::string_view option = element.is_null() ? "" : element.get_string();
     const std::size_t separator = option.find('=');
-    rows.push_back(
+    cells.insert(
+        cells.end(),
         {Value::from_string(option.substr(0, separator)),
          separator != option.npos ? Value::from_string(option.substr(separator + 1)) : Value()});
   }
-  return std::make_unique<RowListGenerator>(std::move(rows));
+  return make_list_generator(std::move(cells));
 }
 
 std::unique_ptr<RowGenerator> number_elements(const FunctionCall& call) {
-  std::vector<Row> rows;
+  std::vector<Value> cells;
   for (const Value& element : call[0].get_elements()) {
-    rows.push_back({element, Value::from_integer(std::ssize(rows) + 1)});
+    cells.insert(cells.end(), {element, Value::from_integer(std::ssize(cells) / 2 + 1)});
   }
-  return std::make_unique<RowListGenerator>(std::move(rows));
+  return make_list_generator(std::move(cells));
 }
 
-void register_privilege_functions(FunctionRegistry& registry) {
-  for (const auto& [name, function] :
-       {std::pair("has_table_privilege", &has_relation_privilege),
-        std::pair("has_sequence_privilege", &has_sequence_privilege),
-        std::pair("has_any_column_privilege", &has_relation_privilege),
-        std::pair("has_schema_privilege", &has_schema_privilege),
-        std::pair("pg_has_role", &has_role)}) {
-    for (const Type object_type : {types::text, types::oid}) {
-      registry.add_function(name, {object_type, types::text}, types::boolean, function, stable);
-      for (const Type role_type : {types::name, types::oid}) {
-        registry.add_function(name, {role_type, object_type, types::text}, types::boolean, function,
-                              stable);
-      }
-    }
+Value estimate_database_size(const FunctionCall& call) {
+  if (call[0].get_kind() == ValueKind::integer && get_oid(call, 0) != database_oid) {
+    return {};
   }
-  registry.add_function("acldefault", {types::internal_char, types::oid}, types::aclitem_array,
-                        get_default_access_list, stable);
+  if (call[0].get_kind() != ValueKind::integer && call.get_string(0) != database_name) {
+    throw_sql_error(SqlState::invalid_catalog_name, "database \"{}\" does not exist",
+                    call.get_string(0));
+  }
+  std::int64_t byte_count = 0;
+  for (const auto& [oid, relation] : get_catalog(call).get_relations()) {
+    const Value argument = Value::from_integer(oid);
+    byte_count += estimate_relation_size<true, true>({{&argument, 1}, call.function, call.context})
+                      .get_integer();
+  }
+  return Value::from_integer(byte_count);
+}
+
+// A relation has no forks but the main one.
+Value estimate_fork_size(const FunctionCall& call) {
+  const std::string_view fork = call.get_string(1);
+  if (fork != "main" && fork != "fsm" && fork != "vm" && fork != "init") {
+    throw SqlError(SqlState::invalid_parameter_value, "invalid fork name");
+  }
+  const Value size = estimate_relation_size<true, false>(call);
+  return size.is_null() || fork == "main" ? size : Value::from_integer(0);
+}
+
+void register_size_functions(FunctionRegistry& registry) {
+  for (const Type type : {types::name, types::oid}) {
+    registry.add_function("pg_database_size", {type}, types::int8, estimate_database_size,
+                          stable_options);
+  }
+  registry.add_function("pg_relation_size", {types::regclass, types::text}, types::int8,
+                        estimate_fork_size, stable_options);
+}
+
+Value describe_function(const FunctionCall& call) {
+  const std::optional<BuiltinFunction> function =
+      BuiltinFunction::from_oid(get_oid(call, 0), *get_context(call).functions);
+  if (!function) {
+    return {};
+  }
+  const std::string& name = call.function.definition->name;
+  if (name == "pg_function_is_visible") {
+    return Value::from_bool(true);
+  }
+  if (name == "pg_get_functiondef") {
+    return Value::from_string(
+        fmt::format("CREATE OR REPLACE FUNCTION pg_catalog.{}({})\n RETURNS {}\n LANGUAGE "
+                    "internal\nAS $function${}$function$\n",
+                    quote_identifier(function->entry.name), function->format_parameters(true),
+                    function->format_result(), function->entry.name));
+  }
+  return Value::from_string(name == "pg_get_function_result"
+                                ? function->format_result()
+                                : function->format_parameters(name == "pg_get_function_arguments"));
+}
+
+// Stored definitions may pass the boolean, which PostgreSQL does not accept.
+void register_routine_functions(FunctionRegistry& registry) {
+  for (const char* name : {"pg_get_functiondef", "pg_get_function_result",
+                           "pg_get_function_arguments", "pg_get_function_identity_arguments"}) {
+    registry.add_function(name, {types::oid, types::boolean}, types::text, describe_function,
+                          stable_with_option);
+  }
+  registry.add_function("pg_function_is_visible", {types::oid}, types::boolean, describe_function,
+                        stable_options);
 }
 
 // Clients call these on rows of the empty system tables, or to learn that a feature is absent.
 void register_absent_feature_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
   for (const char* name :
-       {"pg_get_triggerdef", "pg_get_partkeydef", "pg_get_functiondef", "pg_get_function_result",
-        "pg_get_function_arguments", "pg_get_function_identity_arguments",
-        "pg_get_statisticsobjdef_columns"}) {
+       {"pg_get_triggerdef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
     registry.add_function(name, {types::oid, types::boolean}, types::text, return_null,
                           stable_with_option);
   }
   registry.add_function("shobj_description", {types::oid, types::name}, types::text, return_null,
-                        stable);
-  registry.add_function("pg_function_is_visible", {types::oid}, types::boolean, return_null,
-                        stable);
+                        stable_options);
   registry.add_function(
       "pg_relation_is_publishable", {types::regclass}, types::boolean,
-      [](const FunctionCall&) { return Value::from_bool(false); }, stable);
+      [](const FunctionCall&) { return Value::from_bool(false); }, stable_options);
   registry.add_set_returning_function(
       "pg_partition_ancestors", {types::regclass}, {{"relid", types::regclass}},
-      [](const FunctionCall&) -> std::unique_ptr<RowGenerator> {
-        return std::make_unique<RowListGenerator>(std::vector<Row>());
-      },
-      stable);
+      [](const FunctionCall&) -> std::unique_ptr<RowGenerator> { return make_list_generator({}); },
+      stable_options);
 }
 
 }  // namespace
@@ -353,11 +266,14 @@ void register_catalog_functions(FunctionRegistry& registry) {
   register_sequence_functions(registry);
   register_privilege_functions(registry);
   register_absent_feature_functions(registry);
+  register_routine_functions(registry);
+  registry.add_version_4_definitions(register_introspection_functions);
+  registry.add_version_4_definitions(register_size_functions);
   registry.add_function("pg_get_expr", {types::pg_node_tree, oid, boolean}, text,
                         get_expression_text, stable_with_option);
-  registry.add_function("pg_get_indexdef", {oid}, text, get_index_definition, stable);
+  registry.add_function("pg_get_indexdef", {oid}, text, get_index_definition, stable_options);
   registry.add_function("pg_get_indexdef", {oid, int4, boolean}, text, get_index_definition,
-                        stable);
+                        stable_options);
   registry.add_function("pg_get_constraintdef", {oid, boolean}, text, get_constraint_definition,
                         stable_with_option);
   registry.add_function("pg_get_viewdef", {oid, boolean}, text, get_view_definition,
@@ -366,34 +282,36 @@ void register_catalog_functions(FunctionRegistry& registry) {
                         stable_with_option);
   registry.add_function("pg_get_ruledef", {oid, boolean}, text, get_rule_definition,
                         stable_with_option);
-  registry.add_function("pg_get_serial_sequence", {text, text}, text, get_serial_sequence, stable);
-  registry.add_function("pg_get_userbyid", {oid}, name, get_role_name, stable);
-  registry.add_function("pg_table_is_visible", {oid}, boolean, is_class_visible, stable);
-  registry.add_function("pg_type_is_visible", {oid}, boolean, is_type_visible, stable);
+  registry.add_function("pg_get_serial_sequence", {text, text}, text, get_serial_sequence,
+                        stable_options);
+  registry.add_function("pg_get_userbyid", {oid}, name, get_role_name, stable_options);
+  registry.add_function("pg_table_is_visible", {oid}, boolean, is_class_visible, stable_options);
+  registry.add_function("pg_type_is_visible", {oid}, boolean, is_type_visible, stable_options);
   registry.add_function(
       "pg_collation_is_visible", {oid}, boolean,
-      [](const FunctionCall&) { return Value::from_bool(true); }, stable);
+      [](const FunctionCall&) { return Value::from_bool(true); }, stable_options);
   registry.add_function(
       "obj_description", {oid, name}, text,
       [](const FunctionCall& call) { return find_comment(call, 0); }, stable_with_option);
   registry.add_function(
       "col_description", {oid, int4}, text,
-      [](const FunctionCall& call) { return find_comment(call, call.get_integer(1)); }, stable);
+      [](const FunctionCall& call) { return find_comment(call, call.get_integer(1)); },
+      stable_options);
   registry.add_function(
       "pg_encoding_to_char", {int4}, name,
       [](const FunctionCall& call) {
         constexpr std::int64_t utf8_encoding = 6;
         return Value::from_string(call.get_integer(0) == utf8_encoding ? "UTF8" : "");
       },
-      stable);
+      stable_options);
   registry.add_function("pg_table_size", {regclass}, int8, estimate_relation_size<true, false>,
-                        stable);
+                        stable_options);
   registry.add_function("pg_relation_size", {regclass}, int8, estimate_relation_size<true, false>,
-                        stable);
+                        stable_options);
   registry.add_function("pg_indexes_size", {regclass}, int8, estimate_relation_size<false, true>,
-                        stable);
+                        stable_options);
   registry.add_function("pg_total_relation_size", {regclass}, int8,
-                        estimate_relation_size<true, true>, stable);
+                        estimate_relation_size<true, true>, stable_options);
   registry.add_set_returning_function("pg_options_to_table", {types::text_array},
                                       {{"option_name", text}, {"option_value", text}},
                                       split_options);

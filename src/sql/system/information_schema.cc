@@ -1,3 +1,5 @@
+#include "sql/system/information_schema.h"
+
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
@@ -9,60 +11,10 @@
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
+#include "sql/types/interval.h"
 
 namespace quorate::sql {
 namespace {
-
-// The modifiers of character types and numeric include a four-byte header.
-constexpr std::int32_t typmod_offset = 4;
-
-const char* format_yes_no(bool value) {
-  return value ? "YES" : "NO";
-}
-
-// The standard shows a role only the tables and views on which it has some privilege.
-bool is_shown(const SystemScan& scan, const Relation& relation) {
-  return !relation.sequence && std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
-    return has_privilege(scan.catalog, scan.context.role_oid, relation.access, name.privilege);
-  });
-}
-
-struct TypeDimensions {
-  std::optional<std::int32_t> character_length;
-  std::optional<std::int32_t> precision;
-  std::optional<std::int32_t> radix;
-  std::optional<std::int32_t> scale;
-  std::optional<std::int32_t> time_precision;
-};
-
-TypeDimensions get_type_dimensions(Type type) {
-  const std::int32_t modifier = type.typmod - typmod_offset;
-  if (is_integer_type(type)) {
-    return {.precision = 8 * get_type_length(type), .radix = 2, .scale = 0};
-  }
-  switch (type.oid) {
-    case types::varchar.oid:
-    case types::bpchar.oid:
-      return {.character_length = modifier >= 0 ? std::optional(modifier) : std::nullopt};
-    case types::float4.oid:
-    case types::float8.oid:
-      return {.precision = type.is(types::float4) ? 24 : 53, .radix = 2};
-    case types::numeric.oid:
-      return modifier < 0
-                 ? TypeDimensions{.radix = 10}
-                 : TypeDimensions{
-                       .precision = modifier >> 16, .radix = 10, .scale = modifier & 0xFFFF};
-    case types::date.oid:
-      return {.time_precision = 0};
-    case types::time.oid:
-    case types::timestamp.oid:
-    case types::timestamptz.oid:
-    case types::interval.oid:
-      return {.time_precision = std::min(type.typmod & 0xFFFF, 6)};
-    default:
-      return {};
-  }
-}
 
 // By column index.
 std::vector<bool> list_updatable_columns(SystemScan& scan, const Relation& relation) {
@@ -85,49 +37,115 @@ bool is_updatable(SystemScan& scan, const Relation& relation) {
   return std::ranges::count(list_updatable_columns(scan, relation), true) > 0;
 }
 
+template <void (*scan_column)(SystemScan&, const Relation&, const Column&, int number)>
+void scan_each_column(SystemScan& scan, const Relation& relation) {
+  if (is_shown(scan, relation)) {
+    visit_numbered_columns(relation, [&](const Column& column, int number) {
+      if (column.is_visible()) {
+        scan_column(scan, relation, column, number);
+      }
+    });
+  }
+}
+
+void set_identity_columns(SystemScan& scan, const Column& column) {
+  const Relation* relation = column.is_identity()
+                                 ? scan.catalog.find_relation(get_identity_sequence_oid(column))
+                                 : nullptr;
+  const SequenceOptions sequence = relation != nullptr ? *relation->sequence : SequenceOptions{};
+  const auto set_text = [&](std::string_view name, const std::string& text) {
+    scan.set_column(name, relation != nullptr ? Cell(text) : std::nullopt);
+  };
+  set_text("identity_generation",
+           column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT");
+  set_text("identity_start", std::to_string(sequence.start));
+  set_text("identity_increment", std::to_string(sequence.increment));
+  set_text("identity_maximum", std::to_string(sequence.maximum));
+  set_text("identity_minimum", std::to_string(sequence.minimum));
+  scan.set_column("identity_cycle", format_yes_no(sequence.is_cyclic));
+}
+
 void scan_columns(SystemScan& scan, const Relation& relation) {
   if (!is_shown(scan, relation)) {
     return;
   }
   const std::vector<bool> updatable_columns = list_updatable_columns(scan, relation);
-  int position = 0;
-  for (const Column& column : relation.columns) {
-    position += column.is_row_id ? 0 : 1;
+  visit_numbered_columns(relation, [&](const Column& column, int number) {
     if (!column.is_visible()) {
-      continue;
+      return;
     }
-    const bool is_array = is_array_type(column.type);
-    const EnumDescriptor* enumeration = scan.catalog.find_enum(get_defining_oid(column.type.oid));
-    const TypeDimensions dimensions = get_type_dimensions(column.type);
+    set_type_columns(scan, column.type);
+    set_dimension_columns(scan, column.type);
+    set_identity_columns(scan, column);
     const Value expression = make_nullable_text(
         format_expression(relation, column.default_expression, column.type, scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
-    const char* identity =
-        column.generation == ColumnGeneration::identity_always ? "ALWAYS" : "BY DEFAULT";
-    scan.emit_row(
-        {scan.get_schema_name(relation), relation.name, column.name, position,
-         column.generation == ColumnGeneration::none ? expression : Value(),
-         format_yes_no(!column.is_not_null),
-         is_array                 ? "ARRAY"
-         : enumeration != nullptr ? "USER-DEFINED"
-                                  : find_builtin_type(column.type.oid)->sql_name,
-         dimensions.character_length, dimensions.precision, dimensions.radix, dimensions.scale,
-         dimensions.time_precision,
-         scan.catalog
-             .get_schema(enumeration != nullptr ? enumeration->schema_oid : pg_catalog_schema_oid)
-             .name,
-         enumeration != nullptr ? (is_array ? "_" : "") + enumeration->name
-                                : find_builtin_type(column.type.oid)->name,
-         format_yes_no(column.is_identity()),
-         make_nullable_text(column.is_identity() ? identity : ""),
-         is_generated ? "ALWAYS" : "NEVER", is_generated ? expression : Value(),
-         format_yes_no(updatable_columns[&column - relation.columns.data()])});
+    scan.emit_row({scan.get_schema_name(relation), relation.name, column.name, number,
+                   column.generation == ColumnGeneration::none ? expression : Value(),
+                   format_yes_no(!column.is_not_null), std::to_string(number),
+                   format_yes_no(column.is_identity()), is_generated ? "ALWAYS" : "NEVER",
+                   is_generated ? expression : Value(),
+                   format_yes_no(updatable_columns[&column - relation.columns.data()])});
+  });
+}
+
+bool is_owned(const SystemScan& scan, const Relation& relation) {
+  return has_privileges_of_role(scan.catalog, scan.context.role_oid, relation.access.owner);
+}
+
+void scan_column_type(SystemScan& scan, const Relation& relation, const Column& column, int) {
+  set_type_columns(scan, column.type);
+  scan.emit_row({scan.get_schema_name(relation), relation.name, column.name});
+}
+
+void scan_type_descriptor(SystemScan& scan, const Relation& relation, const Column&, int number) {
+  scan.emit_row({scan.get_schema_name(relation), relation.name, std::to_string(number)});
+}
+
+void scan_element_type(SystemScan& scan, const Relation& relation, const Column& column,
+                       int number) {
+  if (is_array_type(column.type)) {
+    set_type_columns(scan, get_element_type(column.type));
+    scan.emit_row({scan.get_schema_name(relation), relation.name, std::to_string(number),
+                   fmt::format("a{}", number)});
+  }
+}
+
+void scan_generation_inputs(SystemScan& scan, const Relation& table) {
+  visit_definitions(table, [&](const StoredDefinition& definition, const DefinitionSite& site) {
+    if (site.kind != DefinitionSite::Kind::column || !is_owned(scan, table)) {
+      return;
+    }
+    for (const auto& [oid, column] : list_references(table, definition, site, scan.context)) {
+      if (oid == table.oid && column) {
+        scan.emit_row({scan.get_schema_name(table), table.name, table.columns[*column].name,
+                       table.columns[site.element].name});
+      }
+    }
+  });
+}
+
+template <bool lists_columns>
+void scan_view_inputs(SystemScan& scan, const Relation& view) {
+  if (view.kind != RelationKind::view) {
+    return;
+  }
+  for (const auto& [oid, column] :
+       list_references(view, view.view_query, {.kind = DefinitionSite::Kind::view}, scan.context)) {
+    const Relation* table = scan.catalog.find_relation(oid);
+    if (table != nullptr && !table->sequence && oid >= first_user_oid &&
+        column.has_value() == lists_columns && is_owned(scan, *table)) {
+      scan.set_column("column_name", column ? Cell(table->columns[*column].name) : std::nullopt);
+      scan.emit_row(
+          {scan.get_schema_name(view), view.name, scan.get_schema_name(*table), table->name});
+    }
   }
 }
 
 void scan_schemas(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.get_schemas()) {
-    if (has_privilege(scan.catalog, scan.context.role_oid, schema->access, Privilege::usage)) {
+    if (is_listed_schema(oid) &&
+        has_privilege(scan.catalog, scan.context.role_oid, schema->access, Privilege::usage)) {
       scan.emit_row({schema->name, scan.get_role_name(schema->access.owner)});
     }
   }
@@ -136,7 +154,8 @@ void scan_schemas(SystemScan& scan) {
 void scan_tables(SystemScan& scan, const Relation& relation) {
   if (is_shown(scan, relation)) {
     const bool is_table = relation.kind == RelationKind::table;
-    scan.emit_row({scan.get_schema_name(relation), relation.name, is_table ? "BASE TABLE" : "VIEW",
+    scan.emit_row({scan.get_schema_name(relation), relation.name,
+                   get_kind_code(relation) == 'r' ? "BASE TABLE" : "VIEW",
                    format_yes_no(is_table || is_updatable(scan, relation))});
   }
 }
@@ -157,24 +176,6 @@ void scan_sequences(SystemScan& scan, const Relation& relation) {
                      get_type_dimensions(sequence->type).precision, std::to_string(sequence->start),
                      std::to_string(sequence->minimum), std::to_string(sequence->maximum),
                      std::to_string(sequence->increment), format_yes_no(sequence->is_cyclic)});
-    }
-  }
-}
-
-void scan_privileges(SystemScan& scan, const Relation& relation) {
-  if (relation.kind == RelationKind::virtual_table || !is_shown(scan, relation)) {
-    return;
-  }
-  std::vector<Grant> grants = relation.access.grants;
-  grants.insert(grants.begin(), {relation.access.owner, all_table_privileges});
-  for (const Grant& grant : grants) {
-    for (const PrivilegeName& name : privilege_names) {
-      if ((grant.privileges & combine_privileges(name.privilege)) != 0) {
-        scan.emit_row({scan.get_role_name(relation.access.owner), scan.get_role_name(grant.grantee),
-                       scan.get_schema_name(relation), relation.name,
-                       absl::AsciiStrToUpper(std::string(name.keyword)),
-                       format_yes_no(grant.grantee == relation.access.owner)});
-      }
     }
   }
 }
@@ -208,10 +209,13 @@ void scan_with_not_null_constraints(SystemScan& scan, const Relation& table) {
 
 void scan_table_constraint(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   constexpr const char* kind_names[] = {"PRIMARY KEY", "UNIQUE", "CHECK", "FOREIGN KEY", "CHECK"};
-  scan.emit_row({scan.get_schema_name(table), constraint.name, scan.get_schema_name(table),
-                 table.name, kind_names[static_cast<int>(constraint.kind)],
-                 format_yes_no(constraint.is_deferrable),
-                 format_yes_no(constraint.is_initially_deferred)});
+  scan.emit_row(
+      {scan.get_schema_name(table), constraint.name, scan.get_schema_name(table), table.name,
+       kind_names[static_cast<int>(constraint.kind)], format_yes_no(constraint.is_deferrable),
+       format_yes_no(constraint.is_initially_deferred),
+       constraint.kind == ConstraintKind::unique
+           ? Cell(format_yes_no(table.find_index(constraint.index_oid)->has_distinct_nulls))
+           : std::nullopt});
 }
 
 void scan_key_columns(SystemScan& scan, const Relation& table, const Constraint& constraint) {
@@ -242,6 +246,15 @@ void scan_used_columns(SystemScan& scan, const Relation& table, const Constraint
   }
 }
 
+void scan_used_table(SystemScan& scan, const Relation& table, const Constraint& constraint) {
+  const Relation* parent = scan.catalog.find_relation(constraint.referenced_table_oid);
+  const Relation& used_table = parent != nullptr ? *parent : table;
+  if (constraint.kind != ConstraintKind::check && is_owned(scan, used_table)) {
+    scan.emit_row({scan.get_schema_name(used_table), used_table.name, scan.get_schema_name(table),
+                   constraint.name});
+  }
+}
+
 void scan_foreign_key(SystemScan& scan, const Relation& table, const Constraint& constraint) {
   if (const Relation* parent = scan.catalog.find_relation(constraint.referenced_table_oid)) {
     const Constraint* key = parent->find_constraint_of_index(constraint.index_oid);
@@ -266,68 +279,144 @@ void scan_check(SystemScan& scan, const Relation& table, const Constraint& const
 
 }  // namespace
 
-std::vector<SystemTable> list_information_schema_tables() {
-  constexpr std::string_view privilege_columns =
-      "grantor name, grantee name, table_catalog name=quorate, table_schema name, table_name name, "
-      "privilege_type varchar, is_grantable varchar";
+bool is_shown(const SystemScan& scan, const Relation& relation) {
+  return !relation.sequence && std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
+    return has_privilege(scan.catalog, scan.context.role_oid, relation.access, name.privilege);
+  });
+}
+
+TypeDimensions get_type_dimensions(Type type) {
+  const std::int32_t modifier = type.typmod - typmod_offset;
+  if (is_integer_type(type)) {
+    return {.precision = 8 * get_type_length(type), .radix = 2, .scale = 0};
+  }
+  switch (type.oid) {
+    case types::text.oid:
+    case types::varchar.oid:
+    case types::bpchar.oid:
+      return modifier >= 0 ? TypeDimensions{modifier, 4 * modifier}
+                           : TypeDimensions{.octet_length = 1 << 30};
+    case types::bit.oid:
+    case types::varbit.oid:
+      return type.typmod >= 0 ? TypeDimensions{type.typmod} : TypeDimensions{};
+    case types::float4.oid:
+    case types::float8.oid:
+      return {.precision = type.is(types::float4) ? 24 : 53, .radix = 2};
+    case types::numeric.oid:
+      return modifier < 0
+                 ? TypeDimensions{.radix = 10}
+                 : TypeDimensions{
+                       .precision = modifier >> 16, .radix = 10, .scale = modifier & 0xFFFF};
+    case types::date.oid:
+      return {.time_precision = 0};
+    case types::time.oid:
+    case types::timestamp.oid:
+    case types::timestamptz.oid:
+      return {.time_precision = std::min(type.typmod & 0xFFFF, 6)};
+    case types::interval.oid: {
+      const std::string fields = type.typmod >= 0 ? format_interval_typmod(type.typmod) : "";
+      return {.time_precision = std::min(type.typmod & 0xFFFF, 6),
+              .interval_type = fields.starts_with(' ')
+                                   ? std::optional(absl::AsciiStrToUpper(fields.substr(1)))
+                                   : std::nullopt};
+    }
+    default:
+      return {};
+  }
+}
+
+void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefix) {
+  const bool is_array = is_array_type(type);
+  const EnumDescriptor* enumeration = scan.catalog.find_enum(get_defining_oid(type.oid));
+  scan.set_column("data_type", is_array                 ? "ARRAY"
+                               : type.is_user_defined() ? "USER-DEFINED"
+                                                        : get_descriptor(type).sql_name);
+  scan.set_column(name_prefix + "_catalog", database_name);
+  scan.set_column(name_prefix + "_schema",
+                  enumeration != nullptr ? scan.catalog.get_schema(enumeration->schema_oid).name
+                                         : "pg_catalog");
+  scan.set_column(name_prefix + "_name", enumeration != nullptr
+                                             ? (is_array ? "_" : "") + enumeration->name
+                                             : get_descriptor(type).name);
+}
+
+void set_dimension_columns(SystemScan& scan, Type type) {
+  const TypeDimensions dimensions = get_type_dimensions(type);
+  scan.set_column("character_maximum_length", dimensions.character_length);
+  scan.set_column("character_octet_length", dimensions.octet_length);
+  scan.set_column("numeric_precision", dimensions.precision);
+  scan.set_column("numeric_precision_radix", dimensions.radix);
+  scan.set_column("numeric_scale", dimensions.scale);
+  scan.set_column("datetime_precision", dimensions.time_precision);
+  scan.set_column("interval_type", dimensions.interval_type);
+}
+
+std::vector<SystemRowSource> list_information_schema_sources() {
+  constexpr std::string_view view_input_columns =
+      "view_catalog=quorate, view_schema, view_name, table_catalog=quorate, table_schema, "
+      "table_name";
   return {
-      {0, "schemata", "catalog_name name=quorate, schema_name name, schema_owner name",
+      {"information_schema.schemata", "catalog_name=quorate, schema_name, schema_owner",
        scan_schemas},
-      {0, "tables",
-       "table_catalog name=quorate, table_schema name, table_name name, table_type varchar, "
-       "is_insertable_into varchar, is_typed varchar=NO, commit_action varchar=",
+      {"information_schema.tables",
+       "table_catalog=quorate, table_schema, table_name, table_type, is_insertable_into, "
+       "is_typed=NO",
        nullptr, scan_tables},
-      {0, "columns",
-       "table_catalog name=quorate, table_schema name, table_name name, column_name name, "
-       "ordinal_position int4, column_default varchar, is_nullable varchar, data_type varchar, "
-       "character_maximum_length int4, numeric_precision int4, numeric_precision_radix int4, "
-       "numeric_scale int4, datetime_precision int4, character_set_name name=, "
-       "collation_name name=, domain_schema name=, domain_name name=, udt_catalog name=quorate, "
-       "udt_schema name, udt_name name, is_identity varchar, identity_generation varchar, "
-       "is_generated varchar, generation_expression varchar, is_updatable varchar",
+      {"information_schema.columns",
+       "table_catalog=quorate, table_schema, table_name, column_name, ordinal_position, "
+       "column_default, is_nullable, dtd_identifier, is_self_referencing=NO, is_identity, "
+       "is_generated, generation_expression, is_updatable",
        nullptr, scan_columns},
-      {0, "views",
-       "table_catalog name=quorate, table_schema name, table_name name, view_definition varchar, "
-       "check_option varchar=NONE, is_updatable varchar, is_insertable_into varchar",
+      {"information_schema.views",
+       "table_catalog=quorate, table_schema, table_name, view_definition, check_option=NONE, "
+       "is_updatable, is_insertable_into, is_trigger_updatable=NO, is_trigger_deletable=NO, "
+       "is_trigger_insertable_into=NO",
        nullptr, scan_views},
-      {0, "sequences",
-       "sequence_catalog name=quorate, sequence_schema name, sequence_name name, "
-       "data_type varchar, numeric_precision int4, numeric_precision_radix int4=2, "
-       "numeric_scale int4=0, start_value varchar, minimum_value varchar, maximum_value varchar, "
-       "increment varchar, cycle_option varchar",
+      {"information_schema.sequences",
+       "sequence_catalog=quorate, sequence_schema, sequence_name, data_type, numeric_precision, "
+       "numeric_precision_radix=2, numeric_scale=0, start_value, minimum_value, maximum_value, "
+       "increment, cycle_option",
        nullptr, scan_sequences},
-      {0, "table_privileges", privilege_columns, nullptr, scan_privileges},
-      {0, "role_table_grants", privilege_columns, nullptr, scan_privileges},
-      {0, "table_constraints",
-       "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
-       "table_catalog name=quorate, table_schema name, table_name name, constraint_type varchar, "
-       "is_deferrable varchar, initially_deferred varchar, enforced varchar=YES",
+      {"information_schema.table_constraints",
+       "constraint_catalog=quorate, constraint_schema, constraint_name, table_catalog=quorate, "
+       "table_schema, table_name, constraint_type, is_deferrable, initially_deferred, "
+       "enforced=YES, nulls_distinct",
        nullptr, scan_with_not_null_constraints<scan_table_constraint>},
-      {0, "key_column_usage",
-       "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
-       "table_catalog name=quorate, table_schema name, table_name name, column_name name, "
-       "ordinal_position int4, position_in_unique_constraint int4",
+      {"information_schema.key_column_usage",
+       "constraint_catalog=quorate, constraint_schema, constraint_name, table_catalog=quorate, "
+       "table_schema, table_name, column_name, ordinal_position, position_in_unique_constraint",
        nullptr, scan_each_constraint<scan_key_columns>},
-      {0, "constraint_column_usage",
-       "table_catalog name=quorate, table_schema name, table_name name, column_name name, "
-       "constraint_catalog name=quorate, constraint_schema name, constraint_name name",
+      {"information_schema.constraint_column_usage",
+       "table_catalog=quorate, table_schema, table_name, column_name, constraint_catalog=quorate, "
+       "constraint_schema, constraint_name",
        nullptr, scan_each_constraint<scan_used_columns>},
-      {0, "referential_constraints",
-       "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
-       "unique_constraint_catalog name=quorate, unique_constraint_schema name, "
-       "unique_constraint_name name, match_option varchar, update_rule varchar, "
-       "delete_rule varchar",
+      {"information_schema.referential_constraints",
+       "constraint_catalog=quorate, constraint_schema, constraint_name, "
+       "unique_constraint_catalog=quorate, unique_constraint_schema, unique_constraint_name, "
+       "match_option, update_rule, delete_rule",
        nullptr, scan_each_constraint<scan_foreign_key>},
-      {0, "check_constraints",
-       "constraint_catalog name=quorate, constraint_schema name, constraint_name name, "
-       "check_clause varchar",
-       nullptr, scan_with_not_null_constraints<scan_check>},
-      {0, "routines",
-       "specific_name name, routine_catalog name, routine_schema name, routine_name name, "
-       "routine_type varchar"},
-      {0, "triggers",
-       "trigger_catalog name, trigger_schema name, trigger_name name, event_manipulation varchar, "
-       "event_object_schema name, event_object_table name"},
+      {"information_schema.check_constraints",
+       "constraint_catalog=quorate, constraint_schema, constraint_name, check_clause", nullptr,
+       scan_with_not_null_constraints<scan_check>},
+      {"information_schema.constraint_table_usage",
+       "table_catalog=quorate, table_schema, table_name, constraint_catalog=quorate, "
+       "constraint_schema, constraint_name",
+       nullptr, scan_each_constraint<scan_used_table>},
+      {"information_schema.column_udt_usage",
+       "table_catalog=quorate, table_schema, table_name, column_name", nullptr,
+       scan_each_column<scan_column_type>},
+      {"information_schema.data_type_privileges",
+       "object_catalog=quorate, object_schema, object_name, object_type=TABLE, dtd_identifier",
+       nullptr, scan_each_column<scan_type_descriptor>},
+      {"information_schema.element_types",
+       "object_catalog=quorate, object_schema, object_name, object_type=TABLE, "
+       "collection_type_identifier, dtd_identifier",
+       nullptr, scan_each_column<scan_element_type>},
+      {"information_schema.column_column_usage",
+       "table_catalog=quorate, table_schema, table_name, column_name, dependent_column", nullptr,
+       scan_generation_inputs},
+      {"information_schema.view_table_usage", view_input_columns, nullptr, scan_view_inputs<false>},
+      {"information_schema.view_column_usage", view_input_columns, nullptr, scan_view_inputs<true>},
   };
 }
 

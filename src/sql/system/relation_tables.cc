@@ -8,26 +8,13 @@
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/system/expression_nodes.h"
+#include "sql/system/statistics_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
-
-constexpr Oid heap_access_method_oid = 2;
-constexpr Oid btree_access_method_oid = 403;
-
-std::span<const Index> list_named_indexes(const Relation& relation) {
-  const bool has_row_id = !relation.indexes.empty() && relation.indexes[0].oid == 0;
-  return std::span(relation.indexes).subspan(has_row_id ? 1 : 0);
-}
-
-// A row identifier appears as a dropped column, since clients expect consecutive numbers.
-std::span<const Column> list_numbered_columns(const Relation& relation) {
-  const bool ends_with_row_id = !relation.columns.empty() && relation.columns.back().is_row_id;
-  return std::span(relation.columns).first(relation.columns.size() - (ends_with_row_id ? 1 : 0));
-}
 
 bool has_shown_default(const Column& column) {
   return !column.default_expression.empty() && !column.is_identity();
@@ -51,11 +38,11 @@ Value make_column_numbers(std::span<const ColumnIndex> columns) {
   return make_nullable_array(std::move(numbers));
 }
 
-char get_kind_code(const Relation& relation) {
-  if (relation.kind == RelationKind::virtual_table) {
-    return relation.schema_oid == pg_catalog_schema_oid ? 'r' : 'v';
-  }
-  return relation.sequence ? 'S' : relation.kind == RelationKind::view ? 'v' : 'r';
+// PostgreSQL enforces foreign keys with triggers, and psql shows them only if this is true.
+bool has_triggers(const Relation& relation) {
+  return !relation.referencing_table_oids.empty() ||
+         std::ranges::count(relation.constraints, ConstraintKind::foreign_key, &Constraint::kind) >
+             0;
 }
 
 void scan_classes(SystemScan& scan, const Relation& relation) {
@@ -65,18 +52,16 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
   for (const auto& [name, value] : relation.options) {
     options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }
-  const auto count_constraints = [&](ConstraintKind kind) {
-    return std::ranges::count(relation.constraints, kind, &Constraint::kind);
-  };
-  // psql shows foreign keys only if relhastriggers is set.
+  int column_count = 0;
+  visit_numbered_columns(relation, [&](const Column&, int number) { column_count = number; });
+  const std::optional<double> row_count = find_row_count(relation, scan.context);
+  scan.set_column("reltuples", Value::from_double(static_cast<float>(row_count.value_or(-1))));
   scan.emit_row(
       {relation.oid, relation.name, relation.schema_oid, relation.access.owner,
        is_table ? heap_access_method_oid : 0, !list_named_indexes(relation).empty(),
-       get_kind_code(relation), list_numbered_columns(relation).size(),
-       count_constraints(ConstraintKind::check), relation.kind == RelationKind::view,
-       count_constraints(ConstraintKind::foreign_key) > 0 ||
-           !relation.referencing_table_oids.empty(),
-       is_table ? 'd' : 'n',
+       get_kind_code(relation), column_count,
+       std::ranges::count(relation.constraints, ConstraintKind::check, &Constraint::kind),
+       relation.kind == RelationKind::view, has_triggers(relation), is_table ? 'd' : 'n',
        relation.kind == RelationKind::virtual_table
            ? Value()
            : make_access_list(scan.catalog, relation.access, get_all_privileges(relation)),
@@ -88,28 +73,33 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
   }
 }
 
-void emit_attribute(SystemScan& scan, Oid class_oid, std::size_t number, const Column& column) {
+void emit_attribute(SystemScan& scan, Oid class_oid, std::int64_t number, const Column& column) {
   const bool is_dropped = !column.is_visible();
   const char identity = column.generation == ColumnGeneration::identity_always ? 'a' : 'd';
-  scan.emit_row(
-      {class_oid, is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name,
-       is_dropped ? 0 : column.type.oid, get_type_length(column.type), number,
-       is_array_type(column.type) ? 1 : 0, column.type.typmod, get_type_alignment(column.type),
-       get_type_storage(column.type), column.is_not_null && !is_dropped, has_shown_default(column),
-       column.is_identity() ? identity : '\0',
-       column.generation == ColumnGeneration::stored ? 's' : '\0', is_dropped,
-       get_type_collation(column.type)});
+  scan.emit_row({class_oid,
+                 is_dropped ? fmt::format("........pg.dropped.{}........", number) : column.name,
+                 is_dropped ? 0 : column.type.get_declared_oid(), get_type_length(column.type),
+                 number, is_array_type(column.type) ? 1 : 0, column.type.get_declared_typmod(),
+                 is_passed_by_value(column.type), get_type_alignment(column.type),
+                 get_type_storage(column.type), column.is_not_null && !is_dropped,
+                 has_shown_default(column), column.is_identity() ? identity : '\0',
+                 column.generation == ColumnGeneration::stored ? 's' : '\0', is_dropped,
+                 get_type_collation(column.type)});
 }
 
 void scan_attributes(SystemScan& scan, const Relation& relation) {
-  std::size_t number = 0;
-  for (const Column& column : list_numbered_columns(relation)) {
-    emit_attribute(scan, relation.oid, ++number, column);
+  if (get_kind_code(relation) == 'r') {
+    constexpr int table_oid_number = -6;
+    emit_attribute(scan, relation.oid, table_oid_number,
+                   {.name = "tableoid", .type = types::oid, .is_not_null = true});
   }
+  visit_numbered_columns(relation, [&](const Column& column, int number) {
+    emit_attribute(scan, relation.oid, number, column);
+  });
   for (const Index& index : list_named_indexes(relation)) {
     const std::vector<std::string> names = relation.list_key_names(index);
     for (std::size_t key_index = 0; key_index < names.size(); ++key_index) {
-      emit_attribute(scan, index.oid, key_index + 1,
+      emit_attribute(scan, index.oid, static_cast<std::int64_t>(key_index) + 1,
                      {.name = names[key_index], .type = index.keys[key_index].type});
     }
   }
@@ -130,10 +120,12 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
   for (const Index& index : list_named_indexes(table)) {
     std::vector<Value> numbers;
     std::vector<Value> collations;
+    std::vector<Value> operator_classes;
     std::vector<Value> options;
     for (const IndexKey& key : index.keys) {
       numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
       collations.push_back(Value::from_integer(get_type_collation(key.type)));
+      operator_classes.push_back(Value::from_integer(find_operator_class(key.type)));
       options.push_back(
           Value::from_integer((key.order.is_descending ? 1 : 0) + (key.order.nulls_first ? 2 : 0)));
     }
@@ -142,7 +134,7 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
                    primary_key != nullptr && primary_key->index_oid == index.oid, index.is_ready,
                    Value::from_array(std::move(numbers), 0),
                    Value::from_array(std::move(collations), 0),
-                   Value::from_array(std::vector(index.keys.size(), Value::from_integer(0)), 0),
+                   Value::from_array(std::move(operator_classes), 0),
                    Value::from_array(std::move(options), 0), make_node_tree(index.keys),
                    make_node_tree(index.predicate, types::boolean)});
   }
@@ -178,10 +170,7 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
   }
 }
 
-// Membership in a built-in extension keeps the schema "quorate" out of pg_dump's output.
 void scan_object_dependencies(SystemScan& scan) {
-  scan.emit_row(
-      {pg_namespace_oid, quorate_schema_oid, 0, pg_extension_oid, quorate_schema_oid, 0, 'e'});
   for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
     scan.emit_row({pg_type_oid, oid, 0, pg_namespace_oid, enumeration->schema_oid, 0, 'n'});
     scan.emit_row(
@@ -252,9 +241,6 @@ void scan_definition_dependencies(SystemScan& scan, const Relation& relation) {
 
 void scan_dependencies(SystemScan& scan, const Relation& relation) {
   const Oid oid = relation.oid;
-  if (relation.schema_oid == quorate_schema_oid) {
-    scan.emit_row({pg_class_oid, oid, 0, pg_extension_oid, quorate_schema_oid, 0, 'e'});
-  }
   if (relation.kind == RelationKind::virtual_table) {
     return;
   }
@@ -305,16 +291,17 @@ void scan_view_rules(SystemScan& scan, const Relation& relation) {
 void scan_table_summaries(SystemScan& scan, const Relation& relation) {
   if (get_kind_code(relation) == 'r') {
     scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   scan.get_role_name(relation.access.owner),
-                   !list_named_indexes(relation).empty()});
+                   scan.get_role_name(relation.access.owner), !list_named_indexes(relation).empty(),
+                   has_triggers(relation)});
   }
 }
 
 void scan_view_summaries(SystemScan& scan, const Relation& relation) {
-  if (relation.kind == RelationKind::view) {
-    scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   scan.get_role_name(relation.access.owner),
-                   format_view_definition(relation, scan.context)});
+  if (get_kind_code(relation) == 'v') {
+    scan.emit_row(
+        {scan.get_schema_name(relation), relation.name, scan.get_role_name(relation.access.owner),
+         relation.kind == RelationKind::view ? Cell(format_view_definition(relation, scan.context))
+                                             : std::nullopt});
   }
 }
 
@@ -341,77 +328,48 @@ void scan_sequence_summaries(SystemScan& scan, const Relation& relation) {
 
 }  // namespace
 
-SystemTable get_table_io_view() {
-  return {0, "pg_statio_all_tables", "relid oid, schemaname name, relname name", nullptr,
-          [](SystemScan& scan, const Relation& relation) {
-            if (get_kind_code(relation) == 'r') {
-              scan.emit_row({relation.oid, scan.get_schema_name(relation), relation.name});
-            }
-          }};
-}
-
-std::vector<SystemTable> list_relation_tables() {
+std::vector<SystemRowSource> list_relation_sources() {
   return {
-      {pg_class_oid, "pg_class",
-       "oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, "
-       "relam oid, relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, "
-       "relallvisible int4=0, reltoastrelid oid=0, relhasindex bool, relisshared bool=f, "
-       "relpersistence char=p, relkind char, relnatts int2, relchecks int2, relhasrules bool, "
-       "relhastriggers bool, relhassubclass bool=f, relrowsecurity bool=f, "
-       "relforcerowsecurity bool=f, relispopulated bool=t, relreplident char, "
-       "relispartition bool=f, relrewrite oid=0, relfrozenxid xid=0, relminmxid xid=0, "
-       "relacl _aclitem, reloptions _text, relpartbound pg_node_tree=",
+      {"pg_class",
+       "oid, relname, relnamespace, reltype=0, reloftype=0, relowner, relam, relfilenode=0, "
+       "reltablespace=0, relpages=0, relallvisible=0, reltoastrelid=0, relhasindex, relisshared=f, "
+       "relpersistence=p, relkind, relnatts, relchecks, relhasrules, relhastriggers, "
+       "relhassubclass=f, relrowsecurity=f, relforcerowsecurity=f, relispopulated=t, relreplident, "
+       "relispartition=f, relrewrite=0, relfrozenxid=0, relminmxid=0, relacl, reloptions",
        nullptr, scan_classes},
-      {1249, "pg_attribute",
-       "attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, attnum int2, "
-       "attndims int4, attcacheoff int4=-1, atttypmod int4, attbyval bool=f, attalign char, "
-       "attstorage char, attcompression char='', attnotnull bool, atthasdef bool, "
-       "atthasmissing bool=f, attidentity char, attgenerated char, attisdropped bool, "
-       "attislocal bool=t, attinhcount int4=0, attcollation oid, attacl _aclitem=, "
-       "attoptions _text=, attfdwoptions _text=, attmissingval _text=",
+      {"pg_attribute",
+       "attrelid, attname, atttypid, attstattarget=-1, attlen, attnum, attndims, attcacheoff=-1, "
+       "atttypmod, attbyval, attalign, attstorage, attcompression='', attnotnull, atthasdef, "
+       "atthasmissing=f, attidentity, attgenerated, attisdropped, attislocal=t, attinhcount=0, "
+       "attcollation",
        nullptr, scan_attributes},
-      {pg_attrdef_oid, "pg_attrdef", "oid oid, adrelid oid, adnum int2, adbin pg_node_tree",
-       nullptr, scan_defaults},
-      {2610, "pg_index",
-       "indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, "
-       "indnullsnotdistinct bool, indisprimary bool, indisexclusion bool=f, indimmediate bool=t, "
-       "indisclustered bool=f, indisvalid bool, indcheckxmin bool=f, indisready bool=t, "
-       "indislive bool=t, indisreplident bool=f, indkey int2vector, indcollation oidvector, "
-       "indclass oidvector, indoption int2vector, indexprs pg_node_tree, indpred pg_node_tree",
+      {"pg_attrdef", "oid, adrelid, adnum, adbin", nullptr, scan_defaults},
+      {"pg_index",
+       "indexrelid, indrelid, indnatts, indnkeyatts, indisunique, indnullsnotdistinct, "
+       "indisprimary, indisexclusion=f, indimmediate=t, indisclustered=f, indisvalid, "
+       "indcheckxmin=f, indisready=t, indislive=t, indisreplident=f, indkey, indcollation, "
+       "indclass, indoption, indexprs, indpred",
        nullptr, scan_indexes},
-      {pg_constraint_oid, "pg_constraint",
-       "oid oid, conname name, connamespace oid, contype char, condeferrable bool, "
-       "condeferred bool, convalidated bool, conrelid oid, contypid oid=0, conindid oid, "
-       "conparentid oid, confrelid oid, confupdtype char, confdeltype char, confmatchtype char, "
-       "conislocal bool, coninhcount int4=0, connoinherit bool, conkey _int2, confkey _int2, "
-       "conpfeqop _oid=, conppeqop _oid=, conffeqop _oid=, confdelsetcols _int2=, "
-       "conexclop _oid=, conbin pg_node_tree",
+      {"pg_constraint",
+       "oid, conname, connamespace, contype, condeferrable, condeferred, convalidated, conrelid, "
+       "contypid=0, conindid, conparentid, confrelid, confupdtype, confdeltype, confmatchtype, "
+       "conislocal, coninhcount=0, connoinherit, conkey, confkey, conbin",
        nullptr, scan_constraints},
-      {2608, "pg_depend",
-       "classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, "
-       "deptype char",
+      {"pg_depend", "classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype",
        scan_object_dependencies, scan_dependencies},
-      {2224, "pg_sequence",
-       "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, "
-       "seqcache int8, seqcycle bool",
-       nullptr, scan_sequences},
-      {pg_rewrite_oid, "pg_rewrite",
-       "oid oid, rulename name=_RETURN, ev_class oid, ev_type char=1, ev_enabled char=O, "
-       "is_instead bool=t",
+      {"pg_sequence",
+       "seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, seqcache, seqcycle", nullptr,
+       scan_sequences},
+      {"pg_rewrite", "oid, rulename=_RETURN, ev_class, ev_type=1, ev_enabled=O, is_instead=t",
        nullptr, scan_view_rules},
-      {0, "pg_tables",
-       "schemaname name, tablename name, tableowner name, tablespace name=, hasindexes bool, "
-       "hasrules bool=f, hastriggers bool=f, rowsecurity bool=f",
+      {"pg_tables",
+       "schemaname, tablename, tableowner, hasindexes, hasrules=f, hastriggers, rowsecurity=f",
        nullptr, scan_table_summaries},
-      {0, "pg_views", "schemaname name, viewname name, viewowner name, definition text", nullptr,
-       scan_view_summaries},
-      {0, "pg_indexes",
-       "schemaname name, tablename name, indexname name, tablespace name=, indexdef text", nullptr,
-       scan_index_summaries},
-      {0, "pg_sequences",
-       "schemaname name, sequencename name, sequenceowner name, data_type regtype, "
-       "start_value int8, min_value int8, max_value int8, increment_by int8, cycle bool, "
-       "cache_size int8, last_value int8",
+      {"pg_views", "schemaname, viewname, viewowner, definition", nullptr, scan_view_summaries},
+      {"pg_indexes", "schemaname, tablename, indexname, indexdef", nullptr, scan_index_summaries},
+      {"pg_sequences",
+       "schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, "
+       "increment_by, cycle, cache_size, last_value",
        nullptr, scan_sequence_summaries},
   };
 }

@@ -1,54 +1,13 @@
 #include "sql/system/system_tables.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <algorithm>
 
 #include "common/assert.h"
 #include "sql/catalog/privileges.h"
-#include "sql/system/virtual_table.h"
-#include "sql/types/text.h"
-#include "sql/types/value_io.h"
+#include "sql/types/access_item.h"
+#include "sql/types/postgresql_objects.h"
 
 namespace quorate::sql {
-namespace {
-
-Relation make_system_table(Oid schema_oid, const SystemTable& definition) {
-  std::vector<RecordField> columns;
-  std::vector<Value> constant_row;
-  std::vector<std::size_t> computed_columns;
-  const std::vector<std::string> specifications =
-      absl::StrSplit(std::string(definition.columns), ", ");
-  for (const std::string& specification : specifications) {
-    const std::vector<std::string> parts =
-        absl::StrSplit(specification, absl::MaxSplits(absl::ByAnyChar(" ="), 2));
-    const std::optional<Type> type = find_builtin_type(parts.at(1));
-    QUORATE_ASSERT(type, "unknown type in system column \"{}\"", specification);
-    if (parts.size() == 2) {
-      computed_columns.push_back(columns.size());
-    }
-    const bool has_constant = parts.size() == 3 && !parts[2].empty();
-    constant_row.push_back(
-        has_constant ? parse_text_value(parts[2] == "''" ? "" : parts[2], *type, {}) : Value());
-    columns.push_back({parts[0], *type});
-  }
-  Relation table =
-      make_virtual_table(schema_oid, std::string(definition.name), columns,
-                         [=](StatementContext& context, SystemScan::RowConsumer consume_row) {
-                           SystemScan scan(context, constant_row, computed_columns, consume_row);
-                           if (definition.scan_rows != nullptr) {
-                             definition.scan_rows(scan);
-                           }
-                           if (definition.scan_relation != nullptr) {
-                             for (const auto& [oid, relation] : scan.catalog.get_relations()) {
-                               definition.scan_relation(scan, *relation);
-                             }
-                           }
-                         });
-  table.oid = definition.oid;
-  return table;
-}
-
-}  // namespace
 
 Value make_nullable_text(std::string_view text) {
   return text.empty() ? Value() : Value::from_string(text);
@@ -65,7 +24,15 @@ void SystemScan::emit_row(std::initializer_list<Cell> cells) {
   for (const Cell& cell : cells) {
     row_[*column++] = cell.value;
   }
+  context.check_interrupts();
   consume_row_(row_);
+}
+
+void SystemScan::set_column(std::string_view name, const Cell& cell) {
+  if (const auto column = std::ranges::find(columns_, name, &Column::name);
+      column != columns_.end()) {
+    row_[column - columns_.begin()] = cell.value;
+  }
 }
 
 std::string SystemScan::get_role_name(Oid role_oid) const {
@@ -73,34 +40,63 @@ std::string SystemScan::get_role_name(Oid role_oid) const {
   return role != nullptr ? role->name : "PUBLIC";
 }
 
-void add_system_tables(std::vector<Relation>& tables) {
-  for (const auto& definitions :
-       {list_relation_tables(), list_object_tables(), list_empty_tables()}) {
-    for (const SystemTable& definition : definitions) {
-      tables.push_back(make_system_table(pg_catalog_schema_oid, definition));
+std::vector<SystemRowSource> list_all_sources() {
+  std::vector<SystemRowSource> sources;
+  for (const auto list_sources : {
+           list_builtin_sources,
+           list_information_schema_sources,
+           list_object_sources,
+           list_privilege_sources,
+           list_relation_sources,
+           list_role_sources,
+           list_statistics_sources,
+       }) {
+    std::ranges::copy(list_sources(), std::back_inserter(sources));
+  }
+  return sources;
+}
+
+void emit_constant_row(SystemScan& scan) {
+  scan.emit_row({});
+}
+
+char get_kind_code(const Relation& relation) {
+  if (relation.kind == RelationKind::virtual_table) {
+    constexpr Oid first_system_view_oid = 12000;
+    return relation.oid < first_system_view_oid ? 'r' : 'v';
+  }
+  return relation.sequence ? 'S' : relation.kind == RelationKind::view ? 'v' : 'r';
+}
+
+std::span<const Index> list_named_indexes(const Relation& relation) {
+  const bool has_row_id = !relation.indexes.empty() && relation.indexes[0].oid == 0;
+  return std::span(relation.indexes).subspan(has_row_id ? 1 : 0);
+}
+
+void visit_numbered_columns(const Relation& relation,
+                            absl::FunctionRef<void(const Column&, int)> visitor) {
+  int number = 0;
+  for (const Column& column : relation.columns) {
+    // Any other row identifier appears as a dropped column, since clients expect consecutive
+    // numbers.
+    if (!(column.is_row_id && &column == &relation.columns.back()) &&
+        !(column.is_dropped && relation.kind == RelationKind::virtual_table)) {
+      visitor(column, ++number);
     }
   }
-  for (const SystemTable& definition : list_information_schema_tables()) {
-    tables.push_back(make_system_table(information_schema_oid, definition));
-  }
-  // The order decides the OIDs, which stored definitions contain. Add further tables at the end.
-  tables.push_back(make_system_table(pg_catalog_schema_oid, get_table_io_view()));
 }
 
 std::string format_access_item(const Catalog& catalog, Oid grantee, Oid owner,
                                std::uint16_t privileges) {
-  const auto format_role = [&](Oid oid) {
+  const auto get_name = [&](Oid oid) {
     const Role* role = catalog.find_role(oid);
-    const std::string name = role != nullptr ? role->name : "";
-    const bool is_plain = std::ranges::all_of(
-        name, [](char letter) { return absl::ascii_isalnum(letter) || letter == '_'; });
-    return is_plain ? name : quote_identifier(name);
+    return role != nullptr ? role->name : "";
   };
   std::string letters;
   for (const PrivilegeName& name : privilege_names) {
     letters.append((privileges & combine_privileges(name.privilege)) != 0 ? 1 : 0, name.acl_letter);
   }
-  return fmt::format("{}={}/{}", format_role(grantee), letters, format_role(owner));
+  return AccessItem{get_name(grantee), letters, get_name(owner)}.to_text();
 }
 
 Value make_access_list(const Catalog& catalog, const AccessControl& access,
@@ -119,16 +115,48 @@ Value make_access_list(const Catalog& catalog, const AccessControl& access,
 
 Oid get_type_collation(Type type) {
   constexpr Oid default_collation_oid = 100;
-  return is_collatable_type(type) ? default_collation_oid : 0;
+  constexpr Oid c_collation_oid = 950;
+  return get_scalar_type(type).is(types::name) ? c_collation_oid
+         : is_collatable_type(type)            ? default_collation_oid
+                                               : 0;
 }
 
 char get_type_alignment(Type type) {
-  const std::int16_t length = get_type_length(type);
-  return length == 1 ? 'c' : length == 2 ? 's' : length == 8 ? 'd' : 'i';
+  if (const postgresql::TypeEntry* entry = postgresql::find_type(type.oid)) {
+    return entry->alignment;
+  }
+  if (is_array_type(type)) {
+    return get_type_alignment(get_element_type(type)) == 'd' ? 'd' : 'i';
+  }
+  return get_descriptor(type).value_kind == ValueKind::record ? 'd' : 'i';
 }
 
 char get_type_storage(Type type) {
-  return type.is(types::numeric) ? 'm' : get_type_length(type) == -1 ? 'x' : 'p';
+  const postgresql::TypeEntry* entry = postgresql::find_type(type.oid);
+  return entry != nullptr ? entry->storage : get_type_length(type) == -1 ? 'x' : 'p';
+}
+
+bool is_passed_by_value(Type type) {
+  const std::int16_t length = get_type_length(type);
+  return length == 1 || length == 2 || length == 4 || length == 8;
+}
+
+Oid find_operator_class(Type type) {
+  const TypeDescriptor& descriptor = get_descriptor(type);
+  const Type input_type = type.is(types::varchar)                      ? types::text
+                          : type.is(types::cidr)                       ? types::inet
+                          : is_oid_type(type)                          ? types::oid
+                          : is_enum_type(type)                         ? types::anyenum
+                          : is_array_type(type)                        ? types::anyarray
+                          : descriptor.category == TypeCategory::range ? types::anyrange
+                          : descriptor.value_kind == ValueKind::record ? types::record
+                                                                       : type;
+  for (const postgresql::OperatorClassEntry& entry : postgresql::list_operator_classes()) {
+    if (entry.is_default && entry.type_oid == input_type.oid) {
+      return entry.oid;
+    }
+  }
+  return 0;
 }
 
 void visit_comments(const Catalog& catalog,

@@ -3,9 +3,10 @@
 #include <bit>
 #include <charconv>
 
-#include <boost/endian/conversion.hpp>
 #include <fmt/format.h>
 
+#include "sql/types/array.h"
+#include "sql/types/binary_fields.h"
 #include "sql/types/binary_string.h"
 #include "sql/types/cast.h"
 #include "sql/types/catalog_types.h"
@@ -30,33 +31,6 @@ constexpr char jsonb_version = 1;
 constexpr Oid first_unstable_oid = 10'000;
 // PostgreSQL's limit. A lower count that the input cannot hold is reported as missing data.
 constexpr std::uint32_t max_declared_element_count = 134'217'727;
-
-std::string_view read_bytes(std::string_view& input, std::size_t byte_count) {
-  if (input.size() < byte_count) {
-    throw_sql_error(SqlState::protocol_violation, "insufficient data left in message");
-  }
-  const std::string_view bytes = input.substr(0, byte_count);
-  input.remove_prefix(byte_count);
-  return bytes;
-}
-
-template <typename Integer>
-Integer read_integer(std::string_view& input) {
-  Integer value = 0;
-  std::memcpy(&value, read_bytes(input, sizeof(value)).data(), sizeof(value));
-  return boost::endian::big_to_native(value);
-}
-
-template <typename Integer>
-void write_integer(std::string& output, auto value) {
-  const Integer big_endian_value = boost::endian::native_to_big(static_cast<Integer>(value));
-  output.append(reinterpret_cast<const char*>(&big_endian_value), sizeof(Integer));
-}
-
-[[noreturn]] void throw_invalid_binary(std::string_view reason) {
-  throw_sql_error(SqlState::invalid_binary_representation, "incorrect binary data format: {}",
-                  reason);
-}
 
 Value read_numeric(std::string_view& input) {
   const int group_count = read_integer<std::uint16_t>(input);
@@ -128,11 +102,7 @@ void write_numeric(std::string& output, const Value& value) {
 Value read_array(std::string_view& input, Type array_type, const EvaluationContext& context) {
   const Type element_type = get_element_type(array_type);
   const auto dimension_count = read_integer<std::int32_t>(input);
-  if (dimension_count > 6) {
-    throw_sql_error(SqlState::program_limit_exceeded,
-                    "number of array dimensions ({}) exceeds the maximum allowed (6)",
-                    dimension_count);
-  }
+  check_dimension_count(static_cast<std::size_t>(std::max(dimension_count, 0)), context);
   if (dimension_count < 0 || read_integer<std::uint32_t>(input) > 1) {
     throw_invalid_binary("invalid array header");
   }
@@ -144,19 +114,21 @@ Value read_array(std::string_view& input, Type array_type, const EvaluationConte
                     "binary data has array element type {} instead of expected {}", element_oid,
                     element_type.oid);
   }
-  if (dimension_count > 1) {
-    throw_unsupported("a multidimensional array");
+  if (dimension_count > 1 && is_vector_type(array_type)) {
+    throw_invalid_binary("vector has several dimensions");
   }
-  if (dimension_count == 0) {
-    return Value::from_array({});
+  std::vector<ArrayDimension> dimensions(static_cast<std::size_t>(dimension_count));
+  std::size_t element_count = dimensions.empty() ? 0 : 1;
+  for (ArrayDimension& dimension : dimensions) {
+    dimension.length = read_integer<std::uint32_t>(input);
+    dimension.lower_bound = read_integer<std::int32_t>(input);
   }
-  const auto element_count = read_integer<std::uint32_t>(input);
-  const auto lower_bound = read_integer<std::int32_t>(input);
-  if (element_count > max_declared_element_count ||
-      std::min<std::size_t>(element_count, input.size() / 4) > max_array_element_count ||
-      !std::in_range<std::int32_t>(std::int64_t{lower_bound} + element_count)) {
-    throw_sql_error(SqlState::program_limit_exceeded, "array size exceeds the maximum allowed ({})",
-                    max_array_element_count);
+  for (const ArrayDimension& dimension : dimensions) {
+    element_count *= static_cast<std::size_t>(dimension.length);
+    if (element_count > max_declared_element_count || dimension.get_upper_bound() >= INT32_MAX ||
+        std::min(element_count, input.size() / 4) > max_array_element_count) {
+      std::ignore = count_array_elements(dimensions);
+    }
   }
   std::vector<Value> elements;
   elements.reserve(std::min<std::size_t>(element_count, input.size() / 4));
@@ -173,33 +145,23 @@ Value read_array(std::string_view& input, Type array_type, const EvaluationConte
                            : parse_binary_value(read_bytes(input, static_cast<std::size_t>(size)),
                                                 element_type, context));
   }
-  return Value::from_array(std::move(elements), lower_bound);
-}
-
-void write_sized_value(std::string& output, const Value& value, Type type,
-                       const EvaluationContext& context) {
-  write_integer<std::int32_t>(output, -1);
-  if (!value.is_null()) {
-    const std::size_t start_offset = output.size();
-    append_binary_value(output, value, type, context);
-    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&output[start_offset - 4]),
-                                 static_cast<std::uint32_t>(output.size() - start_offset));
-  }
+  return Value::from_array(std::move(elements), dimensions);
 }
 
 void write_array(std::string& output, const Value& array, Type array_type,
                  const EvaluationContext& context) {
   const Type element_type = get_element_type(array_type);
   const std::span<const Value> elements = array.get_elements();
-  write_integer<std::int32_t>(output, !elements.empty());
+  const std::vector<ArrayDimension> dimensions = array.list_dimensions();
+  write_integer<std::int32_t>(output, dimensions.size());
   write_integer<std::int32_t>(output, std::ranges::any_of(elements, &Value::is_null));
   write_integer<Oid>(output, element_type.oid);
-  if (!elements.empty()) {
-    write_integer<std::int32_t>(output, elements.size());
-    write_integer<std::int32_t>(output, array.get_lower_bound());
+  for (const ArrayDimension& dimension : dimensions) {
+    write_integer<std::int32_t>(output, dimension.length);
+    write_integer<std::int32_t>(output, dimension.lower_bound);
   }
   for (const Value& element : elements) {
-    write_sized_value(output, element, element_type, context);
+    append_sized_binary_value(output, element, element_type, context);
   }
 }
 
@@ -232,7 +194,7 @@ void write_record(std::string& output, const Value& record, const EvaluationCont
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const Type type = (*record.get_record_shape())[index].type;
     write_integer<Oid>(output, type.oid);
-    write_sized_value(output, fields[index], type, context);
+    append_sized_binary_value(output, fields[index], type, context);
   }
 }
 
@@ -293,6 +255,12 @@ constexpr BinaryFormat bytea{[](std::string_view& input, Type, const Context&) {
                              write_string};
 
 constexpr BinaryFormat date{read_date, write_integer_value<std::int32_t>};
+
+constexpr BinaryFormat fixed_string{
+    [](std::string_view& input, Type type, const Context&) {
+      return Value::from_string(read_bytes(input, static_cast<std::size_t>(get_type_length(type))));
+    },
+    write_string};
 
 constexpr BinaryFormat float4{
     [](std::string_view& input, Type, const Context&) {
@@ -356,11 +324,6 @@ constexpr BinaryFormat time{read_time, write_integer_value<std::int64_t>};
 
 constexpr BinaryFormat timestamp{read_timestamp, write_integer_value<std::int64_t>};
 
-constexpr BinaryFormat uuid{[](std::string_view& input, Type, const Context&) {
-                              return Value::from_string(read_bytes(input, uuid_size));
-                            },
-                            write_string};
-
 }  // namespace binary_formats
 
 Value parse_binary_value(std::string_view bytes, Type type, const EvaluationContext& context) {
@@ -374,6 +337,17 @@ Value parse_binary_value(std::string_view bytes, Type type, const EvaluationCont
     throw_invalid_binary(fmt::format("{} trailing bytes", bytes.size()));
   }
   return type.typmod < 0 ? value : apply_typmod(std::move(value), type, false);
+}
+
+void append_sized_binary_value(std::string& output, const Value& value, Type type,
+                               const EvaluationContext& context) {
+  write_integer<std::int32_t>(output, -1);
+  if (!value.is_null()) {
+    const std::size_t start_offset = output.size();
+    append_binary_value(output, value, type, context);
+    boost::endian::store_big_u32(reinterpret_cast<unsigned char*>(&output[start_offset - 4]),
+                                 static_cast<std::uint32_t>(output.size() - start_offset));
+  }
 }
 
 void append_binary_value(std::string& output, const Value& value, Type type,

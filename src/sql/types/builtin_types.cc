@@ -7,6 +7,14 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include "sql/types/access_item.h"
+#include "sql/types/bit_string.h"
+#include "sql/types/json_path.h"
+#include "sql/types/log_position.h"
+#include "sql/types/network_address.h"
+#include "sql/types/point.h"
+#include "sql/types/postgresql_objects.h"
+#include "sql/types/range.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/type_modifiers.h"
 #include "sql/types/value_formats.h"
@@ -16,14 +24,6 @@ namespace {
 
 namespace binary = binary_formats;
 namespace text = text_formats;
-
-constexpr std::string_view unimplemented_type_names[] = {
-    "bit",     "box",          "cid",           "cidr",        "circle",       "daterange",
-    "inet",    "int4range",    "int8range",     "jsonpath",    "line",         "lseg",
-    "macaddr", "macaddr8",     "money",         "numrange",    "path",         "pg_lsn",
-    "point",   "polygon",      "refcursor",     "regconfig",   "tid",          "timetz",
-    "tsquery", "tsrange",      "tstzrange",     "tsvector",    "varbit",       "xid8",
-    "xml",     "regcollation", "regdictionary", "pg_snapshot", "txid_snapshot"};
 
 // Descriptors, except those of array types.
 struct DescriptorList {
@@ -127,14 +127,15 @@ void add_other_scalar_types(DescriptorList& list) {
   list.add_type(byte, types::internal_char, "char", "\"char\"", 1, 1002);
   const auto bytea = make_family(user, ValueKind::string, text::bytea, binary::bytea);
   list.add_type(bytea, types::bytea, "bytea", "bytea", -1, 1001);
-  const auto uuid = make_family(user, ValueKind::string, text::uuid, binary::uuid);
+  const auto uuid = make_family(user, ValueKind::string, text::uuid, binary::fixed_string);
   list.add_type(uuid, types::uuid, "uuid", "uuid", 16, 2951);
   const auto json = make_family(user, ValueKind::string, text::json);
   list.add_type(json, types::json, "json", "json", -1, 199).is_comparable = false;
   const auto jsonb = make_family(user, ValueKind::jsonb, text::jsonb, binary::jsonb);
   list.add_type(jsonb, types::jsonb, "jsonb", "jsonb", -1, 3807);
   auto string = make_family(user, ValueKind::string, text::string);
-  list.add_type(string, types::aclitem, "aclitem", "aclitem", 12, 1034);
+  list.add_type(string, types::aclitem, "aclitem", "aclitem", 12, 1034).text_format =
+      &text::access_item;
   string.category = TypeCategory::unknown;
   list.add_type(string, types::unknown, "unknown", "unknown", -2, 0);
 }
@@ -154,6 +155,78 @@ void add_pseudo_types(DescriptorList& list) {
   list.add_type(pseudo, types::anycompatible, "anycompatible", "anycompatible", 4, 0);
   list.add_type(pseudo, types::anycompatiblearray, "anycompatiblearray", "anycompatiblearray", -1,
                 0);
+}
+
+void add_address_types(DescriptorList& list) {
+  const auto network = make_family(TypeCategory::network, ValueKind::string, text::network_address,
+                                   binary::network_address);
+  list.add_type(network, types::inet, "inet", "inet", -1, 1041).is_preferred = true;
+  list.add_type(network, types::cidr, "cidr", "cidr", -1, 651);
+  const auto hardware = make_family(TypeCategory::user, ValueKind::string, text::hardware_address,
+                                    binary::hardware_address);
+  list.add_type(hardware, types::macaddr, "macaddr", "macaddr", 6, 1040);
+  list.add_type(hardware, types::macaddr8, "macaddr8", "macaddr8", 8, 775);
+  const auto position =
+      make_family(TypeCategory::user, ValueKind::string, text::log_position, binary::fixed_string);
+  list.add_type(position, types::pg_lsn, "pg_lsn", "pg_lsn", 8, 3221);
+}
+
+void add_bit_types(DescriptorList& list) {
+  const auto bits = make_family(TypeCategory::bit_string, ValueKind::string, text::bit_string,
+                                binary::bit_string, &type_modifiers::bit_length);
+  list.add_type(bits, types::bit, "bit", "bit", -1, 1561);
+  list.add_type(bits, types::varbit, "varbit", "bit varying", -1, 1563).is_preferred = true;
+}
+
+void add_range_types(DescriptorList& list) {
+  for (const RangeFamily& family : range_families) {
+    const bool has_numbers = is_integer_type(family.subtype) || family.subtype.is(types::numeric);
+    const auto ranges =
+        make_family(TypeCategory::range, ValueKind::array,
+                    has_numbers ? text::number_ranges : text::time_ranges, binary::range);
+    std::string name = fmt::format("{}range", family.name_prefix);
+    list.add_type(ranges, family.range_type, name, name, -1, family.range_type.oid + 1);
+    name = fmt::format("{}multirange", family.name_prefix);
+    list.add_type(ranges, family.multirange_type, name, name, -1, family.multirange_array_oid)
+        .binary_format = &binary::multirange;
+  }
+}
+
+void add_other_version_4_types(DescriptorList& list) {
+  const auto citext = make_family(TypeCategory::string, ValueKind::caseless_string, text::string);
+  list.add_type(citext, types::citext, "citext", "citext", -1, types::citext.oid + 1);
+  const auto path =
+      make_family(TypeCategory::user, ValueKind::string, text::json_path, binary::jsonb);
+  list.add_type(path, types::jsonpath, "jsonpath", "jsonpath", -1, 4073).is_comparable = false;
+  const auto point =
+      make_family(TypeCategory::geometric, ValueKind::string, text::point, binary::fixed_string);
+  list.add_type(point, types::point, "point", "point", 16, 1017).is_comparable = false;
+}
+
+void add_routine_types(DescriptorList& list) {
+  auto string = make_family(TypeCategory::user, ValueKind::string, text::string);
+  string.is_comparable = false;
+  list.add_type(string, types::refcursor, "refcursor", "refcursor", -1, 2201);
+  string.category = TypeCategory::pseudo;
+  list.add_type(string, types::cstring, "cstring", "cstring", -2, 1263);
+  string.text_format = &text::unsupported;
+  constexpr std::tuple<Oid, const char*, std::int16_t> types_without_values[] = {
+      {269, "table_am_handler", 4},
+      {325, "index_am_handler", 4},
+      {types::trigger.oid, "trigger", 4},
+      {2280, "language_handler", 4},
+      {types::internal.oid, "internal", 8},
+      {3115, "fdw_handler", 4},
+      {3310, "tsm_handler", 4},
+      {types::anyrange.oid, "anyrange", -1},
+      {types::event_trigger.oid, "event_trigger", 4},
+      {types::anymultirange.oid, "anymultirange", -1},
+      {4538, "anycompatiblemultirange", -1},
+      {types::anycompatiblenonarray.oid, "anycompatiblenonarray", 4},
+      {5080, "anycompatiblerange", -1}};
+  for (const auto& [oid, name, length] : types_without_values) {
+    list.add_type(string, {oid}, name, name, length, 0);
+  }
 }
 
 TypeDescriptor make_array_family() {
@@ -191,6 +264,14 @@ class TypeTable {
          {add_number_types, add_identifier_types, add_string_types, add_time_types,
           add_other_scalar_types, add_pseudo_types, add_vector_types}) {
       add_types(list);
+    }
+    const std::size_t version_3_count = list.descriptors.size();
+    for (const auto add_types : {add_address_types, add_bit_types, add_other_version_4_types,
+                                 add_range_types, add_routine_types}) {
+      add_types(list);
+    }
+    for (TypeDescriptor& descriptor : std::span(list.descriptors).subspan(version_3_count)) {
+      descriptor.needs_version_4 = true;
     }
     std::ranges::sort(list.descriptors, {}, &TypeDescriptor::oid);
     for (const TypeDescriptor& descriptor : list.descriptors) {
@@ -233,6 +314,7 @@ class TypeTable {
     array.is_comparable = element.is_comparable;
     array.is_collatable = element.is_collatable;
     array.depends_on_catalog = element.depends_on_catalog;
+    array.needs_version_4 = element.needs_version_4;
     add_descriptor(std::move(array));
   }
 
@@ -265,7 +347,10 @@ const TypeDescriptor* find_builtin_type(Oid oid) {
 
 std::optional<Type> find_builtin_type(std::string_view name) {
   const std::optional<Type> type = get_type_table().find_type(name);
-  if (!type && std::ranges::count(unimplemented_type_names, name) != 0) {
+  const std::string_view element_name = name.substr(name.starts_with('_') ? 1 : 0);
+  if (!type && !get_type_table().find_type(element_name) &&
+      std::ranges::count(postgresql::list_types(), element_name, &postgresql::TypeEntry::name) !=
+          0) {
     throw_unsupported(fmt::format("type {}", name));
   }
   return type;

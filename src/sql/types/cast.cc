@@ -9,6 +9,7 @@
 #include "sql/types/integer.h"
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
+#include "sql/types/listed_casts.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
 #include "sql/types/type_modifiers.h"
@@ -97,7 +98,9 @@ Value cast_internal_char(const Value& value, const Cast& cast, const Context&) {
 
 Value make_string(std::string_view text, Type type) {
   return Value::from_string(type.is(types::name) ? truncate_name(text) : text,
-                            type.is(types::bpchar) ? ValueKind::padded_string : ValueKind::string);
+                            type.is(types::bpchar)   ? ValueKind::padded_string
+                            : type.is(types::citext) ? ValueKind::caseless_string
+                                                     : ValueKind::string);
 }
 
 Value cast_string(const Value& value, const Cast& cast, const Context&) {
@@ -175,20 +178,24 @@ Value transform_elements(const Value& array, const auto& transform) {
   for (const Value& element : array.get_elements()) {
     elements.push_back(element.is_null() ? Value() : transform(element));
   }
-  return Value::from_array(std::move(elements), array.get_lower_bound());
+  return Value::from_array(std::move(elements), array.list_dimensions());
 }
 
 Value cast_array(const Value& value, const Cast& cast, const Context& context) {
+  const Type source_type = get_element_type(cast.source_type);
+  const Type target_type = get_element_type(cast.target_type);
+  // Only for an integer that becomes a bit string does the modifier decide the conversion.
+  const bool keeps_typmod = target_type.is(types::bit) && is_integer_type(source_type);
   const Cast element_cast =
-      resolve_cast(get_element_type(cast.source_type),
-                   get_element_type(cast.target_type).drop_typmod(), CastContext::explicit_cast);
+      resolve_cast(source_type, target_type.replace_typmod(keeps_typmod ? target_type.typmod : -1),
+                   CastContext::explicit_cast);
   return transform_elements(
       value, [&](const Value& element) { return element_cast.apply(element, context); });
 }
 
 Value cast_array_to_vector(const Value& value, const Cast& cast, const Context& /*context*/) {
   const std::span<const Value> elements = value.get_elements();
-  if (std::ranges::any_of(elements, &Value::is_null)) {
+  if (value.list_dimensions().size() != 1 || std::ranges::any_of(elements, &Value::is_null)) {
     throw_sql_error(SqlState::datatype_mismatch, "array is not a valid {}",
                     format_type(cast.target_type));
   }
@@ -268,6 +275,10 @@ std::optional<Conversion> find_datetime_conversion(Type source, Type target) {
 std::optional<Conversion> find_string_conversion(Type source, Type target) {
   using enum CastContext;
   if (is_string_type(source) && is_string_type(target)) {
+    if (source.is(types::citext) || target.is(types::citext)) {
+      return Conversion{target.is(types::text) || target.is(types::varchar) ? implicit : assignment,
+                        cast_string};
+    }
     const bool is_identity =
         !source.is(types::bpchar) && !target.is(types::bpchar) && !target.is(types::name);
     return Conversion{source.is(types::name) && !target.is(types::text) ? assignment : implicit,
@@ -278,8 +289,9 @@ std::optional<Conversion> find_string_conversion(Type source, Type target) {
                              (source.is(types::internal_char) || source.is(types::pg_node_tree));
     return Conversion{is_implicit ? implicit : assignment, cast_to_string,
                       is_text_form_context_dependent(source) ? Volatility::stable
-                      : is_float_type(source)                ? Volatility::setting_dependent
-                                                             : Volatility::immutable};
+                      : is_float_type(source) || source.is(types::point)
+                          ? Volatility::setting_dependent
+                          : Volatility::immutable};
   }
   if (!is_string_type(source) && !source.is(types::unknown)) {
     return std::nullopt;
@@ -305,7 +317,7 @@ std::optional<Conversion> find_conversion(Type source, Type target) {
     return Conversion{implicit, cast_record, Volatility::setting_dependent};
   }
   if (source.is(types::unknown) && is_string_type(target)) {
-    return find_string_conversion(types::varchar, target);
+    return Conversion{implicit, find_string_conversion(types::varchar, target)->function};
   }
   if (const int source_rank = get_number_rank(source), target_rank = get_number_rank(target);
       source_rank != 0 && target_rank != 0) {
@@ -324,6 +336,9 @@ std::optional<Conversion> find_conversion(Type source, Type target) {
   if (is_array_type(source) && is_vector_type(target) &&
       get_element_type(source).is(get_element_type(target))) {
     return Conversion{explicit_cast, cast_array_to_vector};
+  }
+  if (const ListedCast* cast = find_listed_cast(source, target)) {
+    return Conversion{cast->required_context, cast->function};
   }
   if (source.is(types::jsonb) && (target.is(types::boolean) || get_number_rank(target) != 0)) {
     return Conversion{explicit_cast, cast_jsonb_scalar};

@@ -3,32 +3,28 @@
 #include <algorithm>
 
 #include "sql/types/integer.h"
+#include "sql/types/routine_references.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
 
-bool is_function_reference(Type type) {
-  return type.is(types::regproc) || type.is(types::regprocedure);
-}
-
 std::optional<Oid> find_catalog_oid(std::string_view name, Type reference_type,
                                     const EvaluationContext& context) {
-  const std::vector<std::string> parts = split_identifiers(name);
-  if (parts.empty() || parts.size() > 3) {
+  const auto [schema_name, object_name] = split_object_name(name);
+  if (!schema_name.empty() &&
+      (reference_type.is(types::regrole) || reference_type.is(types::regnamespace))) {
     throw_sql_error(SqlState::invalid_name, "invalid name syntax");
   }
-  const std::string schema_name = parts.size() > 1 ? parts[parts.size() - 2] : "";
   if (reference_type.is(types::regtype) && (schema_name.empty() || schema_name == "pg_catalog")) {
-    if (const std::optional<Type> type = find_builtin_type(parts.back())) {
+    if (const std::optional<Type> type = find_builtin_type(object_name)) {
       return type->oid;
     }
   }
   if (context.catalog == nullptr) {
     return std::nullopt;
   }
-  const std::string_view object_name = parts.back();
   const std::optional<Oid> oid =
       context.catalog->find_object_oid(reference_type, schema_name, object_name);
   if (oid || !reference_type.is(types::regtype) || !object_name.starts_with('_')) {
@@ -70,7 +66,21 @@ std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext&
   return oid && is_array ? get_array_type(resolve_type({*oid}, context.catalog)).oid : oid;
 }
 
+std::vector<Oid> list_routine_oids(std::string_view text, Type reference_type,
+                                   const EvaluationContext& context) {
+  const RoutineReference reference = parse_routine_reference(text, reference_type, context);
+  return list_builtin_routine_oids(reference, reference_type, context);
+}
+
 }  // namespace
+
+std::pair<std::string, std::string> split_object_name(std::string_view text) {
+  const std::vector<std::string> parts = split_identifiers(text);
+  if (parts.empty() || parts.size() > 3) {
+    throw_sql_error(SqlState::invalid_name, "invalid name syntax");
+  }
+  return {parts.size() > 1 ? parts[parts.size() - 2] : "", parts.back()};
+}
 
 std::span<const EnumLabel> get_enum_labels(Type enum_type, const EvaluationContext& context) {
   if (context.catalog == nullptr) {
@@ -106,11 +116,9 @@ std::string_view get_enum_label(std::int64_t sort_key, Type enum_type,
 
 std::optional<Oid> find_referenced_oid(std::string_view name, Type reference_type,
                                        const EvaluationContext& context) {
-  if (is_function_reference(reference_type)) {
-    const std::string_view function_name = trim_whitespace(name.substr(0, name.find('(')));
-    if (function_name == "array_in" || function_name == "pg_catalog.array_in") {
-      return array_input_function_oid;
-    }
+  if (is_routine_reference(reference_type)) {
+    const std::vector<Oid> oids = list_routine_oids(name, reference_type, context);
+    return oids.size() == 1 ? std::optional(oids[0]) : std::nullopt;
   }
   return reference_type.is(types::regtype) ? find_type_oid(name, context)
                                            : find_catalog_oid(name, reference_type, context);
@@ -139,8 +147,15 @@ Oid parse_object_reference(std::string_view text, Type reference_type,
     case types::regrole.oid:
       throw_sql_error(SqlState::undefined_object, "role \"{}\" does not exist", name);
     default:
-      throw_sql_error(SqlState::undefined_function, "function \"{}\" does not exist", name);
+      break;
   }
+  const bool is_function =
+      reference_type.is(types::regproc) || reference_type.is(types::regprocedure);
+  const std::string_view kind = is_function ? "function" : "operator";
+  if (!list_routine_oids(text, reference_type, context).empty()) {
+    throw_sql_error(SqlState::ambiguous_function, "more than one {} named \"{}\"", kind, name);
+  }
+  throw_sql_error(SqlState::undefined_function, "{} \"{}\" does not exist", kind, name);
 }
 
 std::string format_object_reference(Oid oid, Type reference_type,
@@ -148,8 +163,8 @@ std::string format_object_reference(Oid oid, Type reference_type,
   if (oid == 0) {
     return "-";
   }
-  if (oid == array_input_function_oid && is_function_reference(reference_type)) {
-    return reference_type.is(types::regproc) ? "array_in" : "array_in(cstring,oid,integer)";
+  if (is_routine_reference(reference_type) && oid < first_user_oid) {
+    return format_builtin_routine(oid, reference_type).value_or(std::to_string(oid));
   }
   if (reference_type.is(types::regtype)) {
     if (const Type type = resolve_type({oid}, context.catalog); get_descriptor(type).oid != 0) {

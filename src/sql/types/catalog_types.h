@@ -11,9 +11,6 @@
 
 namespace quorate::sql {
 
-// The only function that has an OID. Clients recognize array types by it, in pg_type.typinput.
-inline constexpr Oid array_input_function_oid = 750;
-
 [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Type enum_type,
                                                          const EvaluationContext& context);
 // Returns the sort key. Throws 22P02.
@@ -21,6 +18,9 @@ inline constexpr Oid array_input_function_oid = 750;
                                       const EvaluationContext& context);
 [[nodiscard]] std::string_view get_enum_label(std::int64_t sort_key, Type enum_type,
                                               const EvaluationContext& context);
+
+// Returns the schema's name, which may be empty, and the object's. Throws 42602.
+[[nodiscard]] std::pair<std::string, std::string> split_object_name(std::string_view text);
 
 // `reference_type` is a reg* type. Returns nothing if there is no such object.
 [[nodiscard]] std::optional<Oid> find_referenced_oid(std::string_view name, Type reference_type,

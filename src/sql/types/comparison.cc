@@ -38,6 +38,9 @@ int compare_composites(const Value& left, const Value& right) {
       return order;
     }
   }
+  if (left.is_multidimensional() || right.is_multidimensional()) {
+    return make_key(left).compare(make_key(right));
+  }
   return compare_ordered(std::pair(left_elements.size(), left.get_lower_bound()),
                          std::pair(right_elements.size(), right.get_lower_bound()));
 }
@@ -61,6 +64,9 @@ int compare_values_by_kind(const Value& left, const Value& right) {
       return left.get_string().compare(right.get_string());
     case ValueKind::padded_string:
       return trim_padding(left.get_string()).compare(trim_padding(right.get_string()));
+    case ValueKind::caseless_string:
+      return convert_to_lower_case(left.get_string())
+          .compare(convert_to_lower_case(right.get_string()));
     case ValueKind::floating:
       return compare_floats(left.get_double(), right.get_double());
     case ValueKind::numeric:

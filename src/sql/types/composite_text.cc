@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/types/array.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/integer.h"
 #include "sql/types/sql_error.h"
@@ -25,44 +26,33 @@ class ArraySplitter {
   explicit ArraySplitter(std::string_view text) : text_(text), input_(text) {}
 
   // Returns the elements as strings or NULL.
-  Value split_elements() {
-    std::int64_t lower_bound = 1;
-    std::optional<std::int64_t> upper_bound;
-    if (consume_token('[')) {
-      upper_bound = consume_bound();
-      if (consume_token(':')) {
-        lower_bound = std::exchange(*upper_bound, consume_bound());
-      }
-      require_token(']');
-      if (consume_token('[')) {
-        throw_unsupported("a multidimensional array");
-      }
+  Value split_elements(const EvaluationContext& context) {
+    std::vector<ArrayDimension> dimensions;
+    while (consume_token('[')) {
+      check_dimension_count(dimensions.size() + 1, context);
+      dimensions.push_back(consume_dimension());
+    }
+    if (!dimensions.empty()) {
       require_token('=');
-      if (*upper_bound < lower_bound) {
-        throw_sql_error(SqlState::array_subscript_error,
-                        "upper bound cannot be less than lower bound");
-      }
     }
     require_token('{');
-    if (consume_token('{')) {
-      throw_unsupported("a multidimensional array");
-    }
-    std::vector<Value> elements;
     if (!consume_token('}')) {
-      do {
-        check_value_size(elements.size() * sizeof(Value));
-        elements.push_back(consume_element());
-      } while (elements.size() <= max_array_element_count && consume_token(','));
-      if (elements.size() <= max_array_element_count) {
-        require_token('}');
+      for (lengths_.resize(1); consume_token('{'); lengths_.push_back(0)) {
+        check_dimension_count(lengths_.size() + 1, context);
+      }
+      consume_subarray(0, true);
+    }
+    if (dimensions.empty()) {
+      for (const std::int64_t length : lengths_) {
+        dimensions.push_back({.length = length});
       }
     }
-    Value array = Value::from_array(std::move(elements), static_cast<std::int32_t>(lower_bound));
     if (!trim_whitespace(input_).empty() ||
-        (upper_bound && *upper_bound - lower_bound + 1 != std::ssize(array.get_elements()))) {
+        !std::ranges::equal(dimensions, lengths_, {}, &ArrayDimension::length)) {
       throw_malformed();
     }
-    return array;
+    std::ignore = count_array_elements(dimensions);
+    return Value::from_array(std::move(elements_), dimensions);
   }
 
  private:
@@ -90,6 +80,42 @@ class ArraySplitter {
       throw_malformed();
     }
     return parse_integer(digits, types::int4);
+  }
+
+  ArrayDimension consume_dimension() {
+    std::int64_t upper_bound = consume_bound();
+    const std::int64_t lower_bound =
+        consume_token(':') ? std::exchange(upper_bound, consume_bound()) : 1;
+    require_token(']');
+    if (upper_bound < lower_bound) {
+      throw_sql_error(SqlState::array_subscript_error,
+                      "upper bound cannot be less than lower bound");
+    }
+    return {lower_bound, upper_bound - lower_bound + 1};
+  }
+
+  // The opening braces before the first element have been consumed to count the dimensions.
+  void consume_subarray(std::size_t level, bool is_first) {
+    if (!is_first) {
+      require_token('{');
+    }
+    const bool is_innermost = level + 1 == lengths_.size();
+    std::int64_t length = 0;
+    if (!is_innermost || !consume_token('}')) {
+      do {
+        if (is_innermost) {
+          check_value_size(elements_.size() * sizeof(Value));
+          elements_.push_back(consume_element());
+        } else {
+          consume_subarray(level + 1, is_first && length == 0);
+        }
+        ++length;
+      } while (consume_token(','));
+      require_token('}');
+    }
+    if (std::exchange(lengths_[level], length) != length && !is_first) {
+      throw_malformed();
+    }
   }
 
   char read_character() {
@@ -130,6 +156,8 @@ class ArraySplitter {
   std::string_view text_;
   std::string_view input_;
   std::string element_;
+  std::vector<Value> elements_;
+  std::vector<std::int64_t> lengths_;
 };
 
 bool contains_special_character(std::string_view text, std::string_view special_characters) {
@@ -153,14 +181,14 @@ Value parse_array_text(std::string_view text, Type array_type, const EvaluationC
     }
     return Value::from_array(std::move(elements), 0);
   }
-  const Value texts = ArraySplitter(text).split_elements();
+  const Value texts = ArraySplitter(text).split_elements(context);
   elements.reserve(texts.get_elements().size());
   for (const Value& element : texts.get_elements()) {
     elements.push_back(element.is_null()
                            ? Value()
                            : parse_text_value(element.get_string(), element_type, context));
   }
-  return Value::from_array(std::move(elements), texts.get_lower_bound());
+  return Value::from_array(std::move(elements), texts.list_dimensions());
 }
 
 void append_array_text(std::string& output, const Value& array, Type array_type,
@@ -174,23 +202,21 @@ void append_array_text(std::string& output, const Value& array, Type array_type,
     }
     return;
   }
-  if (array.get_lower_bound() != 1) {
-    output += fmt::format("[{}:{}]=", array.get_lower_bound(),
-                          array.get_lower_bound() + std::ssize(elements) - 1);
+  if (const std::vector<ArrayDimension> dimensions = array.list_dimensions();
+      std::ranges::count(dimensions, 1, &ArrayDimension::lower_bound) != std::ssize(dimensions)) {
+    output += format_dimensions(dimensions) + "=";
   }
-  output += '{';
   std::string text;
-  for (const Value& element : elements) {
-    output += &element == elements.data() ? "" : ",";
+  append_nested_elements(output, array, "{}", ",", [&](const Value& element) {
     if (element.is_null()) {
       output += "NULL";
-      continue;
+      return;
     }
     text.clear();
     append_text_value(text, element, element_type, context);
     if (!text.empty() && !is_null_keyword(text) && !contains_special_character(text, "\"\\{},")) {
       output += text;
-      continue;
+      return;
     }
     output += '"';
     for (StepCounter steps; const char character : text) {
@@ -198,8 +224,7 @@ void append_array_text(std::string& output, const Value& array, Type array_type,
       output.append(character == '"' || character == '\\' ? "\\" : "").push_back(character);
     }
     output += '"';
-  }
-  output += '}';
+  });
 }
 
 Value parse_record_text(std::string_view text, Type type, const EvaluationContext& context) {

@@ -112,9 +112,21 @@ void append_json_body(std::string& output, std::string_view json) {
   }
 }
 
+void append_dimensions(std::string& output, std::span<const ArrayDimension> dimensions) {
+  // Follows every lower bound of a one-dimensional array.
+  output += static_cast<char>(string_tag + dimensions.size());
+  for (const auto field : {&ArrayDimension::length, &ArrayDimension::lower_bound}) {
+    for (const ArrayDimension& dimension : dimensions) {
+      append_integer_key(output, dimension.*field);
+    }
+  }
+}
+
 std::string make_opaque_body(const Value& value) {
   std::string body;
   switch (value.get_kind()) {
+    case ValueKind::caseless_string:
+      return convert_to_lower_case(value.get_string());
     case ValueKind::floating:
       append_float_body(body, value.get_double());
       break;
@@ -138,6 +150,9 @@ std::string make_opaque_body(const Value& value) {
         append_key(body, element);
       }
       body += '\0';
+      if (value.is_multidimensional()) {
+        append_dimensions(body, value.list_dimensions());
+      }
       append_integer_key(body, value.get_lower_bound());
   }
   return body;

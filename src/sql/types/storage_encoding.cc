@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/codec.h"
+#include "sql/types/array.h"
 #include "sql/types/numeric.h"
 #include "sql/types/sql_error.h"
 
@@ -24,6 +25,9 @@ enum Tag : std::uint8_t {
   numeric_text_tag = 15,
   array_tag = 16,
   record_tag = 17,
+  // From cluster version 4 on.
+  multidimensional_tag = 18,
+  caseless_string_tag = 19,
   // The low bits of these hold the integer or the size.
   small_integer_tag = 0x40,
   short_string_tag = 0x80,
@@ -66,7 +70,8 @@ void append_stored_numeric(std::string& output, const Value& value) {
 void append_stored_composite(std::string& output, const Value& value) {
   const bool is_record = value.get_kind() == ValueKind::record;
   const std::span<const Value> elements = value.get_elements();
-  std::string body = encode(value.get_lower_bound());
+  std::string body = value.is_multidimensional() ? encode(value.list_dimensions())
+                                                 : encode(value.get_lower_bound());
   for (std::size_t index = 0; index < elements.size(); ++index) {
     if (is_record) {
       const RecordField& field = (*value.get_record_shape())[index];
@@ -74,7 +79,11 @@ void append_stored_composite(std::string& output, const Value& value) {
     }
     append_stored_value(body, elements[index]);
   }
-  append_sized(output, is_record ? record_tag : array_tag, body);
+  append_sized(output,
+               is_record                     ? record_tag
+               : value.is_multidimensional() ? multidimensional_tag
+                                             : array_tag,
+               body);
 }
 
 struct SplitValue {
@@ -140,6 +149,32 @@ Value decode_composite(std::string_view body, bool is_record, int depth) {
              : Value::from_array(std::move(elements), lower_bound);
 }
 
+Value decode_multidimensional_array(std::string_view body, int depth) {
+  Decoder decoder(body);
+  std::vector<ArrayDimension> dimensions;
+  decoder(dimensions);
+  const auto is_valid = [](const ArrayDimension& dimension) {
+    return std::in_range<std::int32_t>(dimension.lower_bound) &&
+           std::in_range<std::int32_t>(dimension.length);
+  };
+  if (depth > max_nesting_depth || dimensions.size() > max_array_dimension_count ||
+      !std::ranges::all_of(dimensions, is_valid)) {
+    throw DecodeError("array has invalid dimensions, or is nested too deeply");
+  }
+  std::vector<Value> elements;
+  for (body = decoder.get_remaining(); !body.empty();) {
+    elements.push_back(read_nested_value(body, depth + 1));
+  }
+  try {
+    if (elements.size() != count_array_elements(dimensions)) {
+      throw DecodeError("array elements do not fill their dimensions");
+    }
+  } catch (const SqlError& error) {
+    throw DecodeError(error.message);
+  }
+  return Value::from_array(std::move(elements), dimensions);
+}
+
 Value decode_sized_value(unsigned tag, std::string_view body, int depth) {
   Decoder decoder(body);
   switch (tag) {
@@ -147,6 +182,10 @@ Value decode_sized_value(unsigned tag, std::string_view body, int depth) {
       return Value::from_string(body);
     case padded_string_tag:
       return Value::from_string(body, ValueKind::padded_string);
+    case caseless_string_tag:
+      return Value::from_string(body, ValueKind::caseless_string);
+    case multidimensional_tag:
+      return decode_multidimensional_array(body, depth);
     case jsonb_tag:
       return Value::from_string(body, ValueKind::jsonb);
     case interval_tag: {
@@ -262,6 +301,8 @@ void append_stored_value(std::string& output, const Value& value) {
     }
     case ValueKind::padded_string:
       return append_sized(output, padded_string_tag, value.get_string());
+    case ValueKind::caseless_string:
+      return append_sized(output, caseless_string_tag, value.get_string());
     case ValueKind::jsonb:
       return append_sized(output, jsonb_tag, value.get_string());
     case ValueKind::interval: {

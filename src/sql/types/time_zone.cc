@@ -20,12 +20,7 @@ namespace {
 constexpr std::int64_t epoch_unix_seconds = -unix_epoch_date * 86'400;
 constexpr int max_offset_hours = 167;
 
-struct Abbreviation {
-  std::string_view name;
-  int offset_minutes;
-};
-
-constexpr Abbreviation abbreviations[] = {
+constexpr ZoneAbbreviation abbreviations[] = {
     {"z", 0},       {"zulu", 0},    {"ut", 0},     {"utc", 0},    {"uct", 0},    {"gmt", 0},
     {"wet", 0},     {"bst", 60},    {"cet", 60},   {"met", 60},   {"wat", 60},   {"cest", 120},
     {"mest", 120},  {"eet", 120},   {"sast", 120}, {"ist", 120},  {"eest", 180}, {"eat", 180},
@@ -156,7 +151,7 @@ std::optional<TimeZone> TimeZone::find_by_setting(std::string_view setting) {
 
 std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   const auto* abbreviation =
-      std::ranges::find(abbreviations, convert_to_lower_case(name), &Abbreviation::name);
+      std::ranges::find(abbreviations, convert_to_lower_case(name), &ZoneAbbreviation::name);
   if (abbreviation != std::end(abbreviations)) {
     return from_offset(abbreviation->offset_minutes * 60);
   }
@@ -169,10 +164,14 @@ std::optional<TimeZone> TimeZone::find_by_name(std::string_view name) {
   return zone ? zone : parse_posix_offset(name);
 }
 
+std::span<const ZoneAbbreviation> list_zone_abbreviations() {
+  return abbreviations;
+}
+
 bool is_daylight_saving_abbreviation(std::string_view name) {
   return name == "bst" || name == "cest" || name == "eest" || name == "mest" ||
-         (name.ends_with("dt") &&
-          std::ranges::find(abbreviations, name, &Abbreviation::name) != std::end(abbreviations));
+         (name.ends_with("dt") && std::ranges::find(abbreviations, name, &ZoneAbbreviation::name) !=
+                                      std::end(abbreviations));
 }
 
 TimeZone TimeZone::from_offset(std::int32_t offset_seconds) {

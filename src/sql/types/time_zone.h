@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -51,6 +52,13 @@ class TimeZone {
   std::int32_t fixed_offset_seconds_ = 0;
 };
 
+struct ZoneAbbreviation {
+  // In lower case.
+  std::string_view name;
+  int offset_minutes;
+};
+
+[[nodiscard]] std::span<const ZoneAbbreviation> list_zone_abbreviations();
 // Whether `name`, in lower case, is a supported abbreviation of a summer time, such as "cest".
 [[nodiscard]] bool is_daylight_saving_abbreviation(std::string_view name);
 

@@ -132,6 +132,20 @@ inline constexpr Type jsonb{3802};
 inline constexpr Type regnamespace{4089};
 inline constexpr Type regrole{4096};
 
+// From cluster version 4 on.
+inline constexpr Type point{600};
+inline constexpr Type cidr{650};
+inline constexpr Type macaddr8{774};
+inline constexpr Type macaddr{829};
+inline constexpr Type inet{869};
+inline constexpr Type bit{1560};
+inline constexpr Type varbit{1562};
+inline constexpr Type refcursor{1790};
+inline constexpr Type pg_lsn{3220};
+inline constexpr Type jsonpath{4072};
+// An extension's type. Drivers refuse one with an OID below 10000 that they do not know.
+inline constexpr Type citext{15000};
+
 inline constexpr Type boolean_array{1000};
 inline constexpr Type internal_char_array{1002};
 inline constexpr Type name_array{1003};
@@ -152,6 +166,13 @@ inline constexpr Type anynonarray{2776};
 inline constexpr Type anyenum{3500};
 inline constexpr Type anycompatible{5077};
 inline constexpr Type anycompatiblearray{5078};
+inline constexpr Type anycompatiblenonarray{5079};
+inline constexpr Type anyrange{3831};
+inline constexpr Type anymultirange{4537};
+inline constexpr Type cstring{2275};
+inline constexpr Type trigger{2279};
+inline constexpr Type internal{2281};
+inline constexpr Type event_trigger{3838};
 }  // namespace types
 
 // pg_type.typcategory.
@@ -161,11 +182,15 @@ enum class TypeCategory : char {
   composite = 'C',
   datetime = 'D',
   enumeration = 'E',
+  geometric = 'G',
+  network = 'I',
   numeric = 'N',
   pseudo = 'P',
+  range = 'R',
   string = 'S',
   timespan = 'T',
   user = 'U',
+  bit_string = 'V',
   unknown = 'X',
   internal = 'Z',
 };
@@ -195,6 +220,8 @@ struct TypeDescriptor {
   bool is_object_identifier = false;
   // Whether a schema change can change what a value means, or how it is written.
   bool depends_on_catalog = false;
+  // Release 0.3 lacks it, so no stored object may use it below cluster version 4.
+  bool needs_version_4 = false;
 };
 
 // For an undefined type, a descriptor with the OID 0 that accepts no value.
@@ -243,8 +270,10 @@ struct TypeDescriptor {
 [[nodiscard]] Type get_element_type(Type array_type);
 // The element type of an array, and otherwise `type`.
 [[nodiscard]] Type get_scalar_type(Type type);
-// Keeps the modifier. Throws 0A000 for an array of arrays, and 42704 if there is no array type.
+// Keeps the modifier. Throws 42704 if there is no array type.
 [[nodiscard]] Type get_array_type(Type element_type);
+// The type of ARRAY[...] with such elements. An array gains a dimension and keeps its type.
+[[nodiscard]] Type get_stacked_type(Type element_type);
 // Whether the type can be sorted, grouped and indexed. False for json, xid and void.
 [[nodiscard]] bool is_comparable_type(Type type);
 [[nodiscard]] bool is_collatable_type(Type type);

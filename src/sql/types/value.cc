@@ -16,6 +16,8 @@ struct Value::Composite : Value::HeapHeader {
   std::int32_t lower_bound;
   std::uint32_t depth;
   RecordShape shape;
+  // Null unless there are several.
+  std::unique_ptr<std::vector<ArrayDimension>> dimensions;
 };
 
 void check_value_size(std::size_t byte_count) {
@@ -87,6 +89,19 @@ Value Value::from_array(std::vector<Value> elements, std::int32_t lower_bound) {
   return from_composite(ValueKind::array, std::move(elements), effective_lower_bound, nullptr);
 }
 
+Value Value::from_array(std::vector<Value> elements, std::span<const ArrayDimension> dimensions) {
+  const bool is_empty = elements.empty();
+  Value array = from_array(std::move(elements),
+                           is_empty ? 1 : static_cast<std::int32_t>(dimensions[0].lower_bound));
+  if (!is_empty && dimensions.size() > 1) {
+    auto* composite = static_cast<Composite*>(array.get_heap_header());
+    composite->dimensions =
+        std::make_unique<std::vector<ArrayDimension>>(dimensions.begin(), dimensions.end());
+    composite->byte_count += sizeof(*composite->dimensions) + dimensions.size_bytes();
+  }
+  return array;
+}
+
 Value Value::from_record(std::vector<Value> fields, RecordShape shape) {
   return from_composite(ValueKind::record, std::move(fields), 1, std::move(shape));
 }
@@ -104,8 +119,10 @@ void Value::set_element(std::size_t index, Value element) {
       composite->reference_count.load(std::memory_order_acquire) != 1) {
     std::vector<Value> elements = composite->elements;
     (index < elements.size() ? elements[index] : elements.emplace_back()) = std::move(element);
-    *this = get_kind() == ValueKind::array ? from_array(std::move(elements), composite->lower_bound)
-                                           : from_record(std::move(elements), composite->shape);
+    *this = get_kind() == ValueKind::array
+                ? (is_multidimensional() ? from_array(std::move(elements), *composite->dimensions)
+                                         : from_array(std::move(elements), composite->lower_bound))
+                : from_record(std::move(elements), composite->shape);
     return;
   }
   std::vector<Value>& elements = composite->elements;
@@ -122,6 +139,19 @@ void Value::set_element(std::size_t index, Value element) {
 
 std::int32_t Value::get_lower_bound() const {
   return static_cast<const Composite*>(get_heap_header())->lower_bound;
+}
+
+bool Value::is_multidimensional() const {
+  return !is_null() && static_cast<const Composite*>(get_heap_header())->dimensions != nullptr;
+}
+
+std::vector<ArrayDimension> Value::list_dimensions() const {
+  if (is_null() || get_elements().empty()) {
+    return {};
+  }
+  return is_multidimensional()
+             ? *static_cast<const Composite*>(get_heap_header())->dimensions
+             : std::vector{ArrayDimension{get_lower_bound(), std::ssize(get_elements())}};
 }
 
 const RecordShape& Value::get_record_shape() const {

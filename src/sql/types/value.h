@@ -34,15 +34,27 @@ enum class ValueKind : std::uint8_t {
   numeric,
   interval,
   jsonb,
-  // Arrays, int2vector and oidvector.
+  // Arrays, int2vector, oidvector, ranges and multiranges.
   array,
   record,
+  // citext: the case of ASCII letters does not take part in comparisons.
+  caseless_string,
 };
 
 struct Interval {
   std::int64_t microseconds = 0;
   std::int32_t days = 0;
   std::int32_t months = 0;
+};
+
+struct ArrayDimension {
+  // Both fit 32 bits in a Value.
+  std::int64_t lower_bound = 1;
+  std::int64_t length = 0;
+
+  [[nodiscard]] std::int64_t get_upper_bound() const { return lower_bound + length - 1; }
+  friend bool operator==(const ArrayDimension&, const ArrayDimension&) = default;
+  void serialize(auto& archive) { archive(lower_bound, length); }
 };
 
 struct RecordField {
@@ -104,6 +116,9 @@ class Value {
   }
   // int2vector and oidvector have lower_bound 0. Throws 54000 above max_array_element_count.
   [[nodiscard]] static Value from_array(std::vector<Value> elements, std::int32_t lower_bound = 1);
+  // `elements` are in row-major order. Precondition: they are none, or fill `dimensions`.
+  [[nodiscard]] static Value from_array(std::vector<Value> elements,
+                                        std::span<const ArrayDimension> dimensions);
   [[nodiscard]] static Value from_record(std::vector<Value> fields, RecordShape shape);
   template <typename Payload>
     requires(std::is_trivially_copyable_v<Payload> && sizeof(Payload) <= inline_capacity)
@@ -134,7 +149,11 @@ class Value {
   }
   // The elements of an array or the fields of a record.
   [[nodiscard]] std::span<const Value> get_elements() const;
+  // That of the first dimension.
   [[nodiscard]] std::int32_t get_lower_bound() const;
+  [[nodiscard]] bool is_multidimensional() const;
+  // None for an empty array or NULL.
+  [[nodiscard]] std::vector<ArrayDimension> list_dimensions() const;
   [[nodiscard]] const RecordShape& get_record_shape() const;
   // Replaces an element or a field, or appends an element if `index` is their count. Takes constant
   // amortized time unless the value has copies, which stay unchanged.

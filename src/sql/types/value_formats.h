@@ -35,8 +35,8 @@ extern const TextFormat array, boolean, bytea, datetime, enumeration, floating, 
 }  // namespace text_formats
 
 namespace binary_formats {
-extern const BinaryFormat array, boolean, bytea, date, float4, float8, int2, int4, int8,
-    internal_char, interval, jsonb, numeric, oid, record, same_as_text, time, timestamp, uuid;
+extern const BinaryFormat array, boolean, bytea, date, fixed_string, float4, float8, int2, int4,
+    int8, internal_char, interval, jsonb, numeric, oid, record, same_as_text, time, timestamp;
 }  // namespace binary_formats
 
 }  // namespace quorate::sql

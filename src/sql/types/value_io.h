@@ -23,6 +23,10 @@ void append_text_value(std::string& output, const Value& value, Type type,
 void append_binary_value(std::string& output, const Value& value, Type type,
                          const EvaluationContext& context);
 
+// With a length prefix, which is -1 for NULL.
+void append_sized_binary_value(std::string& output, const Value& value, Type type,
+                               const EvaluationContext& context);
+
 // For messages: returns "null" for NULL.
 [[nodiscard]] std::string format_value(const Value& value, Type type,
                                        const EvaluationContext& context);

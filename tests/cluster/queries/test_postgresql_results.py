@@ -261,21 +261,8 @@ POSTGRESQL_RESULTS = {
 }
 # Open differences, described in sql-leads-without-a-wrong-value.md and sequelize-catalog-queries.md
 # in journal/bugs.
-KNOWN_DIFFERENCES = {
-    "character_octet_length": (
-        "SELECT character_octet_length FROM information_schema.columns WHERE false",
-        [],
-    ),
-    "element_types": ("SELECT 1 FROM information_schema.element_types WHERE false", []),
-    "constraint_table_usage": (
-        "SELECT 1 FROM information_schema.constraint_table_usage WHERE false",
-        [],
-    ),
-}
-POSTGRESQL_RESULTS |= KNOWN_DIFFERENCES
 
 
-@pytest.mark.known_bug("a rare form differs from PostgreSQL", cases=list(KNOWN_DIFFERENCES))
 @pytest.mark.parametrize("name", POSTGRESQL_RESULTS)
 def test_script_matches_postgresql(start_cluster, name):
     script, expected = POSTGRESQL_RESULTS[name]

@@ -144,7 +144,6 @@ TEST(Limits, LibraryPassOverALargeValueChecksForInterrupts) {
 }
 
 TEST(Refusals, MissingFeaturesAreNamedNotApproximated) {
-  EXPECT_EQ(convert_input("{{1},{2}}", types::int4_array), "0A000");
   EXPECT_EQ(call_function("regexp_like", {"aa", "(a)\\1"}), "0A000");
   EXPECT_EQ(call_function("regexp_like", {"ab", "a[[.b.]]"}), "0A000");
   EXPECT_EQ(call_function("to_tsvector", {"a"}), "0A000");

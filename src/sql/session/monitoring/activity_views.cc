@@ -8,6 +8,8 @@
 #include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
+#include "sql/types/value_io.h"
+#include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 namespace {
@@ -104,9 +106,30 @@ void list_sessions(StatementContext& context, RowSink emit_row) {
       row.insert(row.end(), {make_count(activity.statement_count), make_count(activity.error_count),
                              make_count(activity.conflict_count),
                              Value::from_interval({activity.busy_duration.count()})});
+    } else {
+      row.push_back(make_client_address(*record));
     }
     emit_row(row);
   }
+}
+
+void list_session_encryption(StatementContext& context, RowSink emit_row) {
+  for (const auto& record :
+       get_session(context).environment.get_engine().sessions.list_sessions()) {
+    if (has_privileges_of_role(*context.catalog, context.role_oid, record->role_oid)) {
+      emit_row(std::array{Value::from_integer(record->key.process_id),
+                          Value::from_bool(record->is_encrypted)});
+    }
+  }
+}
+
+void list_database_totals(StatementContext& context, RowSink emit_row) {
+  Engine::State& engine = get_session(context).environment.get_engine();
+  const TransactionStatistics totals = engine.transaction_manager.get_statistics();
+  emit_row(std::array{make_count(database_oid), make_text(database_name),
+                      make_count(engine.sessions.list_sessions().size()),
+                      make_count(totals.commit_count), make_count(totals.conflict_count),
+                      make_count(totals.deadlock_count), make_timestamp(engine.start_time)});
 }
 
 // Lists the statements of the roles whose privileges the reader has.
@@ -137,9 +160,30 @@ void list_statement_totals(StatementContext& context, RowSink emit_row) {
 
 }  // namespace
 
+Value make_client_address(const SessionRecord& record) {
+  // Without the zone of a link-local address.
+  const std::string address = record.client_address.substr(0, record.client_address.find('%'));
+  return address.empty() ? Value() : parse_text_value(address, types::inet, {});
+}
+
 void add_activity_views(std::vector<Relation>& tables) {
-  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity",
-                                      list_activity_columns(), list_sessions<false>));
+  // The column of type text remains for the definitions of release 0.3.
+  std::vector<RecordField> activity_columns = list_activity_columns();
+  activity_columns.push_back({"client_addr", types::inet});
+  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_activity", activity_columns,
+                                      list_sessions<false>));
+  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_ssl",
+                                      {{"pid", types::int4}, {"ssl", types::boolean}},
+                                      list_session_encryption));
+  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_database",
+                                      {{"datid", types::oid},
+                                       {"datname", types::name},
+                                       {"numbackends", types::int4},
+                                       {"xact_commit", types::int8},
+                                       {"conflicts", types::int8},
+                                       {"deadlocks", types::int8},
+                                       {"stats_reset", types::timestamptz}},
+                                      list_database_totals));
   std::vector<RecordField> session_columns = list_activity_columns();
   session_columns.insert(session_columns.end(), {{"statement_count", types::int8},
                                                  {"error_count", types::int8},

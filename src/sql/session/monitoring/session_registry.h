@@ -49,6 +49,7 @@ struct SessionRecord {
   std::string user_name;
   std::string client_address;
   std::uint16_t client_port = 0;
+  bool is_encrypted = false;
   WallTime start_time;
   std::function<void()> request_termination;
 };

@@ -3,11 +3,13 @@
 #include <array>
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 
 #include "sql/catalog/privileges.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/view_values.h"
+#include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/value_io.h"
@@ -16,29 +18,48 @@
 namespace quorate::sql {
 namespace {
 
+Value list_choices(const SettingDefinition& definition) {
+  const std::vector<std::string> choices =
+      absl::StrSplit(std::string(definition.choices), '|', absl::SkipEmpty());
+  std::vector<Value> values(choices.size());
+  std::ranges::transform(choices, values.begin(), make_text);
+  return make_nullable_array(std::move(values));
+}
+
 void list_settings(StatementContext& context, RowSink emit_row) {
-  constexpr std::array<std::string_view, 6> type_names{"bool",    "integer", "integer",
-                                                       "integer", "enum",    "string"};
+  constexpr std::array<std::string_view, 7> type_names{"bool", "integer", "integer", "integer",
+                                                       "enum", "string",  "real"};
   const SessionState& session = get_session(context);
   const std::shared_ptr<const Settings> settings = session.environment.share_settings();
   for (const SettingDefinition& definition : get_setting_definitions()) {
     const std::string name = convert_to_lower_case(definition.name);
-    const std::string_view unit = definition.type == SettingType::duration ? "ms"
-                                  : definition.type == SettingType::memory ? "kB"
-                                                                           : "";
-    const auto format_setting = [&](std::string_view value) {
-      return make_text(unit.empty() ? std::string(value)
-                                    : std::to_string(parse_setting_number(definition.type, value)));
+    const std::string_view unit = !definition.unit.empty()                   ? definition.unit
+                                  : definition.type == SettingType::duration ? "ms"
+                                  : definition.type == SettingType::memory   ? "kB"
+                                                                             : "";
+    const auto format_number = [&](std::int64_t number) {
+      return make_text(std::to_string(number > 0 ? number / get_unit_size(definition) : number));
     };
-    emit_row(std::array{make_text(definition.name),
-                        format_setting(*find_setting_value(*settings, name)),
-                        unit.empty() ? Value() : make_text(unit), make_text(definition.description),
+    const auto format_setting = [&](std::string_view value) {
+      return unit.empty() ? make_text(value)
+                          : format_number(parse_setting_number(definition.type, value));
+    };
+    const std::string_view type_name = type_names.at(static_cast<std::size_t>(definition.type));
+    const std::string_view value = *find_setting_value(*settings, name);
+    const std::string_view reset_value = *find_setting_value(*session.startup_settings, name);
+    emit_row(std::array{make_text(definition.name), format_setting(value), make_nullable_text(unit),
+                        make_text(definition.description),
                         make_text(definition.access == SettingAccess::read_only   ? "internal"
                                   : definition.access == SettingAccess::superuser ? "superuser"
                                                                                   : "user"),
-                        make_text(type_names.at(static_cast<std::size_t>(definition.type))),
-                        format_setting(definition.default_value),
-                        format_setting(*find_setting_value(*session.startup_settings, name))});
+                        make_text(type_name), format_setting(definition.default_value),
+                        format_setting(reset_value),
+                        make_text(value != reset_value                ? "session"
+                                  : value != definition.default_value ? "client"
+                                                                      : "default"),
+                        type_name == "integer" ? format_number(definition.minimum) : Value(),
+                        type_name == "integer" ? format_number(definition.maximum) : Value(),
+                        list_choices(definition), Value::from_bool(false)});
   }
 }
 
@@ -116,7 +137,12 @@ std::vector<Relation> make_session_views() {
                           {"context", types::text},
                           {"vartype", types::text},
                           {"boot_val", types::text},
-                          {"reset_val", types::text}},
+                          {"reset_val", types::text},
+                          {"source", types::text},
+                          {"min_val", types::text},
+                          {"max_val", types::text},
+                          {"enumvals", types::text_array},
+                          {"pending_restart", types::boolean}},
                          list_settings),
       make_virtual_table(pg_catalog_schema_oid, "pg_prepared_statements",
                          {{"name", types::text},

@@ -1,9 +1,11 @@
 #include <algorithm>
+#include <deque>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include "sql/session/settings/settings.h"
+#include "sql/types/postgresql_objects.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
 
@@ -267,6 +269,9 @@ std::vector<SettingDefinition> list_constant_settings() {
       {"server_version_num", "150001", integer, read_only, property},
       {"lc_collate", "C", text, read_only, property},
       {"lc_ctype", "C", text, read_only, property},
+      {"data_checksums", "on", boolean, read_only, property},
+      {"fsync", "on", boolean, read_only, property},
+      {"max_connections", "0", integer, read_only, "The most sessions of this node."},
       {"max_function_args", "100", integer, read_only, property},
       {"max_identifier_length", "63", integer, read_only, property},
       {"max_index_keys", "32", integer, read_only, property},
@@ -305,6 +310,85 @@ std::vector<SettingDefinition> list_ignored_settings() {
   return definitions;
 }
 
+// PostgreSQL's settings that start with one of these only tune its planner, memory, storage,
+// statistics or sockets, or choose what its own log omits.
+constexpr std::string_view tuning_prefixes[] = {"backend_flush",
+                                                "client_connection",
+                                                "commit_",
+                                                "compute_query_id",
+                                                "constraint_exclusion",
+                                                "cpu_",
+                                                "cursor_tuple",
+                                                "default_statistics",
+                                                "default_toast",
+                                                "effective_",
+                                                "enable_",
+                                                "force_parallel",
+                                                "from_collapse",
+                                                "geqo",
+                                                "gin_pending",
+                                                "hash_mem",
+                                                "jit",
+                                                "join_collapse",
+                                                "log_error_verbosity",
+                                                "log_min_error",
+                                                "log_min_messages",
+                                                "log_parameter",
+                                                "logical_decoding",
+                                                "maintenance_",
+                                                "max_parallel",
+                                                "max_stack",
+                                                "min_parallel",
+                                                "parallel_",
+                                                "random_page",
+                                                "recursive_",
+                                                "seq_page",
+                                                "stats_fetch",
+                                                "tcp_",
+                                                "temp_buffers",
+                                                "track_",
+                                                "update_process",
+                                                "vacuum_",
+                                                "wal_"};
+
+SettingDefinition make_tuning_setting(const postgresql::SettingEntry& entry) {
+  const SettingType type = entry.type == "bool"         ? boolean
+                           : entry.type == "enum"       ? enumeration
+                           : entry.unit.ends_with("kB") ? memory
+                           : entry.unit.ends_with('s')  ? duration
+                           : entry.type == "real"       ? real
+                                                        : integer;
+  SettingDefinition definition{.name = entry.name,
+                               .type = type,
+                               .access = entry.context == "user" ? user : superuser,
+                               .description = no_effect,
+                               .choices = entry.choices,
+                               .unit = type == memory || type == duration ? entry.unit : ""};
+  const auto parse_bound = [&](std::string_view bound) {
+    const auto number = static_cast<std::int64_t>(std::min(std::stod(std::string(bound)), 1e15));
+    return number > 0 ? number * get_unit_size(definition) : number;
+  };
+  if (!entry.minimum.empty()) {
+    definition = set_range(parse_bound(entry.minimum), parse_bound(entry.maximum), definition);
+  }
+  static std::deque<std::string> default_values;
+  definition.default_value =
+      default_values.emplace_back(normalize_value(definition, entry.default_value).value());
+  return definition;
+}
+
+void add_tuning_settings(std::vector<SettingDefinition>& definitions) {
+  for (const postgresql::SettingEntry& entry : postgresql::list_settings()) {
+    if ((entry.context == "user" || entry.context == "superuser") && entry.type != "string" &&
+        std::ranges::any_of(
+            tuning_prefixes,
+            [&](std::string_view prefix) { return entry.name.starts_with(prefix); }) &&
+        std::ranges::count(definitions, entry.name, &SettingDefinition::name) == 0) {
+      definitions.push_back(make_tuning_setting(entry));
+    }
+  }
+}
+
 }  // namespace
 
 std::span<const SettingDefinition> get_setting_definitions() {
@@ -314,6 +398,7 @@ std::span<const SettingDefinition> get_setting_definitions() {
          {list_effective_settings(), list_constant_settings(), list_ignored_settings()}) {
       result.insert(result.end(), group.begin(), group.end());
     }
+    add_tuning_settings(result);
     std::ranges::sort(result, {}, [](const SettingDefinition& definition) {
       return convert_to_lower_case(definition.name);
     });

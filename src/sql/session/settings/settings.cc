@@ -9,6 +9,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "sql/types/postgresql_objects.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -32,7 +33,8 @@ std::span<const Unit> get_units(SettingType type) {
   return type == SettingType::memory ? memory_units : std::span<const Unit>();
 }
 
-std::optional<double> parse_quantity(SettingType type, std::string_view value) {
+std::optional<double> parse_quantity(SettingType type, std::string_view value,
+                                     double default_factor = 1) {
   const std::string text(value);
   char* end = nullptr;
   const double number = std::strtod(text.c_str(), &end);
@@ -42,7 +44,8 @@ std::optional<double> parse_quantity(SettingType type, std::string_view value) {
   std::string unit_name(end);
   absl::StripAsciiWhitespace(&unit_name);
   if (unit_name.empty()) {
-    return std::rint(number);
+    return type == SettingType::real ? number
+                                     : std::rint(number) * (number > 0 ? default_factor : 1);
   }
   const std::span<const Unit> units = get_units(type);
   const auto unit = std::ranges::find(units, unit_name, &Unit::name);
@@ -51,7 +54,8 @@ std::optional<double> parse_quantity(SettingType type, std::string_view value) {
 
 std::optional<std::string> normalize_number(const SettingDefinition& definition,
                                             std::string_view value) {
-  const std::optional<double> number = parse_quantity(definition.type, value);
+  const std::optional<double> number =
+      parse_quantity(definition.type, value, static_cast<double>(get_unit_size(definition)));
   if (!number) {
     return std::nullopt;
   }
@@ -60,6 +64,9 @@ std::optional<std::string> normalize_number(const SettingDefinition& definition,
     throw_sql_error(SqlState::invalid_parameter_value,
                     "{} is outside the valid range for parameter \"{}\" ({} .. {})", value,
                     definition.name, definition.minimum, definition.maximum);
+  }
+  if (definition.type == SettingType::real) {
+    return fmt::format("{:g}", *number);
   }
   for (const Unit& unit : get_units(definition.type)) {
     if (*number > 0 && std::fmod(*number, unit.factor) == 0) {
@@ -95,6 +102,26 @@ std::optional<std::string> normalize_choice(const SettingDefinition& definition,
   return std::nullopt;
 }
 
+void validate_custom_name(std::string_view name) {
+  if (name.find('.') == std::string_view::npos || name.starts_with("quorate.")) {
+    throw_unknown_setting(name);
+  }
+  const std::vector<std::string> parts = absl::StrSplit(std::string(name), '.');
+  const auto is_identifier_byte = [](unsigned char byte) {
+    return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || !absl::ascii_isascii(byte);
+  };
+  for (const std::string& part : parts) {
+    if (part.empty() || is_digit(part[0]) || part[0] == '$' ||
+        !std::ranges::all_of(part, is_identifier_byte)) {
+      throw SqlError(SqlState::invalid_name,
+                     fmt::format("invalid configuration parameter name \"{}\"", name))
+          .with_hint("Join two or more identifiers that need no quotes with dots.");
+    }
+  }
+}
+
+}  // namespace
+
 std::optional<std::string> normalize_value(const SettingDefinition& definition,
                                            std::string_view value) {
   switch (definition.type) {
@@ -108,13 +135,6 @@ std::optional<std::string> normalize_value(const SettingDefinition& definition,
       return normalize_number(definition, value);
   }
 }
-
-bool is_custom_name(std::string_view name) {
-  return name.find('.') != std::string_view::npos && !name.starts_with("quorate.") &&
-         !name.starts_with('.') && !name.ends_with('.');
-}
-
-}  // namespace
 
 const SettingDefinition* find_setting_definition(std::string_view name) {
   static const auto definitions_by_name = [] {
@@ -135,9 +155,7 @@ std::string normalize_setting(std::string_view name, std::string_view value) {
   }
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr) {
-    if (!is_custom_name(name)) {
-      throw_unknown_setting(name);
-    }
+    validate_custom_name(name);
     return std::string(value);
   }
   if (definition->access == SettingAccess::read_only) {
@@ -207,7 +225,17 @@ std::int64_t parse_setting_number(SettingType type, std::string_view value) {
   return static_cast<std::int64_t>(parse_quantity(type, value).value_or(0));
 }
 
+std::int64_t get_unit_size(const SettingDefinition& definition) {
+  const bool has_count = !definition.unit.empty() && is_digit(definition.unit[0]);
+  return parse_setting_number(definition.type,
+                              fmt::format("{}{}", has_count ? "" : "1", definition.unit));
+}
+
 void throw_unknown_setting(std::string_view name) {
+  if (std::ranges::count(postgresql::list_settings(), convert_to_lower_case(name),
+                         &postgresql::SettingEntry::name) > 0) {
+    throw_unsupported(fmt::format("parameter \"{}\"", name));
+  }
   if (name == "quorate.merge_increments") {
     throw SqlError(SqlState::undefined_object,
                    "parameter \"quorate.merge_increments\" has been replaced by "

@@ -68,7 +68,15 @@ struct Settings {
   }
 };
 
-enum class SettingType : std::uint8_t { boolean, integer, duration, memory, enumeration, text };
+enum class SettingType : std::uint8_t {
+  boolean,
+  integer,
+  duration,
+  memory,
+  enumeration,
+  text,
+  real
+};
 
 enum class SettingAccess : std::uint8_t {
   user,
@@ -98,6 +106,8 @@ struct SettingDefinition {
   std::int64_t maximum = INT32_MAX;
   // Returns the canonical form of a text value, or nullopt if it is invalid.
   std::optional<std::string> (*normalize)(std::string_view value) = nullptr;
+  // That of a number without one, such as "8kB". Empty for milliseconds or KiB.
+  std::string_view unit;
 };
 
 // Sorted by lower-case name.
@@ -105,6 +115,9 @@ struct SettingDefinition {
 // `name` is in lower case, here and below. Null for a custom or unknown setting.
 [[nodiscard]] const SettingDefinition* find_setting_definition(std::string_view name);
 
+// The canonical text, or nullopt if `value` is malformed. Throws 22023 if it is out of range.
+[[nodiscard]] std::optional<std::string> normalize_value(const SettingDefinition& definition,
+                                                         std::string_view value);
 // Validates a client's `value` and returns its canonical text. A name with a dot, outside the
 // namespace quorate, is a custom setting. Throws 42704, 22023, 55P02 or 0A000.
 [[nodiscard]] std::string normalize_setting(std::string_view name, std::string_view value);
@@ -118,6 +131,9 @@ void inherit_custom_names(Settings& settings, const Settings& source);
                                                                  std::string_view name);
 // Converts the canonical text of a numeric setting to its base unit.
 [[nodiscard]] std::int64_t parse_setting_number(SettingType type, std::string_view value);
+// SettingDefinition::unit in the base unit.
+[[nodiscard]] std::int64_t get_unit_size(const SettingDefinition& definition);
+// Throws 0A000 if PostgreSQL has the setting, and otherwise 42704.
 [[noreturn]] void throw_unknown_setting(std::string_view name);
 
 }  // namespace quorate::sql

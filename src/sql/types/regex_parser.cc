@@ -1,4 +1,4 @@
-#include "sql/functions/regex_parser.h"
+#include "sql/types/regex_parser.h"
 
 #include <algorithm>
 #include <charconv>
