@@ -4,38 +4,12 @@
 #include <fmt/format.h>
 
 #include "common/codec.h"
-#include "sql/types/text.h"
+#include "pgwire/bind_message.h"
 
 namespace quorate::pgwire {
 namespace {
 
 constexpr std::size_t initial_restart_log_capacity = 255;
-
-using FormatList = absl::InlinedVector<sql::ValueFormat, 32>;
-
-FormatList read_formats(FieldReader& fields) {
-  FormatList formats(fields.read_integer<std::uint16_t>());
-  for (sql::ValueFormat& format : formats) {
-    const auto code = fields.read_integer<std::int16_t>();
-    if (code != 0 && code != 1) {
-      sql::throw_sql_error(sql::SqlState::invalid_parameter_value, "unsupported format code: {}",
-                           code);
-    }
-    format = static_cast<sql::ValueFormat>(code);
-  }
-  return formats;
-}
-
-// As in PostgreSQL, only the first 63 bytes identify a statement or portal.
-std::string_view read_name(FieldReader& fields) {
-  const std::string_view name = fields.read_string();
-  if (name.empty()) {
-    return name;
-  }
-  // Names are quoted in errors and listed in views, which must be valid text.
-  sql::validate_utf8(name);
-  return sql::truncate_name(name);
-}
 
 }  // namespace
 
@@ -130,7 +104,8 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
   FieldReader fields(message.body);
   switch (message.type) {
     case 'B':
-      handle_bind(fields);
+      session_.bind_portal(BindMessage(message.body).get_request());
+      channel_.send_bind_complete();
       break;
     case 'E': {
       const std::string_view name = read_name(fields);
@@ -186,29 +161,6 @@ void CommandDispatcher::handle_parse(FieldReader& fields) {
   fields.require_end();
   session_.prepare_statement(name, text, type_hints);
   channel_.send_parse_complete();
-}
-
-void CommandDispatcher::handle_bind(FieldReader& fields) {
-  sql::BindRequest request;
-  request.portal_name = read_name(fields);
-  request.statement_name = read_name(fields);
-  const FormatList parameter_formats = read_formats(fields);
-  absl::InlinedVector<std::optional<std::string_view>, 16> parameters;
-  for (auto count = fields.read_integer<std::uint16_t>(); count > 0; --count) {
-    const auto size = fields.read_integer<std::int32_t>();
-    if (size == -1) {
-      parameters.emplace_back();
-    } else {
-      parameters.emplace_back(fields.read_bytes(static_cast<std::uint32_t>(size)));
-    }
-  }
-  const FormatList result_formats = read_formats(fields);
-  fields.require_end();
-  request.parameter_formats = parameter_formats;
-  request.parameters = parameters;
-  request.result_formats = result_formats;
-  session_.bind_portal(request);
-  channel_.send_bind_complete();
 }
 
 void CommandDispatcher::handle_describe(FieldReader& fields) {

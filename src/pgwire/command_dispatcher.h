@@ -33,7 +33,6 @@ class CommandDispatcher {
   void log_message(const Message& message);
   void dispatch_message(const Message& message);
   void handle_parse(FieldReader& fields);
-  void handle_bind(FieldReader& fields);
   void handle_describe(FieldReader& fields);
   void handle_close(FieldReader& fields);
 

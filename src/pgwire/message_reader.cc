@@ -49,7 +49,20 @@ std::optional<Message> MessageReader::extract_message(Framing framing) {
   }
   const Message message{type, {buffer_.get() + begin_ + type_size + 4, length - 4}};
   begin_ += type_size + length;
+  previewed_size_ -= std::min(previewed_size_, type_size + length);
   return message;
+}
+
+std::optional<Message> MessageReader::preview_message() {
+  const std::string_view bytes =
+      std::string_view(buffer_.get(), end_).substr(begin_ + previewed_size_);
+  const auto length =
+      bytes.size() < 5 ? 0 : FieldReader(bytes.substr(1)).read_integer<std::uint32_t>();
+  if (length < 4 || length >= bytes.size() || bytes[0] == 'P') {
+    return std::nullopt;
+  }
+  previewed_size_ += 1 + length;
+  return Message{bytes[0], bytes.substr(5, length - 4)};
 }
 
 Message MessageReader::wait_for_message() {

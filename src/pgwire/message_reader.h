@@ -44,6 +44,9 @@ class MessageReader {
   // For the messages of a COPY. Suspends the fiber until one arrives. Its body is valid until the
   // next call of either method.
   Message wait_for_message();
+  // Returns the next buffered command that has been neither read nor previewed, without consuming
+  // it. It does not pass a Parse message, which changes the meaning of later ones.
+  std::optional<Message> preview_message();
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
@@ -62,6 +65,8 @@ class MessageReader {
   std::size_t capacity_ = 0;
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
+  // Of the unconsumed bytes.
+  std::size_t previewed_size_ = 0;
   std::function<void(std::size_t)> check_memory_;
 };
 

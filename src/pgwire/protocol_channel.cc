@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "common/prefetch.h"
+#include "pgwire/bind_message.h"
 #include "runtime/fiber.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -233,6 +234,14 @@ void ProtocolChannel::send_protocol_negotiation(std::span<const std::string_view
     append_string(name);
   }
   finish_message(offset);
+}
+
+void ProtocolChannel::preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) {
+  while (const std::optional<Message> message = reader_.preview_message()) {
+    if (message->type == 'B' && !visit(BindMessage(message->body).get_request())) {
+      return;
+    }
+  }
 }
 
 void ProtocolChannel::flush_output() {

@@ -40,6 +40,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   void begin_copy_out(std::size_t column_count, sql::ValueFormat format) override;
   void send_copy_data(std::string_view data) override;
   void end_copy_out() override { send_empty_message('c'); }
+  void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
 
   [[nodiscard]] std::uint64_t get_output_position() const override {
     return flushed_position_ + output_.size();

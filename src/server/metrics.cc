@@ -166,6 +166,9 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.transactions.revalidation_count);
   metrics.add_value("quorate_revalidated_rows_total", "Rows that successful revalidations compared",
                     report.transactions.revalidated_row_count);
+  metrics.add_value("quorate_predicted_reads_total",
+                    "Reads offered for prefetching while a statement waited for the disk",
+                    report.transactions.predicted_read_count);
   metrics.add_value("quorate_snapshot_refreshes_total",
                     "Moves of a running transaction to a later snapshot",
                     report.transactions.refresh_count);

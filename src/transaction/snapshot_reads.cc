@@ -61,14 +61,12 @@ class WideReadLock {
   OneShotEvent granted_;
 };
 
-void read_files(std::span<FileRead> reads) {
-  const WaitScope wait(WaitEvent::disk_read);
-  const absl::Cleanup restore_client = [client = reading_client] { reading_client = client; };
+void perform_file_reads(std::span<FileRead> reads, TransactionClient* client) {
   std::optional<WideReadLock> lock;
   if (std::ranges::any_of(reads, [](const FileRead& read) {
         return read.buffer.size() > NonblockingScope::max_narrow_read_size;
       })) {
-    lock.emplace(reading_client);
+    lock.emplace(client);
   }
   if (try_read_through_ring(reads)) {
     return;
@@ -80,6 +78,14 @@ void read_files(std::span<FileRead> reads) {
       read.result = size < 0 ? -errno : size;
     }
   });
+}
+
+void read_files(std::span<FileRead> reads) {
+  const WaitScope wait(WaitEvent::disk_read);
+  TransactionClient* const client = reading_client;
+  const absl::Cleanup restore_client = [client] { reading_client = client; };
+  const auto perform_reads = [&] { perform_file_reads(reads, client); };
+  client != nullptr ? client->wait_for_disk(perform_reads) : perform_reads();
 }
 
 auto read_without_blocking(TransactionClient* client, const auto& read) {
@@ -121,6 +127,10 @@ RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string*
       read_without_blocking(client, [&] { return snapshot.get(key, value); });
   require_success(version.status());
   return *version;
+}
+
+void prefetch_first_row(RowIterator& rows) {
+  std::ignore = read_without_blocking(nullptr, [&] { return rows.read_batch(1); });
 }
 
 std::span<const StoredRow> read_next_rows(RowIterator& rows, std::size_t max_row_count,

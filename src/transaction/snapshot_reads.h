@@ -24,6 +24,9 @@ inline const StoredRow* read_next_row(RowIterator& rows) {
   return get_first_row(read_next_rows(rows, 1));
 }
 
+// Reads the blocks of the first row, but skips no long run of removed rows. Ignores errors.
+void prefetch_first_row(RowIterator& rows);
+
 // Runs `work`, which may block, on that pool, or directly outside a fiber. Rethrows its exception.
 void run_on_reader_thread(absl::FunctionRef<void()> work);
 // Does not wait. `task` must not throw.

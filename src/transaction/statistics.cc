@@ -16,6 +16,7 @@ TransactionStatistics TransactionCounters::get_statistics() const {
                                    .revalidation_count = revalidation_count,
                                    .revalidated_row_count = revalidated_row_count,
                                    .refresh_count = refresh_count,
+                                   .predicted_read_count = predicted_read_count,
                                    .forwarded_count = forwarded_count,
                                    .replay_count = replay_count,
                                    .declined_replay_count = declined_replay_count,

@@ -21,6 +21,7 @@ struct TransactionStatistics {
   std::uint64_t revalidation_count = 0;
   std::uint64_t revalidated_row_count = 0;
   std::uint64_t refresh_count = 0;
+  std::uint64_t predicted_read_count = 0;
   std::uint64_t forwarded_count = 0;
   // As the sequencer: executions of replays that ran to their end, and requests that it declined.
   std::uint64_t replay_count = 0;
@@ -48,6 +49,7 @@ struct alignas(64) TransactionCounters {
   std::atomic<std::uint64_t> revalidation_count = 0;
   std::atomic<std::uint64_t> revalidated_row_count = 0;
   std::atomic<std::uint64_t> refresh_count = 0;
+  std::atomic<std::uint64_t> predicted_read_count = 0;
   std::atomic<std::uint64_t> forwarded_count = 0;
   std::atomic<std::uint64_t> replay_count = 0;
   std::atomic<std::uint64_t> declined_replay_count = 0;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/time.h"
 
 namespace quorate {
@@ -26,6 +28,8 @@ class TransactionClient {
   [[nodiscard]] virtual std::int32_t get_process_id() const { return 0; }
   // Another session may now be granted the lock. Called on any thread; must not block.
   virtual void handle_advisory_lock_loss() {}
+  // A read has missed the caches. Calls `wait`, which performs it, and may prefetch other reads.
+  virtual void wait_for_disk(absl::FunctionRef<void()> wait) { wait(); }
 };
 
 // `client` may be null. Precondition: no submission that could commit the transaction is undecided.

@@ -5,6 +5,7 @@
 
 #include "transaction/barrier.h"
 #include "transaction/interruptible_wait.h"
+#include "transaction/read_prefetch.h"
 #include "transaction/replay/replay_worker.h"
 #include "transaction/transaction_services.h"
 
@@ -120,6 +121,17 @@ std::optional<WallTime> TransactionManager::read_entry_timestamp(
 std::optional<OrderedTail> TransactionManager::read_applied_commits(SequenceNumber after,
                                                                     SequenceNumber through) const {
   return services_->channel->read_applied_commits(after, through);
+}
+
+void TransactionManager::prefetch_reads(std::span<const PredictedRead> reads,
+                                        const TransactionClient& client,
+                                        absl::FunctionRef<void()> wait) {
+  if (reads.empty()) {
+    wait();
+    return;
+  }
+  services_->counters.predicted_read_count += reads.size();
+  quorate::prefetch_reads(*services_->storage.get_snapshot(), reads, client, wait);
 }
 
 AdmissionQueue& TransactionManager::get_admission_queue() const {

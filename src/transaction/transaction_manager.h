@@ -20,6 +20,7 @@ class AdmissionQueue;
 class CommitChannel;
 class ReplayExecutor;
 class ReplayWorker;
+struct PredictedRead;
 class Replica;
 class Storage;
 enum class NodeState : std::uint8_t;
@@ -64,6 +65,9 @@ class TransactionManager {
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
+  // See read_prefetch.h. Uses the latest snapshot.
+  void prefetch_reads(std::span<const PredictedRead> reads, const TransactionClient& client,
+                      absl::FunctionRef<void()> wait);
   [[nodiscard]] TransactionStatistics get_statistics() const;
   // Approximate counts of the conflicts that this node's transactions lost, highest first.
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;

@@ -25,9 +25,11 @@ from standard_workloads import WORKLOADS, Target
 PEER_CLUSTER = REPOSITORY_DIRECTORY / "tools/peers/peer_cluster.py"
 # The system and the PGOPTIONS of each column. Read-only workloads omit those with options.
 CONFIGURATIONS = {
-    "postgres": ("postgres", ""),
-    "default": ("quorate", ""),
+    "postgres-read-committed": ("postgres", ""),
+    "postgres-serializable": ("postgres", "-c default_transaction_isolation=serializable"),
     "read-committed": ("quorate", r"-c default_transaction_isolation=read\ committed"),
+    "repeatable-read": ("quorate", r"-c default_transaction_isolation=repeatable\ read"),
+    "serializable": ("quorate", ""),
     "replay": ("quorate", "-c quorate.replay_transactions=on"),
 }
 

@@ -15,6 +15,9 @@ from pathlib import Path
 from measure import BINARY_DIRECTORY, wait_until
 
 ROWS_PER_SCALE = 100_000
+WARMUP_S = 1
+# pgbench's --time includes the logins.
+CONNECT_S = 1
 MAX_PGBENCH_THREAD_COUNT = 3
 
 
@@ -91,6 +94,14 @@ def sum_matches(pattern, text):
     return sum(map(float, re.findall(pattern, text)))
 
 
+def read_pgbench_log(path):
+    """Returns the latency in microseconds and the end time of each committed transaction."""
+    rows = re.findall(r"^\d+ \d+ (\d+) \d+ (\d+) (\d+)", path.read_text(), re.MULTILINE)
+    return [
+        (int(latency), int(seconds) + int(fraction) / 1e6) for latency, seconds, fraction in rows
+    ]
+
+
 @dataclass
 class Pgbench:
     name: str
@@ -110,19 +121,35 @@ class Pgbench:
 
     def run_clients(self, target, client_count, duration_s):
         clients_per_node = client_count // len(target.list_nodes())
+        sampling_rate = 0.05 if self.is_read_only else 1
         with tempfile.TemporaryDirectory() as log_directory:
             command = ["pgbench", "-n", *self.list_flags(target), f"--client={clients_per_node}"]
             command += [f"--jobs={min(clients_per_node, MAX_PGBENCH_THREAD_COUNT)}"]
-            command += [f"--time={duration_s}", "--max-tries=0", "--random-seed=rand"]
+            command += [
+                f"--time={WARMUP_S + duration_s + CONNECT_S}",
+                "--max-tries=0",
+                "--random-seed=rand",
+            ]
             command += ["--log", f"--log-prefix={log_directory}/latencies"]
-            command += ["--sampling-rate=0.01"] * self.is_read_only
+            command += [f"--sampling-rate={sampling_rate}"]
             report = target.run_at_each_node(command, self.is_read_only)
-            logs = "".join(path.read_text() for path in Path(log_directory).iterdir())
+            logs = list(filter(None, map(read_pgbench_log, Path(log_directory).iterdir())))
         if len(set((sums := target.execute_sql(self.CHECK_QUERY)).split("|"))) != 1:
             raise SystemExit(f"workload {self.name!r} left unequal sums={sums}")
-        latencies_us = map(int, re.findall(r"^\d+ \d+ (\d+)", logs, re.MULTILINE))
+        # Each process connects for a different time, and finishes its queued transactions late.
+        start_times = [
+            min(end_time - latency_us / 1e6 for latency_us, end_time in log) for log in logs
+        ]
+        start_time = max(start_times) + WARMUP_S
+        measured_s = min(start_times) + WARMUP_S + duration_s - start_time
+        latencies_us = [
+            latency_us
+            for log in logs
+            for latency_us, end_time in log
+            if 0 <= end_time - start_time < measured_s
+        ]
         return Result(
-            rate=sum_matches(r"tps = ([0-9.]+) \(without", report),
+            rate=len(latencies_us) / sampling_rate / measured_s,
             p99_ms=statistics.quantiles(latencies_us, n=100, method="inclusive")[-1] / 1000,
             retry_count=int(sum_matches(r"\ntotal number of retries: (\d+)", report)),
         )
@@ -185,11 +212,16 @@ class Sysbench:
         target.execute_sql("VACUUM ANALYZE")
 
     def run_clients(self, target, client_count, duration_s):
-        command = [*self.make_command(target), f"--time={duration_s}", "--percentile=99", "run"]
+        command = [*self.make_command(target), f"--time={WARMUP_S + duration_s + 1}", "run"]
+        command += ["--percentile=99", "--report-interval=1"]
         command += [f"--threads={client_count // len(target.list_nodes())}"]
         report = target.run_at_each_node(command, self.is_read_only)
+        rates = re.findall(r"\[ (\d+)s \] thds: \d+ tps: ([0-9.]+)", report)
         return Result(
-            rate=sum_matches(r"transactions: +\d+ +\(([0-9.]+)", report),
+            rate=len(target.list_nodes())
+            * statistics.mean(
+                float(rate) for second, rate in rates if 0 < int(second) - WARMUP_S <= duration_s
+            ),
             p99_ms=max(map(float, re.findall(r"99th percentile: +([0-9.]+)", report))),
             retry_count=int(sum_matches(r"ignored errors: +(\d+)", report)),
         )
@@ -222,6 +254,6 @@ WORKLOADS = [
     LocksAndCounters("counters, then lock", ("-M", "prepared"), locks_first=False),
     Sysbench("sysbench oltp_read_only", is_read_only=True),
     Sysbench("sysbench oltp_read_write"),
-    Sysbench("sysbench oltp_write_only"),
+    Sysbench("sysbench oltp_read_write --rand-type=uniform"),
     Tpcc(),
 ]

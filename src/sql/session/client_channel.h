@@ -7,12 +7,16 @@
 #include <string>
 #include <string_view>
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/planner/plan.h"
 #include "sql/types/evaluation_context.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/value.h"
 
 namespace quorate::sql {
+
+struct BindRequest;
 
 enum class ValueFormat : std::uint8_t { text, binary };
 
@@ -59,6 +63,11 @@ class ClientChannel {
   virtual void begin_copy_out(std::size_t column_count, ValueFormat format) = 0;
   virtual void send_copy_data(std::string_view data) = 0;
   virtual void end_copy_out() = 0;
+
+  // Passes the Bind messages that have arrived after the current message to `visit`, until it
+  // returns false or a statement is parsed. No message is passed twice. Throws SqlError for a
+  // malformed one.
+  virtual void preview_binds(absl::FunctionRef<bool(const BindRequest&)> visit) = 0;
 
   // The number of bytes output so far, flushed or not.
   [[nodiscard]] virtual std::uint64_t get_output_position() const = 0;

@@ -6,16 +6,17 @@
 #include "common/prefetch.h"
 #include "runtime/fiber.h"
 #include "sql/planner/plan_body.h"
+#include "sql/session/bind_parameters.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/simple_query.h"
+#include "sql/session/statement_prefetch.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/evaluation_scope.h"
-#include "sql/types/value_io.h"
 
 namespace quorate::sql {
 namespace {
@@ -37,11 +38,7 @@ void decode_parameters(SessionState& session, const BindRequest& request, Portal
   std::size_t index = 0;
   try {
     for (; index < types.size(); ++index) {
-      if (const std::optional<std::string_view>& bytes = request.parameters[index]) {
-        portal.parameters[index] = get_format(request.parameter_formats, index) == ValueFormat::text
-                                       ? parse_text_value(*bytes, types[index], context)
-                                       : parse_binary_value(*bytes, types[index], context);
-      }
+      portal.parameters[index] = decode_parameter(request, index, types[index], context);
     }
   } catch (SqlError& error) {
     // The confirmation of the error must cover what the types were inferred from.
@@ -73,6 +70,7 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
       monitor(environment),
       transaction(environment, monitor),
       prepared_statements(engine.memory) {
+  monitor.set_disk_wait_handler([this](auto wait) { prefetch_statement_reads(*this, wait); });
   environment.get_evaluation().set_service(this);
   environment.get_evaluation().record_effect = [this](Effect effect) { record_effect(effect); };
 }
@@ -253,8 +251,7 @@ void Session::bind_portal(const BindRequest& request) {
   if (request.portal_name.empty()) {
     session.portals.release_unnamed_view();
   }
-  if (request.parameter_formats.size() > 1 &&
-      request.parameter_formats.size() != request.parameters.size()) {
+  if (!has_valid_format_count(request)) {
     throw_sql_error(SqlState::protocol_violation,
                     "bind message has {} parameter formats but {} parameters",
                     request.parameter_formats.size(), request.parameters.size());

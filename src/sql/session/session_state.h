@@ -55,6 +55,8 @@ struct Session::State {
   SessionTransaction transaction;
   SavepointStack savepoints{*this};
   PortalSet portals;
+  // The running query, until its reads are prefetched. Otherwise null.
+  const Portal* unprefetched_portal = nullptr;
   PreparedStatementSet prepared_statements;
   RestartPoint restart_point{*this};
   ReplayLog replay_log{environment, channel};

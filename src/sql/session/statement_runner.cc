@@ -16,6 +16,7 @@
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/transaction_commands.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -183,6 +184,7 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
       if (!portal.execution) {
         portal.execution.emplace(portal.statement->plan, portal.parameters, context);
       }
+      const ScopedAssignment prefetch(session.unprefetched_portal, &std::as_const(portal));
       return send_rows(session, portal, max_row_count);
     });
   });

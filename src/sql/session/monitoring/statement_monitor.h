@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -15,6 +16,8 @@ namespace quorate::sql {
 // ReadyForQuery to the next ReadyForQuery. Not thread-safe.
 class StatementMonitor final : public TransactionClient {
  public:
+  using DiskWaitHandler = std::function<void(absl::FunctionRef<void()> wait)>;
+
   // Installs the interrupt check of `environment`.
   explicit StatementMonitor(StatementEnvironment& environment);
   ~StatementMonitor() override;
@@ -56,6 +59,8 @@ class StatementMonitor final : public TransactionClient {
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
+  void wait_for_disk(absl::FunctionRef<void()> wait) override { disk_wait_handler_(wait); }
+  void set_disk_wait_handler(DiskWaitHandler handler) { disk_wait_handler_ = std::move(handler); }
   void abandon_work(Duration grace_period);
   // Until statement_timeout.
   [[nodiscard]] Duration get_remaining_time() const;
@@ -81,6 +86,7 @@ class StatementMonitor final : public TransactionClient {
   MonotonicTime timeout_start_time_;
   Duration request_duration_{};
   std::optional<Duration> abandonment_timeout_;
+  DiskWaitHandler disk_wait_handler_;
 };
 
 }  // namespace quorate::sql
