@@ -21,3 +21,10 @@ FROM parcels, generate_series(1, 2 + (id % 3)::int) n WHERE id BETWEEN ${first} 
 INSERT INTO claims
 SELECT id / 50, id, CASE WHEN id % 1150 = 0 THEN 'open' ELSE 'closed' END, id % 9973 / 10.0, created_at + interval '2 days'
 FROM parcels WHERE id BETWEEN ${first} AND ${last} AND id % 50 = 0;
+INSERT INTO declarations
+SELECT id, jsonb_strip_nulls(jsonb_build_object('origin', CASE WHEN id % 997 = 0 THEN 'IS' ELSE 'C' || id % 41 END,
+  'insured', id % 3 = 0, 'remark', CASE WHEN id % 7 = 0 THEN 'Leave it with ' || recipient END,
+  'value', jsonb_build_object('amount', weight * 3, 'currency', CASE WHEN id % 4 = 0 THEN 'USD' ELSE 'EUR' END),
+  'items', jsonb_build_array(jsonb_build_object('category', 'category ' || id % 23, 'quantity', 1 + id % 9),
+                             jsonb_build_object('category', 'category ' || id % 11, 'quantity', 1))))
+FROM parcels WHERE id BETWEEN ${first} AND ${last} AND id % 5 = 0;

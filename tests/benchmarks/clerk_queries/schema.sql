@@ -20,6 +20,7 @@ CREATE TABLE claims (id int PRIMARY KEY, parcel_id bigint NOT NULL, state text N
   opened_at timestamptz NOT NULL);
 CREATE INDEX ON claims (parcel_id);
 CREATE INDEX ON claims (opened_at);
+CREATE TABLE declarations (parcel_id bigint PRIMARY KEY, document jsonb NOT NULL);
 CREATE VIEW parcel_details AS SELECT p.*, c.name, c.tier, d.code, d.region
   FROM parcels p LEFT JOIN customers c ON c.id = p.customer_id LEFT JOIN depots d ON d.id = p.depot_id;
 INSERT INTO depots SELECT i, 'D' || i, 'region ' || i % 12, 1000 + i * 37 % 900 FROM generate_series(1, 300) i;
