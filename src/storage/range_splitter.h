@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "common/mutation.h"
+#include "storage/snapshot.h"
 
 namespace quorate {
 
@@ -25,30 +25,35 @@ class RangeSplitter {
     [[nodiscard]] KeyRange get_range() const { return {begin, end}; }
   };
 
-  // Copies the bounds of `range`.
-  RangeSplitter(KeyRange range, SizeEstimator estimate_size);
+  // Copies the bounds of `range`. The parts follow each other in `direction`.
+  RangeSplitter(KeyRange range, SizeEstimator estimate_size,
+                ScanDirection direction = ScanDirection::forward);
 
   [[nodiscard]] bool is_finished() const { return subtrees_.empty(); }
   [[nodiscard]] std::uint64_t get_remaining_size() const;
-  // Precondition: !is_finished().
+  // Precondition for the next three: !is_finished(). This result is valid until a part is taken.
+  [[nodiscard]] KeyRange get_remaining_keys() const;
   [[nodiscard]] Part take_part(std::uint64_t size);
+  // Takes the keys on the near side of `boundary`.
+  [[nodiscard]] Part take_part_until(std::string_view boundary);
   // Takes all the rest, in at most part_count parts of about equal size.
   [[nodiscard]] std::vector<Part> take_parts(std::size_t part_count);
 
  private:
-  // The remaining keys below `end` that start with the first bit_count bits of `prefix`.
+  // Keys that start with the first bit_count bits of `prefix`.
   struct Subtree {
+    Part keys;
     std::string prefix;
     std::size_t bit_count = 0;
-    std::string end;
-    std::uint64_t size = 0;
   };
 
-  void split_first_subtree();
+  [[nodiscard]] Part make_empty_part() const;
+  void move_next_subtree_to(Part& part);
+  void split_next_subtree();
 
   SizeEstimator estimate_size_;
-  std::string position_;
-  // Adjacent, in descending key order. The last one starts at position_.
+  bool is_forward_;
+  // Adjacent. The last one is next.
   std::vector<Subtree> subtrees_;
 };
 

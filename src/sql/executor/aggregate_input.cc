@@ -19,12 +19,7 @@ class PartialCall {
         is_mergeable_(AggregateState(call, instance).is_mergeable()),
         is_count_(is_mergeable_ && call.function.definition->name == "count"),
         inputs_(call.arguments.size() + call.order_keys.size() + 1),
-        arguments_(std::span(inputs_).first(call.arguments.size())),
-        distinct_inputs_(instance, inputs_.size(), inputs_.size()) {
-    if (is_mergeable_ && arguments_.size() == 1 && call.arguments[0]->is_leaf()) {
-      arguments_ = {&get_leaf_value(*call.arguments[0], frame_), 1};
-    }
-  }
+        distinct_inputs_(instance, inputs_.size(), inputs_.size()) {}
 
   void add_group() {
     charge_.add_bytes(AggregateState::estimated_size);
@@ -36,25 +31,23 @@ class PartialCall {
     }
   }
 
-  [[gnu::always_inline]] void add_current_row(std::size_t group_index) {
-    if (call_.filter != nullptr && !test_condition(*call_.filter, frame_)) {
-      return;
-    }
-    if (arguments_.data() == inputs_.data() && inputs_.size() > 1) {
-      evaluate_call_inputs(call_, frame_, inputs_.data());
-    }
-    if (is_strict_ && contains_null(arguments_)) {
-      return;
-    }
-    if (!is_mergeable_) {
-      list_inputs(group_index);
-      return;
-    }
-    ++row_counts_[group_index];
-    if (!is_count_) {
-      accumulators_[group_index]->add_row({arguments_, call_.function, *frame_.evaluation});
-      // min() and max() may keep it.
-      charge_.add_bytes(row_counts_[group_index] == 1 ? arguments_[0].get_heap_size() : 0);
+  void add_rows(std::span<Value* const> rows, std::span<const std::uint32_t> group_indexes) {
+    const Expression* filter = call_.filter.get();
+    const Expression* argument = call_.arguments.empty() ? nullptr : call_.arguments[0].get();
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      frame_.slots = rows[index];
+      if (filter != nullptr && !test_condition(*filter, frame_)) {
+        continue;
+      }
+      if (!is_mergeable_) {
+        list_inputs(group_indexes[index]);
+      } else if (argument == nullptr) {
+        ++row_counts_[group_indexes[index]];
+      } else if (argument->is_leaf()) {
+        accumulate(get_leaf_value(*argument, frame_), group_indexes[index]);
+      } else {
+        accumulate(evaluate_operation(*argument, frame_), group_indexes[index]);
+      }
     }
   }
 
@@ -66,7 +59,25 @@ class PartialCall {
   }
 
  private:
+  // Every mergeable aggregate is strict, and has at most one argument.
+  [[gnu::always_inline]] void accumulate(const Value& argument, std::size_t group_index) {
+    if (argument.is_null()) {
+      return;
+    }
+    if (++row_counts_[group_index] == 1) {
+      // min() and max() keep such a value.
+      charge_.add_bytes(argument.get_heap_size());
+    }
+    if (!is_count_) {
+      accumulators_[group_index]->add_row({{&argument, 1}, call_.function, *frame_.evaluation});
+    }
+  }
+
   void list_inputs(std::size_t group_index) {
+    evaluate_call_inputs(call_, frame_, inputs_.data());
+    if (is_strict_ && contains_null(std::span(inputs_).first(call_.arguments.size()))) {
+      return;
+    }
     if (call_.is_distinct) {
       inputs_.back() = Value::from_integer(static_cast<std::int64_t>(group_index));
       if (!distinct_inputs_.insert_unique_row(inputs_).second) {
@@ -81,7 +92,7 @@ class PartialCall {
   }
 
   const AggregateCall& call_;
-  Frame& frame_;
+  Frame frame_;
   MemoryCharge charge_;
   bool is_strict_;
   bool is_mergeable_;
@@ -89,8 +100,6 @@ class PartialCall {
   bool is_count_;
   // The arguments, the order keys and the group's index.
   std::vector<Value> inputs_;
-  // The start of inputs_, or a slot.
-  std::span<const Value> arguments_;
   RowHashTable distinct_inputs_;
   // By group.
   std::vector<std::int64_t> row_counts_;
@@ -104,31 +113,28 @@ class RangeAggregator {
       : aggregate_(aggregate),
         instance_(instance),
         layout_(aggregate),
-        group_(layout_.group_width),
         groups_(instance, layout_.key_width, layout_.group_width) {
     for (const AggregateCall& call : aggregate.calls) {
       calls_.push_back(std::make_unique<PartialCall>(call, instance));
     }
   }
 
-  void add_rows(Operator& input) {
-    if (group_.empty()) {
-      for (find_or_add_group(); input.next();) {
-        add_current_row(0);
+  void add_rows(std::span<Value* const> rows) {
+    const std::size_t width = layout_.group_width;
+    group_indexes_.resize(rows.size());
+    if (width == 0) {
+      find_or_add_group({});
+    } else {
+      Frame frame = instance_.frame;
+      group_values_.resize(std::max(group_values_.size(), rows.size() * width));
+      for (std::size_t index = 0; index < rows.size(); ++index) {
+        frame.slots = rows[index];
+        evaluate_group(aggregate_, frame, group_values_.data() + index * width + layout_.first_key);
       }
-      return;
+      rows = find_groups(rows);
     }
-    std::vector<Value> key_values;
-    while (input.next()) {
-      evaluate_group(aggregate_, instance_.frame, group_.data() + layout_.first_key);
-      if (aggregate_.grouping_sets.empty()) {
-        add_current_row(find_or_add_group());
-        continue;
-      }
-      visit_grouping_sets(aggregate_, group_, key_values, [&] {
-        instance_.get_context().check_interrupts();
-        add_current_row(find_or_add_group());
-      });
+    for (const auto& call : calls_) {
+      call->add_rows(rows, group_indexes_);
     }
   }
 
@@ -144,9 +150,32 @@ class RangeAggregator {
   }
 
  private:
-  std::size_t find_or_add_group() {
-    const auto [index, is_new] = groups_.insert_unique_row(group_);
-    if (is_new) {
+  // Assigns group_indexes_. Returns the rows, each repeated once per grouping set.
+  std::span<Value* const> find_groups(std::span<Value* const> rows) {
+    const auto get_group = [&](std::size_t index) {
+      return std::span(group_values_).subspan(index * layout_.group_width, layout_.group_width);
+    };
+    if (aggregate_.grouping_sets.empty()) {
+      for (std::size_t index = 0; index < rows.size(); ++index) {
+        group_indexes_[index] = find_or_add_group(get_group(index));
+      }
+      return rows;
+    }
+    group_indexes_.clear();
+    repeated_rows_.clear();
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      visit_grouping_sets(aggregate_, get_group(index), key_values_, [&] {
+        instance_.get_context().check_interrupts();
+        group_indexes_.push_back(find_or_add_group(get_group(index)));
+        repeated_rows_.push_back(rows[index]);
+      });
+    }
+    return repeated_rows_;
+  }
+
+  [[gnu::always_inline]] std::uint32_t find_or_add_group(std::span<const Value> group) {
+    const auto [index, is_new] = groups_.insert_unique_row(group);
+    if (is_new) [[unlikely]] {
       for (const auto& call : calls_) {
         call->add_group();
       }
@@ -154,16 +183,14 @@ class RangeAggregator {
     return index;
   }
 
-  void add_current_row(std::size_t group_index) {
-    for (const auto& call : calls_) {
-      call->add_current_row(group_index);
-    }
-  }
-
   const AggregateNode& aggregate_;
   PlanInstance& instance_;
   AggregateInputLayout layout_;
-  std::vector<Value> group_;
+  // By row of the batch.
+  std::vector<Value> group_values_;
+  std::vector<std::uint32_t> group_indexes_;
+  std::vector<Value*> repeated_rows_;
+  std::vector<Value> key_values_;
   RowHashTable groups_;
   std::vector<std::unique_ptr<PartialCall>> calls_;
 };
@@ -182,10 +209,12 @@ AggregateInputLayout::AggregateInputLayout(const AggregateNode& aggregate)
   ++width;
 }
 
-void aggregate_range(const AggregateNode& aggregate, PlanInstance& instance, Operator& input,
+void aggregate_range(const AggregateNode& aggregate, PlanInstance& instance, BatchReader& input,
                      RangeRows& rows) {
   RangeAggregator aggregator(aggregate, instance);
-  aggregator.add_rows(input);
+  for (auto batch = input.read_batch(); !batch.empty(); batch = input.read_batch()) {
+    aggregator.add_rows(batch);
+  }
   aggregator.append_groups(rows);
 }
 

@@ -58,9 +58,9 @@ void visit_grouping_sets(const AggregateNode& aggregate, std::span<Value> row,
   }
 }
 
-// A RangeReducer. Appends each group, in the order of their first rows, followed by the two values
+// For a worker. Appends each group, in the order of their first rows, followed by the two values
 // per call of a partial row.
-void aggregate_range(const AggregateNode& aggregate, PlanInstance& instance, Operator& input,
+void aggregate_range(const AggregateNode& aggregate, PlanInstance& instance, BatchReader& input,
                      RangeRows& rows);
 
 }  // namespace quorate::sql

@@ -4,7 +4,6 @@
 
 #include "sql/executor/aggregate_input.h"
 #include "sql/executor/aggregate_state.h"
-#include "sql/executor/parallel_scan.h"
 #include "sql/executor/row_hash_table.h"
 
 namespace quorate::sql {
@@ -31,10 +30,8 @@ class AggregateOperator final : public Operator {
     if (aggregate_.keys.empty() || (!aggregate_.is_input_grouped && !aggregate_.calls.empty())) {
       input_.expect_full_read();
     }
-    const std::size_t partial_width = layout_.group_width + 2 * aggregate_.calls.size();
-    if (parallel_scan_ != nullptr && partial_width > 0) {
-      parallel_scan_->set_reducer(std::bind_front(aggregate_range, std::cref(aggregate_)),
-                                  partial_width);
+    if (layout_.group_width + aggregate_.calls.size() > 0) {
+      input_.push_aggregation({&aggregate_, &partial_row_});
     }
   }
 
@@ -118,15 +115,12 @@ class AggregateOperator final : public Operator {
     if (!input_.next()) {
       return false;
     }
-    if (parallel_scan_ != nullptr) {
-      const std::span<Value> partial_row = parallel_scan_->get_reduced_row();
-      if (!partial_row.empty()) {
-        read_partial_row(partial_row);
-        return true;
-      }
-      if (is_partial_row()) {
-        std::ranges::fill(row_, Value());
-      }
+    if (!partial_row_.empty()) {
+      read_partial_row(partial_row_);
+      return true;
+    }
+    if (is_partial_row()) {
+      std::ranges::fill(row_, Value());
     }
     evaluate_group(aggregate_, frame, row_.data() + layout_.first_key);
     for (std::size_t index = 0; index < aggregate_.calls.size(); ++index) {
@@ -302,8 +296,8 @@ class AggregateOperator final : public Operator {
 
   const AggregateNode& aggregate_;
   Operator& input_;
-  // The input, if it is one.
-  ParallelScan* parallel_scan_ = dynamic_cast<ParallelScan*>(&input_);
+  // See PartialAggregation.
+  std::span<Value> partial_row_;
   AggregateInputLayout layout_;
   std::vector<Slot> group_slots_;
   Phase phase_ = Phase::hashing;

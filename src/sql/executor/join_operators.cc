@@ -1,6 +1,6 @@
+#include "sql/executor/parallel_scan.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/row_hash_table.h"
-#include "sql/executor/scan_worker.h"
 #include "sql/planner/optimizer.h"
 
 namespace quorate::sql {
@@ -120,12 +120,12 @@ class MergeCursor {
       : lookup_(lookup),
         input_(input),
         frame_(frame),
-        probe_(lookup.probe_keys.size()),
+        probe_(lookup.sorted_key_count),
         previous_probe_(probe_.size()),
-        row_(probe_.size() + lookup.saved_slots.size()) {}
+        row_(lookup.build_keys.size() + lookup.saved_slots.size()) {}
 
   void reset() {
-    is_ascending_ = lookup_.is_input_sorted;
+    is_ascending_ = !probe_.empty();
     has_probe_ = is_open_ = has_row_ = has_matches_ = false;
     for (std::vector<Value>* values : {&probe_, &previous_probe_, &row_}) {
       std::ranges::fill(*values, Value());
@@ -136,7 +136,9 @@ class MergeCursor {
   // Records the current probe. Returns false from the first probe that is out of order.
   bool add_probe() {
     if (is_ascending_) {
-      evaluate_expressions(lookup_.probe_keys, frame_, probe_.data());
+      for (std::size_t index = 0; index < probe_.size(); ++index) {
+        probe_[index] = evaluate_expression(*lookup_.probe_keys[index], frame_);
+      }
       has_null_probe_ = contains_null(probe_);
       if (!has_null_probe_) {
         const int order =
@@ -198,7 +200,7 @@ class MergeCursor {
     if (has_row_) {
       is_row_accepted_ = test_conditions(lookup_.build_conditions, frame_);
       evaluate_expressions(lookup_.build_keys, frame_, row_.data());
-      std::ranges::transform(lookup_.saved_slots, row_.begin() + std::ssize(probe_),
+      std::ranges::transform(lookup_.saved_slots, row_.begin() + std::ssize(lookup_.build_keys),
                              [&](Slot slot) { return frame_.slots[slot]; });
     }
     return has_row_;
@@ -261,6 +263,17 @@ class LookupOperator final : public HashingOperator {
     if (direct_ == nullptr) {
       input_.expect_full_read();
     }
+    if (auto* scan = dynamic_cast<ParallelScan*>(&input_)) {
+      scan->set_reducer(
+          [&](PlanInstance& worker, Operator& input, RangeRows& rows) {
+            while (input.next()) {
+              if (test_conditions(lookup.build_conditions, worker.frame)) {
+                rows.append_slots(node.children[0]->output_slots, worker.frame);
+              }
+            }
+          },
+          FilterNode{lookup.build_conditions});
+    }
   }
 
   std::optional<SharedResult> share_result(double remaining_ratio) override {
@@ -269,10 +282,10 @@ class LookupOperator final : public HashingOperator {
     }
     // The session inserts the rows alone, whereas the workers would share the direct probes.
     const double saved_work = static_cast<double>(direct_work_) * remaining_ratio;
-    const Estimate& input = node_.children[0]->estimate;
+    const double build_work = node_.children[0]->estimate.get_total_cost() +
+                              2 * estimate_hash_cost(lookup_.build_row_count);
     if (state_ <= BuildState::paused && !merge_cursor_.is_ascending() &&
-        saved_work >= std::max(static_cast<double>(get_min_direct_work()),
-                               input.get_total_cost() + 2 * estimate_hash_cost(input.row_count))) {
+        saved_work >= std::max(static_cast<double>(get_min_direct_work()), build_work)) {
       input_.expect_full_read();
       continue_build(static_cast<std::uint64_t>(saved_work));
     }
@@ -292,15 +305,12 @@ class LookupOperator final : public HashingOperator {
       return;
     }
     if (!correlation_key_.refresh(frame)) {
-      table.clear();
-      state_ = BuildState::not_started;
-      direct_work_ = build_work_ = 0;
-      merge_cursor_.reset();
+      restart_build();
     }
     if (merge_cursor_.add_probe()) {
       uses_table_ = should_build() && merge_cursor_.find_matches(table, direct_work_);
     } else {
-      if (state_ != BuildState::complete && should_build() &&
+      if (state_ != BuildState::complete && can_build_ && should_build() &&
           static_cast<double>(direct_work_) >= 2 * lookup_.expected_direct_cost) {
         continue_build(direct_work_ * get_build_ratio());
       }
@@ -328,7 +338,7 @@ class LookupOperator final : public HashingOperator {
   void reset() override {
     HashingOperator::reset();
     correlation_key_.reset();
-    merge_cursor_.reset();
+    restart_build();
   }
 
  private:
@@ -358,6 +368,13 @@ class LookupOperator final : public HashingOperator {
     return state_ != BuildState::abandoned && direct_work_ * get_build_ratio() > 2 * build_work_ &&
            (!lookup_.is_direct_selective ||
             (direct_work_ >= get_min_direct_work() && !instance.is_writing()));
+  }
+
+  void restart_build() {
+    table.clear();
+    state_ = BuildState::not_started;
+    direct_work_ = build_work_ = 0;
+    merge_cursor_.reset();
   }
 
   void continue_build(std::uint64_t max_work) {
@@ -391,6 +408,9 @@ class LookupOperator final : public HashingOperator {
   CorrelationKey correlation_key_;
   MergeCursor merge_cursor_;
   std::uint64_t estimated_build_work_;
+  // Each worker would repeat a large build.
+  bool can_build_ =
+      !instance.is_worker() || node_.children[0]->estimate.get_total_cost() < min_selective_work;
   bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;

@@ -7,9 +7,9 @@
 #include <span>
 #include <vector>
 
-#include "common/mutation.h"
 #include "sql/expression/evaluator.h"
 #include "sql/expression/plan_node.h"
+#include "storage/snapshot.h"
 
 namespace quorate::sql {
 
@@ -27,6 +27,16 @@ struct SharedResult {
   RowStore* rows_with_nulls = nullptr;
 };
 
+// An aggregate that the workers of the scans below it should apply to each of their key ranges.
+struct PartialAggregation {
+  const AggregateNode* aggregate = nullptr;
+  // Set by such a scan whenever it yields a row: to a partial row, or to none if it fills its
+  // slots.
+  std::span<Value>* current_row = nullptr;
+  // What the operators in between would compute, from the lowest up.
+  std::vector<Assignment> assignments;
+};
+
 // How a ParallelScan, or one of its workers, directs the driving scan.
 struct ScanControl {
   static constexpr std::uint64_t never = UINT64_MAX;
@@ -34,11 +44,17 @@ struct ScanControl {
   const PlanNode* node = nullptr;
   // Replaces the scan's own range at the next open().
   std::optional<KeyRange> keys;
+  // The next open() continues with the range of the key set's next element.
+  bool resumes = false;
   // Once PlanInstance::storage_work has reached this, the scan calls try_hand_over between two
   // entries, with their count since open(). It ends if that returns true.
   std::uint64_t handover_work = never;
   std::function<bool(const IndexCursor& cursor, std::uint64_t entry_count)> try_hand_over;
 };
+
+[[nodiscard]] inline ScanDirection get_scan_direction(const ScanNode& scan) {
+  return scan.is_backward ? ScanDirection::reverse : ScanDirection::forward;
+}
 
 // The run-time state of one plan node. It writes each row to the node's slots.
 //
@@ -64,6 +80,8 @@ class Operator {
   virtual void complete_row() {}
   // The parent will always read on to the end.
   virtual void expect_full_read() {}
+  // Before the first open(). An operator that passes it on must pass on partial rows.
+  virtual void push_aggregation([[maybe_unused]] const PartialAggregation& aggregation) {}
   // For a scan: as open(), but skips the entries below these values of the index's first keys.
   // Returns false, without an effect, if it cannot.
   virtual bool try_open_from([[maybe_unused]] std::span<const Value> leading_keys) { return false; }

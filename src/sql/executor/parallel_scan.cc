@@ -21,7 +21,7 @@ constexpr double min_range_work = 8192;
 constexpr double max_range_work = 262144;
 constexpr double bytes_per_work_unit = 256;
 // Storage estimates sizes by the block.
-constexpr std::uint64_t min_range_size = std::uint64_t{16} << 10U;
+constexpr std::uint64_t min_estimated_size = std::uint64_t{16} << 10U;
 constexpr std::size_t min_lane_memory = std::size_t{2} << 20U;
 constexpr std::size_t max_lane_memory = std::size_t{8} << 20U;
 // One computes while the other waits for the disk.
@@ -74,24 +74,26 @@ class LaneReservation {
 class ParallelScan::WorkerRun {
  public:
   WorkerRun(ParallelScan& scan, std::unique_ptr<WorkerSetup> setup, LaneReservation reservation,
-            KeyRange keys, double work_per_byte)
+            KeyRange keys, double first_range_size)
       : instance_(scan.instance),
         is_read_in_full_(scan.is_read_in_full_),
         setup_(std::move(setup)),
         reservation_(std::move(reservation)),
-        splitter_(keys, std::bind_front(&Transaction::estimate_range_size, &setup_->reader)),
-        range_size_(min_range_work / work_per_byte),
+        direction_(get_scan_direction(std::get<ScanNode>(setup_->driving_scan->details))),
+        splitter_(keys, std::bind_front(&Transaction::estimate_range_size, &setup_->reader),
+                  direction_),
+        range_size_(first_range_size),
         workers_(reservation_.get_lane_count()),
         tasks_(workers_.size(), reservation_.get_thread_count()) {}
 
-  // Returns the next row of `width` values. Nullopt at the end, and before get_session_part().
-  std::optional<std::span<Value>> read_row(std::size_t width) {
+  // Nullopt at the end, and before get_session_part().
+  std::optional<std::span<Value>> read_row() {
     while (next_row_index_ == current_.row_count) {
       if (!take_next_result()) {
         return std::nullopt;
       }
     }
-    return std::span(current_.values).subspan(next_row_index_++ * width, width);
+    return std::span(current_.values).subspan(next_row_index_++ * width_, width_);
   }
   // The range with which the session must continue, if any.
   [[nodiscard]] const std::optional<RangeSplitter::Part>& get_session_part() const {
@@ -106,13 +108,32 @@ class ParallelScan::WorkerRun {
     bool has_failed = false;
   };
 
+  RangeSplitter::Part take_next_part() {
+    const auto size = static_cast<std::uint64_t>(range_size_);
+    if (size >= min_estimated_size) {
+      return splitter_.take_part(size);
+    }
+    // Each entry causes so much work that reading it twice does not matter.
+    const KeyRange keys = splitter_.get_remaining_keys();
+    Cursor cursor = entry_reader_.scan(keys, direction_, {ReadIntent::uncertified});
+    std::uint64_t entries_size = 0;
+    while (cursor.next() && entries_size <= size) {
+      entries_size += cursor.get_key().size() + cursor.get_value().size();
+    }
+    const bool is_forward = direction_ == ScanDirection::forward;
+    std::string boundary(cursor.has_row() ? cursor.get_key() : is_forward ? keys.end : keys.begin);
+    boundary.append(cursor.has_row() && !is_forward ? 1 : 0, '\0');
+    RangeSplitter::Part part = splitter_.take_part_until(boundary);
+    part.estimated_size = entries_size;
+    return part;
+  }
+
   void submit_ranges() {
     const std::size_t max_pending_count =
         std::min(workers_.size() * 3 / 2 + 1, is_read_in_full_ ? SIZE_MAX : 2 + 2 * taken_count_);
     while (pending_ranges_.size() < max_pending_count && !splitter_.is_finished() &&
            !session_part_) {
-      RangeSplitter::Part part =
-          splitter_.take_part(std::max(static_cast<std::uint64_t>(range_size_), min_range_size));
+      RangeSplitter::Part part = take_next_part();
       if (instance_.get_context().transaction->has_written_in(part.get_range())) {
         session_part_ = std::move(part);
         return;
@@ -151,6 +172,7 @@ class ParallelScan::WorkerRun {
       return false;
     }
     current_ = std::move(range.result);
+    width_ = current_.values.size() / std::max<std::size_t>(current_.row_count, 1);
     next_row_index_ = 0;
     ++taken_count_;
     adapt_range_size(static_cast<double>(range.part.estimated_size));
@@ -198,12 +220,15 @@ class ParallelScan::WorkerRun {
   PlanInstance& instance_;
   bool is_read_in_full_;
   std::unique_ptr<const WorkerSetup> setup_;
+  Transaction entry_reader_ = setup_->reader.fork_reader(nullptr);
   LaneReservation reservation_;
+  ScanDirection direction_;
   RangeSplitter splitter_;
   double range_size_;
   std::optional<RangeSplitter::Part> session_part_;
   std::size_t taken_count_ = 0;
   RangeResult current_;
+  std::size_t width_ = 0;
   std::size_t next_row_index_ = 0;
   // By lane. Null before its first range.
   std::vector<std::unique_ptr<ScanWorker>> workers_;
@@ -217,18 +242,15 @@ const PlanNode* find_driving_scan(const PlanNode& node) {
   constexpr double min_searched_row_count = 1000;
   for (const PlanNode* current = &node;; current = current->children[0].get()) {
     if (const auto* scan = current->find_details<ScanNode>()) {
-      const bool is_divisible = scan->index != nullptr && scan->key_set == nullptr &&
-                                !scan->is_backward && current->children.empty();
+      const bool is_divisible =
+          scan->index != nullptr && !scan->merges_ranges && current->children.empty();
       return is_divisible && (scan->key_prefix.empty() ||
-                              current->estimate.row_count >= min_searched_row_count)
+                              current->estimate.row_count >= min_searched_row_count ||
+                              node.estimate.cost >= min_parallel_work)
                  ? current
                  : nullptr;
     }
-    const auto* join = current->find_details<JoinNode>();
-    if (join != nullptr ? join->kind != JoinKind::inner && join->kind != JoinKind::left
-                        : current->find_details<FilterNode>() == nullptr &&
-                              current->find_details<ProjectNode>() == nullptr &&
-                              current->find_details<SetFunctionNode>() == nullptr) {
+    if (!is_row_by_row(*current)) {
       return nullptr;
     }
   }
@@ -242,19 +264,22 @@ ParallelScan::ParallelScan(const PlanNode& node, const PlanNode& driving_scan,
                .try_hand_over = std::bind_front(&ParallelScan::try_start_workers, this)},
       input_(plan_instance.create_controlled_operator(node, control_)),
       reducer_([&node](PlanInstance& worker, Operator& input, RangeRows& rows) {
-        for (; input.next(); rows.finish_row()) {
+        while (input.next()) {
           input.complete_row();
-          for (const Slot slot : node.output_slots) {
-            rows.append_value(worker.frame.slots[slot]);
-          }
+          rows.append_slots(node.output_slots, worker.frame);
         }
       }) {}
 
 ParallelScan::~ParallelScan() = default;
 
-void ParallelScan::set_reducer(RangeReducer reducer, std::size_t width) {
+void ParallelScan::set_reducer(RangeReducer reducer, NodeDetails details) {
   reducer_ = std::move(reducer);
-  reduced_width_ = width;
+  parent_details_.push_back(std::move(details));
+}
+
+void ParallelScan::push_aggregation(const PartialAggregation& aggregation) {
+  aggregation_ = aggregation;
+  parent_details_ = {*aggregation.aggregate, ProjectNode{aggregation.assignments}};
 }
 
 void ParallelScan::open() {
@@ -268,10 +293,10 @@ bool ParallelScan::try_open_from(std::span<const Value> leading_keys) {
 }
 
 void ParallelScan::reset() {
-  run_.reset();
-  reduced_row_ = {};
+  stop_workers();
   short_run_count_ = 0;
-  min_handover_key_.clear();
+  session_keys_.end.clear();
+  control_.resumes = false;
   control_.keys.reset();
   control_.handover_work = ScanControl::never;
 }
@@ -303,21 +328,21 @@ void ParallelScan::open_input() {
 bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t entry_count) {
   std::optional<KeyInterval> keys = cursor.get_remaining_keys();
   const std::uint64_t session_work = instance.storage_work - initial_work_;
-  if (!keys || keys->begin < min_handover_key_) {
+  if (!keys || (keys->begin < session_keys_.end && session_keys_.begin < keys->end)) {
     control_.handover_work = instance.storage_work + first_session_work;
     return false;
   }
   // Memory may become free, and later entries may cause more work.
   control_.handover_work = instance.storage_work + 3 * session_work;
   const StatementContext& context = instance.get_context();
-  const auto remaining_size =
-      static_cast<double>(context.transaction->estimate_range_size({keys->begin, keys->end}));
+  // The estimate omits the rest of the current block.
+  const auto remaining_size = static_cast<double>(
+      context.transaction->estimate_range_size({keys->begin, keys->end}) + min_estimated_size / 8);
   const double remaining_ratio =
       remaining_size / static_cast<double>(entry_count * cursor.get_entry_size());
   const double remaining_work =
       remaining_ratio * static_cast<double>(session_work) + remaining_size / bytes_per_work_unit;
-  if (remaining_work < min_parallel_work || remaining_size < 2 * min_range_size ||
-      context.transaction->is_replay()) {
+  if (remaining_work < min_parallel_work || context.transaction->is_replay()) {
     return false;
   }
   if (LaneReservation(context).get_lane_count() == 0) {
@@ -326,17 +351,21 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   control_.handover_work = ScanControl::never;
   // The hash tables that this builds have workers of their own, so the memory is reserved later.
   std::unique_ptr<WorkerSetup> setup =
-      prepare_workers(instance, node_, *control_.node, remaining_ratio);
+      prepare_workers(instance, node_, *control_.node, parent_details_, remaining_ratio);
   LaneReservation reservation(context);
   if (setup == nullptr || reservation.get_lane_count() == 0) {
     return false;
   }
+  setup->context.memory_limit = reservation.get_lane_memory() / 2;
   setup->reduce_rows = reducer_;
+  setup->aggregation = aggregation_;
   setup->early_slots = early_slots_;
   remaining_keys_ = *std::move(keys);
+  // The size of a result is still unknown, and may have ended the last run.
+  const double first_range_work = min_range_work / (4U << std::min(short_run_count_, 4U));
   run_ = std::make_unique<WorkerRun>(*this, std::move(setup), std::move(reservation),
                                      KeyRange{remaining_keys_.begin, remaining_keys_.end},
-                                     remaining_work / remaining_size);
+                                     remaining_size * first_range_work / remaining_work);
   return true;
 }
 
@@ -345,36 +374,46 @@ bool ParallelScan::next() {
     if (run_ == nullptr && input_.next()) {
       return true;
     }
-    if (run_ == nullptr) {
-      return false;
-    }
-    instance.get_context().check_interrupts();
-    const std::vector<Slot>& slots = node_.output_slots;
-    if (const auto row = run_->read_row(reduced_width_ > 0 ? reduced_width_ : slots.size())) {
-      if (reduced_width_ > 0) {
-        reduced_row_ = *row;
-        return true;
-      }
-      for (std::size_t index = 0; index < slots.size(); ++index) {
-        frame.slots[slots[index]] = std::move((*row)[index]);
-      }
-      return true;
-    }
-    if (!run_->get_session_part()) {
-      reset();
-      return false;
+    if (run_ == nullptr || read_worker_row()) {
+      return run_ != nullptr;
     }
   }
 }
 
-void ParallelScan::continue_in_session() {
-  const RangeSplitter::Part& part = run_->get_session_part().value();
-  remaining_keys_.begin = part.begin;
-  min_handover_key_ = part.end;
-  short_run_count_ = run_->is_short() ? short_run_count_ + 1 : 0;
+bool ParallelScan::read_worker_row() {
+  instance.get_context().check_interrupts();
+  const std::optional<std::span<Value>> row = run_->read_row();
+  if (row && aggregation_) {
+    *aggregation_->current_row = *row;
+  } else if (row) {
+    for (std::size_t index = 0; index < row->size(); ++index) {
+      frame.slots[node_.output_slots[index]] = std::move((*row)[index]);
+    }
+  }
+  return row.has_value();
+}
+
+void ParallelScan::stop_workers() {
   run_.reset();
-  reduced_row_ = {};
-  control_.keys = {remaining_keys_.begin, remaining_keys_.end};
+  if (aggregation_) {
+    *aggregation_->current_row = {};
+  }
+}
+
+void ParallelScan::continue_in_session() {
+  const std::optional<RangeSplitter::Part> part = run_->get_session_part();
+  short_run_count_ = part && run_->is_short() ? short_run_count_ + 1 : 0;
+  stop_workers();
+  control_.resumes = !part;
+  if (part) {
+    session_keys_ = {part->begin, part->end};
+    if (std::get<ScanNode>(control_.node->details).is_backward) {
+      remaining_keys_.end = part->end;
+    } else {
+      remaining_keys_.begin = part->begin;
+    }
+    control_.keys = {remaining_keys_.begin, remaining_keys_.end};
+  }
   open_input();
 }
 

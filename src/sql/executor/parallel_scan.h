@@ -10,8 +10,8 @@
 
 namespace quorate::sql {
 
-// The forward range scan whose entries `node` processes one by one, through filters, projections
-// and the left sides of nested loops. Null if there is none, or it is expected to be short.
+// The scan whose entries `node` processes row by row. Null if there is none, or it is expected to
+// be short.
 [[nodiscard]] const PlanNode* find_driving_scan(const PlanNode& node);
 
 // Yields the rows of such a node, in their serial order. The session starts the scan itself. If it
@@ -23,12 +23,8 @@ class ParallelScan final : public Operator {
   ParallelScan(const PlanNode& node, const PlanNode& driving_scan, PlanInstance& plan_instance);
   ~ParallelScan() override;
 
-  // Workers then return rows of `width` values for get_reduced_row(), instead of the node's slots.
-  void set_reducer(RangeReducer reducer, std::size_t width);
-  // `filter` returns rows of the node's output_slots, but may omit and reorder them.
-  void set_filter(RangeReducer filter) { reducer_ = std::move(filter); }
-  // The current row, which the caller may move from. Empty if the row is in the slots.
-  [[nodiscard]] std::span<Value> get_reduced_row() const { return reduced_row_; }
+  // Lets workers omit and reorder rows. `details` has the expressions that `reducer` evaluates.
+  void set_reducer(RangeReducer reducer, NodeDetails details);
 
   void open() override;
   bool try_open_from(std::span<const Value> leading_keys) override;
@@ -37,12 +33,15 @@ class ParallelScan final : public Operator {
   void defer_slots(const SlotSet& early_slots) override;
   void complete_row() override;
   void expect_full_read() override { is_read_in_full_ = true; }
+  void push_aggregation(const PartialAggregation& aggregation) override;
 
  private:
   class WorkerRun;
 
   void open_input();
   bool try_start_workers(const IndexCursor& cursor, std::uint64_t entry_count);
+  bool read_worker_row();
+  void stop_workers();
   void continue_in_session();
 
   const PlanNode& node_;
@@ -50,17 +49,18 @@ class ParallelScan final : public Operator {
   Operator& input_;
   RangeReducer reducer_;
   std::optional<SlotSet> early_slots_;
-  std::size_t reduced_width_ = 0;
-  std::span<Value> reduced_row_;
+  std::optional<PartialAggregation> aggregation_;
+  // What workers evaluate on behalf of the parents.
+  std::vector<NodeDetails> parent_details_;
   bool is_read_in_full_ = false;
 
   // PlanInstance::storage_work when input_ was last opened.
   std::uint64_t initial_work_ = 0;
   // The recent runs that ended after few ranges. Each doubles the work before the next.
   unsigned short_run_count_ = 0;
-  // The keys that the last run has left. The session scans at least those below min_handover_key_.
+  // The keys that the last run has left. The session scans at least session_keys_ of them.
   KeyInterval remaining_keys_;
-  std::string min_handover_key_;
+  KeyInterval session_keys_;
   // Null while the session scans.
   std::unique_ptr<WorkerRun> run_;
 };

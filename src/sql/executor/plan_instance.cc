@@ -35,6 +35,12 @@ class MeasuringOperator final : public Operator {
     return has_row;
   }
   void reset() override { statistics_ = {}; }
+  void expect_full_read() override { measured_.expect_full_read(); }
+  bool try_open_from(std::span<const Value> leading_keys) override {
+    const bool is_open = measured_.try_open_from(leading_keys);
+    statistics_.start_count += is_open ? 1 : 0;
+    return is_open;
+  }
 
  private:
   [[nodiscard]] std::chrono::steady_clock::time_point read_clock() const {

@@ -9,7 +9,8 @@ namespace quorate::sql {
 
 namespace {
 
-constexpr std::size_t min_entry_count = 8;
+constexpr std::size_t min_entry_count = 16;
+constexpr std::size_t max_sparse_entry_count = 4096;
 
 std::size_t get_home_index(std::uint32_t hash, std::size_t entry_count) {
   return static_cast<std::size_t>((static_cast<__uint128_t>(hash) * entry_count) >> 32U);
@@ -24,7 +25,8 @@ RowHashTable::RowHashTable(PlanInstance& instance, std::size_t key_width, std::s
       entries_(instance),
       next_row_numbers_(instance) {}
 
-std::uint32_t RowHashTable::hash_key(std::span<const Value> key) const {
+[[gnu::always_inline]] inline std::uint32_t RowHashTable::hash_key(
+    std::span<const Value> key) const {
   std::uint64_t hash = 0;
   for (const Value& value : key.first(key_width_)) {
     hash = hash_value(value, hash);
@@ -32,7 +34,8 @@ std::uint32_t RowHashTable::hash_key(std::span<const Value> key) const {
   return static_cast<std::uint32_t>(hash ^ (hash >> 32U));
 }
 
-std::size_t RowHashTable::find_entry_index(std::span<const Value> key, std::uint32_t hash) {
+[[gnu::always_inline]] inline std::size_t RowHashTable::find_entry_index(std::span<const Value> key,
+                                                                         std::uint32_t hash) {
   const std::size_t entry_count = entries_.get_size();
   for (std::size_t index = get_home_index(hash, entry_count);;
        index = (index + 1) & (entry_count - 1)) {
@@ -73,12 +76,15 @@ void RowHashTable::grow_entries() {
   entries_.swap_elements(grown);
 }
 
-std::pair<std::size_t, bool> RowHashTable::find_or_insert(std::span<const Value> row) {
+[[gnu::always_inline]] inline std::pair<std::size_t, bool> RowHashTable::find_or_insert(
+    std::span<const Value> row) {
   if (rows_.get_row_count() >= no_row) {
     throw_sql_error(SqlState::program_limit_exceeded, "a hash table cannot hold more than {} rows",
                     no_row);
   }
-  if (3 * key_count_ >= 2 * entries_.get_size()) {
+  // A collision mispredicts a branch, which costs more than space while the table is in the cache.
+  if (const std::size_t entry_count = entries_.get_size();
+      key_count_ * (entry_count < max_sparse_entry_count ? 8 : 3) >= 2 * entry_count) {
     grow_entries();
   }
   const std::uint32_t hash = hash_key(row);

@@ -68,9 +68,14 @@ class RowHashTable {
   return std::ranges::any_of(values, &Value::is_null);
 }
 // Precondition: right.size() >= left.size(). NULL equals NULL.
-[[nodiscard]] inline bool are_rows_equal(std::span<const Value> left,
-                                         std::span<const Value> right) {
-  return std::equal(left.begin(), left.end(), right.begin(), ValueEqual());
+[[nodiscard, gnu::always_inline]] inline bool are_rows_equal(std::span<const Value> left,
+                                                             std::span<const Value> right) {
+  for (std::size_t index = 0; index < left.size(); ++index) {
+    if (!are_values_equal(left[index], right[index])) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace quorate::sql

@@ -68,6 +68,7 @@ class FilterOperator final : public UnaryOperator<FilterNode> {
     is_deferring_ = true;
   }
   void complete_row() override { input.complete_row(); }
+  void expect_full_read() override { input.expect_full_read(); }
 
   bool next() override {
     while (input.next()) {
@@ -109,11 +110,24 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
     if (!input.next()) {
       return false;
     }
-    for (const Assignment& assignment : details.assignments) {
-      frame.slots[assignment.slot] = evaluate_expression(*assignment.expression, frame);
+    if (partial_row_ == nullptr || partial_row_->empty()) {
+      for (const Assignment& assignment : details.assignments) {
+        frame.slots[assignment.slot] = evaluate_expression(*assignment.expression, frame);
+      }
     }
     return true;
   }
+  void expect_full_read() override { input.expect_full_read(); }
+  void push_aggregation(const PartialAggregation& aggregation) override {
+    partial_row_ = aggregation.current_row;
+    PartialAggregation extended = aggregation;
+    extended.assignments.insert(extended.assignments.begin(), details.assignments.begin(),
+                                details.assignments.end());
+    input.push_aggregation(extended);
+  }
+
+ private:
+  const std::span<Value>* partial_row_ = nullptr;
 };
 
 // Detects where a run of rows with equal keys ends.

@@ -100,14 +100,18 @@ class IndexScanOperator final : public Operator {
 
   void open() override {
     has_range_ = is_key_unmatched_ = false;
-    has_more_keys_ = false;
     entry_count_ = 0;
+    if (control_.resumes) {
+      return;
+    }
     if (control_.keys) {
       cursor_.allow_neighbouring_rows(instance.allows_extra_reads());
-      cursor_.seek_keys(*instance.get_context().transaction, *control_.keys);
+      cursor_.seek_keys(*instance.get_context().transaction, *control_.keys,
+                        get_scan_direction(scan_));
       has_range_ = true;
       return;
     }
+    has_more_keys_ = false;
     if (!evaluate_range()) {
       return;
     }
@@ -324,8 +328,7 @@ class IndexScanOperator final : public Operator {
                   .upper = make_bound(scan_.upper_bound, upper_bound_),
                   .excludes_nulls = scan_.excludes_nulls,
                   .min_leading_keys = min_leading_keys_},
-                 scan_.is_backward ? ScanDirection::reverse : ScanDirection::forward,
-                 {.intent = get_read_intent()});
+                 get_scan_direction(scan_), {.intent = get_read_intent()});
     is_key_unmatched_ = !key_values_.empty();
     instance.storage_work +=
         scan_.has_unique_key() ? seek_work : static_cast<std::uint64_t>(range_seek_cost);

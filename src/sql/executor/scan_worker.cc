@@ -1,6 +1,7 @@
 #include "sql/executor/scan_worker.h"
 
 #include "runtime/background_tasks.h"
+#include "sql/executor/aggregate_input.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
@@ -47,9 +48,9 @@ ScanWorker::ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks)
   context_.transaction = &transaction_;
   context_.evaluation = &evaluation_;
   instance_.start(setup.parameters, context_);
-  auto outer_value = setup.outer_values.begin();
-  for (const Slot slot : setup.root->free_slots) {
-    instance_.frame.slots[slot] = *outer_value++;
+  std::ranges::copy(setup.slots, instance_.frame.slots);
+  if (setup.aggregation) {
+    batches_.emplace(*setup.root, *root_, *setup.aggregation, instance_);
   }
   for (std::uint32_t index = 0; index < setup.cached_values.size(); ++index) {
     instance_.get_cached_value(index) = setup.cached_values[index];
@@ -60,9 +61,14 @@ void ScanWorker::scan_range(KeyRange keys, RangeResult& result) {
   const EvaluationScope scope(evaluation_);
   const std::uint64_t initial_work = instance_.storage_work;
   control_.keys = keys;
-  root_->open();
   std::optional<RangeRows> rows(std::in_place, result.values, instance_.memory);
-  setup_.reduce_rows(instance_, *root_, *rows);
+  if (batches_) {
+    batches_->open(keys);
+    aggregate_range(*setup_.aggregation.value().aggregate, instance_, *batches_, *rows);
+  } else {
+    root_->open();
+    setup_.reduce_rows(instance_, *root_, *rows);
+  }
   result.row_count = rows->get_row_count();
   const std::size_t used_size = instance_.memory.get_used_byte_count();
   rows.reset();

@@ -11,7 +11,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "sql/executor/plan_instance.h"
+#include "sql/executor/batch_reader.h"
 
 namespace quorate {
 class BackgroundTasks;
@@ -31,6 +31,12 @@ class RangeRows {
     charge_.add_bytes(sizeof(Value) + value.get_heap_size());
     values_.push_back(std::move(value));
   }
+  void append_slots(std::span<const Slot> slots, const Frame& frame) {
+    for (const Slot slot : slots) {
+      append_value(frame.slots[slot]);
+    }
+    finish_row();
+  }
   void finish_row() { ++row_count_; }
   [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
 
@@ -40,7 +46,8 @@ class RangeRows {
   std::size_t row_count_ = 0;
 };
 
-// Reads all of `input`, an open operator of `instance`, and appends what the session needs of it.
+// Reads all of `input`, an open operator of `instance`, and appends the output_slots of the rows
+// that the session needs.
 // Called on several threads at once.
 using RangeReducer = std::function<void(PlanInstance& instance, Operator& input, RangeRows& rows)>;
 
@@ -49,7 +56,9 @@ struct WorkerSetup {
   const PlanBody* body = nullptr;
   const PlanNode* root = nullptr;
   const PlanNode* driving_scan = nullptr;
+  // Unless there is an aggregation.
   RangeReducer reduce_rows;
+  std::optional<PartialAggregation> aggregation;
   // For Operator::defer_slots().
   std::optional<SlotSet> early_slots;
   Transaction reader;
@@ -57,8 +66,8 @@ struct WorkerSetup {
   StatementContext context;
   EvaluationContext evaluation;
   std::vector<Value> parameters;
-  // One per element of root->free_slots.
-  std::vector<Value> outer_values;
+  // For the columns of outer queries.
+  std::vector<Value> slots;
   std::vector<std::optional<Value>> cached_values;
   SharedResults shared_results;
 };
@@ -94,6 +103,7 @@ class ScanWorker final : private TransactionClient {
   ScanControl control_;
   PlanInstance instance_;
   Operator* root_;
+  std::optional<BatchReader> batches_;
 };
 
 }  // namespace quorate::sql

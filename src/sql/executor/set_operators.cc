@@ -15,6 +15,12 @@ class SetOperator : public Operator {
     }
   }
 
+  void expect_full_read() override {
+    for (Operator* input : inputs) {
+      input->expect_full_read();
+    }
+  }
+
  protected:
   // Reads the next row of an input into `row`.
   bool read_row(std::size_t input_index, std::vector<Value>& row) {
@@ -44,11 +50,25 @@ class AppendOperator final : public SetOperator {
       }
       inputs[input_index_]->open();
     }
-    assign_slots(operation.slots, operation.inputs[input_index_]);
+    if (partial_row_ == nullptr || partial_row_->empty()) {
+      assign_slots(operation.slots, operation.inputs[input_index_]);
+    }
     return true;
+  }
+  void push_aggregation(const PartialAggregation& aggregation) override {
+    partial_row_ = aggregation.current_row;
+    for (std::size_t index = 0; index < inputs.size(); ++index) {
+      PartialAggregation extended{aggregation.aggregate, aggregation.current_row};
+      for (std::size_t column = 0; column < operation.slots.size(); ++column) {
+        extended.assignments.push_back({operation.slots[column], operation.inputs[index][column]});
+      }
+      std::ranges::copy(aggregation.assignments, std::back_inserter(extended.assignments));
+      inputs[index]->push_aggregation(extended);
+    }
   }
 
  private:
+  const std::span<Value>* partial_row_ = nullptr;
   std::size_t input_index_ = 0;
 };
 

@@ -25,8 +25,9 @@ class SortOperator final : public Operator {
     }
     input_.expect_full_read();
     if (auto* scan = dynamic_cast<ParallelScan*>(&input_); scan != nullptr && sort_.bound_slot) {
-      scan->set_filter(
-          std::bind_front(&SortOperator::keep_first_rows, this, std::cref(*node.children[0])));
+      scan->set_reducer(
+          std::bind_front(&SortOperator::keep_first_rows, this, std::cref(*node.children[0])),
+          sort_);
     }
   }
 

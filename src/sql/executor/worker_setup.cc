@@ -14,10 +14,19 @@ class InputCollector {
   InputCollector(PlanInstance& instance, WorkerSetup& setup, double remaining_ratio)
       : instance_(instance), setup_(setup), remaining_ratio_(remaining_ratio) {}
 
+  void visit_expressions(const NodeDetails& details) {
+    visit_node_expressions(details,
+                           [&](const ExpressionPtr& expression) { visit_parts(*expression); });
+  }
+
   void visit_node(const PlanNode& node) {
     check_stack_space();
-    visit_node_expressions(node.details,
-                           [&](const ExpressionPtr& expression) { visit_subqueries(*expression); });
+    visit_expressions(node.details);
+    if (const auto* functions = node.find_details<SetFunctionNode>()) {
+      requires_session_ |= std::ranges::any_of(functions->calls, [](const SetFunctionCall& call) {
+        return call.function.definition != nullptr && call.function.definition->routine_oid != 0;
+      });
+    }
     if (const auto* scan = node.find_details<ScanNode>()) {
       requires_session_ |= scan->index == nullptr ||
                            (&node != setup_.driving_scan && has_own_writes(*scan->index->index)) ||
@@ -50,7 +59,8 @@ class InputCollector {
     return result.has_value();
   }
 
-  void visit_subqueries(const Expression& expression) {
+  void visit_parts(const Expression& expression) {
+    requires_session_ |= expression.calls_routine;
     visit_expression(expression, [&](const Expression& part) {
       const Subquery* subquery = part.subquery.get();
       if (subquery == nullptr || !visited_subqueries_.insert(subquery).second ||
@@ -59,7 +69,7 @@ class InputCollector {
       }
       visit_node(*subquery->root);
       for (const ExpressionPtr& output : subquery->outputs) {
-        visit_subqueries(*output);
+        visit_parts(*output);
       }
     });
   }
@@ -89,7 +99,9 @@ bool has_volatile_call(const PlanBody& body) {
 }  // namespace
 
 std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance, const PlanNode& root,
-                                             const PlanNode& driving_scan, double remaining_ratio) {
+                                             const PlanNode& driving_scan,
+                                             std::span<const NodeDetails> parent_details,
+                                             double remaining_ratio) {
   const PlanBody& body = instance.get_body();
   if (has_volatile_call(body)) {
     return nullptr;
@@ -103,6 +115,9 @@ std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance, const PlanN
       .context = {.is_read_only = context.is_read_only, .is_in_block = context.is_in_block},
       .parameters = instance.get_parameters()});
   InputCollector collector(instance, *setup, remaining_ratio);
+  for (const NodeDetails& details : parent_details) {
+    collector.visit_expressions(details);
+  }
   collector.visit_node(root);
   if (collector.requires_session()) {
     return nullptr;
@@ -110,9 +125,7 @@ std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance, const PlanN
   setup->evaluation.settings = context.evaluation->get_settings();
   setup->evaluation.transaction_time = context.evaluation->transaction_time;
   setup->evaluation.statement_time = context.evaluation->statement_time;
-  for (const Slot slot : root.free_slots) {
-    setup->outer_values.push_back(instance.frame.slots[slot]);
-  }
+  setup->slots.assign(instance.frame.slots, instance.frame.slots + body.slot_names.size());
   for (std::uint32_t index = 0; index < body.cache_count; ++index) {
     setup->cached_values.push_back(instance.get_cached_value(index));
   }

@@ -6,12 +6,11 @@
 
 namespace quorate::sql {
 
-// Captures what workers need to run `root`. Returns null if they cannot. The rest of the scan is
-// `remaining_ratio` times what `instance` has done, which decides the hash tables that it completes
-// for them now.
-[[nodiscard]] std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance,
-                                                           const PlanNode& root,
-                                                           const PlanNode& driving_scan,
-                                                           double remaining_ratio);
+// Captures what workers need to run `root` and the expressions of parent_details. Returns null if
+// they cannot. The rest of the scan is `remaining_ratio` times what `instance` has done, which
+// decides the hash tables that it completes for them now.
+[[nodiscard]] std::unique_ptr<WorkerSetup> prepare_workers(
+    PlanInstance& instance, const PlanNode& root, const PlanNode& driving_scan,
+    std::span<const NodeDetails> parent_details, double remaining_ratio);
 
 }  // namespace quorate::sql

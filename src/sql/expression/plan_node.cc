@@ -233,6 +233,15 @@ PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children, Es
   return node;
 }
 
+bool is_row_by_row(const PlanNode& node) {
+  if (const auto* join = node.find_details<JoinNode>()) {
+    return join->kind == JoinKind::inner || join->kind == JoinKind::left;
+  }
+  return node.find_details<FilterNode>() != nullptr ||
+         node.find_details<ProjectNode>() != nullptr ||
+         node.find_details<SetFunctionNode>() != nullptr;
+}
+
 ExpressionList get_key_expressions(const std::vector<SortKey>& keys) {
   ExpressionList expressions;
   expressions.reserve(keys.size());

@@ -149,8 +149,10 @@ struct LookupNode {
   // If the direct probes are expected to be cheaper: their cost. No table is built within twice
   // that.
   double expected_direct_cost = 0;
-  // The first child is sorted by build_keys, so ascending probes can be merged with it.
-  bool is_input_sorted = false;
+  // The rows of the first child that satisfy build_conditions.
+  double build_row_count = 0;
+  // The first child is sorted by this many build_keys, so ascending probes can be merged with it.
+  std::size_t sorted_key_count = 0;
   std::vector<Slot> saved_slots;
   // A change of one of these outdates the table, as does one of the first child's free slots.
   SlotSet rebuild_slots;
@@ -374,6 +376,10 @@ struct PlanNode {
 
 [[nodiscard]] PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children = {},
                                     Estimate estimate = {});
+
+// Whether the node processes the rows of its first child one by one, and keeps their order: a
+// filter, a projection, a set-returning function or a nested loop.
+[[nodiscard]] bool is_row_by_row(const PlanNode& node);
 
 // Visits the node's own non-null expressions.
 void visit_node_expressions(NodeDetails& details, absl::FunctionRef<void(ExpressionPtr&)> visitor);

@@ -235,8 +235,14 @@ class AccessPathPlanner {
     estimate.startup_cost =
         estimate.cost +
         cost_per_seek * (scan.merges_ranges ? seek_count : std::min(seek_count, 1.0));
-    estimate.cost += seek_count * cost_per_seek +
-                     estimate.row_count * (is_clustered(scan) ? 1 : secondary_entry_cost);
+    const bool prefers_clustered_order =
+        !is_keyed(scan) &&
+        (request_.is_join_input || std::ranges::any_of(conditions_, [](const ExpressionPtr& term) {
+           return contains_subquery(*term);
+         }));
+    const double entry_cost =
+        is_clustered(scan) || prefers_clustered_order ? 1 : secondary_entry_cost;
+    estimate.cost += seek_count * cost_per_seek + estimate.row_count * entry_cost;
     return estimate;
   }
 

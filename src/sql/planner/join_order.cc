@@ -37,6 +37,28 @@ PlanNodePtr simplify_outer_join(const PlanNodePtr& node, const ExpressionList& c
                           : make_node(std::move(join), node->children);
 }
 
+// Expressions by each of which the rows of a physical node ascend.
+ExpressionList list_ascending_keys(const PlanNode& node) {
+  if (const auto* scan = node.find_details<ScanNode>()) {
+    if (scan->index == nullptr || scan->is_backward || scan->key_set != nullptr) {
+      return {};
+    }
+    const ExpressionList& keys = scan->index->keys;
+    return {scan->key_prefix.size() < keys.size() ? keys[scan->key_prefix.size()]
+                                                  : scan->table->indexes[0].keys[0]};
+  }
+  if (!is_row_by_row(node)) {
+    return {};
+  }
+  ExpressionList keys = list_ascending_keys(*node.children[0]);
+  if (const auto* lookup = node.children.back()->find_details<LookupNode>();
+      lookup != nullptr && lookup->sorted_key_count > 0 &&
+      find_expression(keys, *lookup->probe_keys[0])) {
+    keys.push_back(lookup->build_keys[0]);
+  }
+  return keys;
+}
+
 Estimate estimate_nested_loop(const Estimate& left, const Estimate& right) {
   const double row_count = scale_row_count(left.row_count, right.row_count);
   return {row_count, left.cost + left.row_count * right.cost, left.setup_cost + right.setup_cost,
@@ -74,6 +96,7 @@ class JoinPlanner {
     ExpressionList volatile_conditions = extract_conditions(conditions_, &Expression::is_volatile);
     conditions_ = optimizer_.simplify_conditions(conditions_);
     propagate_constants();
+    derive_restrictions();
     PlannedNode result = plan_inner_joins();
     result.node = optimizer_.add_filter(result.node, std::move(volatile_conditions));
     return result;
@@ -86,10 +109,16 @@ class JoinPlanner {
     std::vector<bool> has_input;
   };
 
+  [[nodiscard]] Request make_whole_input_request() const {
+    Request request = request_.keep_starts_only();
+    request.is_join_input = true;
+    return request;
+  }
+
   // The request for the first input: its order is the join's, if the keys read nothing else.
   [[nodiscard]] Request make_first_request(const PlanNode& input, const SlotSet& join_slots) const {
     const SlotSet key_slots = collect_slots(get_key_expressions(request_.ordering));
-    Request request = request_.keep_starts_only();
+    Request request = make_whole_input_request();
     if (key_slots.get_intersection(join_slots).is_subset_of(input.produced_slots)) {
       request.ordering = request_.ordering;
       request.row_limit = request_.row_limit;
@@ -103,6 +132,9 @@ class JoinPlanner {
       request.start_count *= std::max(left.estimate.row_count * read_fraction_, 2.0);
       request.varying_slots = left_slots;
       request.is_start_count_unknown = false;
+      if (request_.start_count <= 1) {
+        request.ascending_keys = list_ascending_keys(left);
+      }
     } else {
       request.varying_slots.insert_all(left_slots);
     }
@@ -218,6 +250,22 @@ class JoinPlanner {
     }
   }
 
+  // `(a = 1 AND b = 2) OR (a = 3 AND b = 4)` implies `a = 1 OR a = 3`, which precedes the join.
+  void derive_restrictions() {
+    for (const ExpressionPtr& condition : ExpressionList(conditions_)) {
+      for (const PlanNodePtr& input : inputs_) {
+        const SlotSet& slots = input->produced_slots;
+        if (condition->kind != ExpressionKind::logical_or || !condition->slots.intersects(slots) ||
+            condition->slots.get_intersection(region_slots_).is_subset_of(slots)) {
+          continue;
+        }
+        if (ExpressionPtr restriction = derive_restriction(*condition, slots)) {
+          conditions_.push_back(std::move(restriction));
+        }
+      }
+    }
+  }
+
   // A LATERAL input must follow the inputs that it reads.
   [[nodiscard]] bool can_follow(std::size_t input_index, const SlotSet& left_slots) const {
     return inputs_[input_index]
@@ -298,7 +346,7 @@ class JoinPlanner {
     }
     if (inputs_.size() > max_exhaustive_start_count) {
       first_indexes = {*std::ranges::min_element(first_indexes, {}, [&](std::size_t index) {
-        return plan_input(index, nullptr, request_.keep_starts_only()).node->estimate.row_count;
+        return plan_input(index, nullptr, make_whole_input_request()).node->estimate.row_count;
       })};
     }
     PlannedNode best;
@@ -314,7 +362,7 @@ class JoinPlanner {
         break;
       }
       read_fraction_ = 1;
-      const PlannedNode& whole_input = plan_input(index, nullptr, request_.keep_starts_only());
+      const PlannedNode& whole_input = plan_input(index, nullptr, make_whole_input_request());
       const PlannedNode whole_join = complete_join(index, whole_input);
       consider_join(whole_join);
       // Now that the join's row count is known, so is the part of the input that a limit reads.

@@ -13,6 +13,8 @@ constexpr std::size_t max_search_step_count = 20'000;
 constexpr double assumed_function_row_count = 20;
 // A plan that costs this many times less than reading its whole input uses an index.
 constexpr double selective_cost_ratio = 10;
+// A smaller hash table is as fast as a merge.
+constexpr double min_merged_row_count = 10'000;
 
 SlotSet collect_plain_slots(const ExpressionList& expressions) {
   SlotSet slots;
@@ -32,16 +34,29 @@ bool has_correlated_range(const PlanNode& node) {
                                  });
 }
 
-bool is_sorted_by(const PlanNode& node, const ExpressionList& keys) {
-  const auto* scan = node.find_details<ScanNode>();
-  const auto is_ascending = [](const IndexKey& key) { return key.order == KeyOrder(); };
-  if (scan == nullptr || scan->is_backward || scan->merges_ranges ||
-      keys.size() > scan->index->keys.size() ||
-      !std::ranges::all_of(scan->index->index->keys, is_ascending)) {
-    return false;
+const ScanNode* find_filtered_scan(const PlanNode& node) {
+  return (node.find_details<FilterNode>() != nullptr ? *node.children[0] : node)
+      .find_details<ScanNode>();
+}
+
+// Moves the keys by which `input` is sorted to the front, and returns their count.
+std::size_t move_sorted_keys_first(LookupNode& lookup, const PlanNode& input) {
+  const auto* scan = input.find_details<ScanNode>();
+  if (scan == nullptr || scan->is_backward || scan->merges_ranges) {
+    return 0;
   }
-  const auto first_key = scan->index->keys.begin();
-  return are_expression_lists_equal(keys, {first_key, first_key + std::ssize(keys)});
+  std::size_t key_count = 0;
+  for (const ExpressionPtr& key : scan->index->keys) {
+    const std::optional<std::size_t> position = find_expression(lookup.build_keys, *key);
+    if (!position || *position < key_count ||
+        scan->index->index->keys[key_count].order != KeyOrder()) {
+      break;
+    }
+    std::swap(lookup.build_keys[key_count], lookup.build_keys[*position]);
+    std::swap(lookup.probe_keys[key_count], lookup.probe_keys[*position]);
+    ++key_count;
+  }
+  return key_count;
 }
 
 }  // namespace
@@ -182,7 +197,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
 
   const auto* scan = node->find_details<ScanNode>();
   const bool is_table = scan != nullptr && scan->table->relation->kind == RelationKind::table;
-  PlanNodePtr build = optimize_node(node, std::move(local_conditions), {}).node;
+  PlanNodePtr build = optimize_node(node, local_conditions, {}).node;
   const Estimate build_estimate = build->estimate;
   PlannedNode direct;
   bool is_direct_selective = false;
@@ -205,6 +220,14 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
   Estimate estimate{row_count,
                     (lookup.build_keys.empty() ? build_estimate.row_count : row_count) + 1,
                     build_estimate.get_total_cost() + estimate_hash_cost(build_estimate.row_count)};
+  // In the order of the direct probes' index, the input can be merged with ascending probes.
+  if (const ScanNode* probe = is_direct_selective ? find_filtered_scan(*direct.node) : nullptr;
+      probe != nullptr && build_estimate.row_count > min_merged_row_count) {
+    const PlanNodePtr sorted =
+        optimize_node(node, local_conditions, {.ordering = {{probe->index->keys[0]}}}).node;
+    build = sorted->estimate.cost < 1.5 * build_estimate.cost ? sorted : build;
+  }
+  lookup.build_row_count = build_estimate.row_count;
   std::vector<PlanNodePtr> children = {build};
   if (is_table && (is_direct_selective || request.is_start_count_unknown)) {
     // The operator applies the filter itself, so that it can pause the build after any row.
@@ -215,8 +238,12 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
     }
     children.push_back(direct.node);
     lookup.is_direct_selective = is_direct_selective;
-    lookup.is_input_sorted = is_direct_selective && is_sorted_by(*children[0], lookup.build_keys);
     if (is_direct_selective) {
+      lookup.sorted_key_count = move_sorted_keys_first(lookup, *children[0]);
+      if (lookup.sorted_key_count > 0 &&
+          find_expression(request.ascending_keys, *lookup.probe_keys[0])) {
+        estimate.setup_cost = build->estimate.get_total_cost() + build_estimate.row_count;
+      }
       // The operator ends up on whichever way is cheaper.
       const Estimate& direct_estimate = direct.node->estimate;
       estimate = {direct_estimate.row_count, direct_estimate.row_count + 1, estimate.setup_cost};
@@ -437,13 +464,16 @@ ExpressionList Optimizer::simplify_conditions(const ExpressionList& conditions) 
     if (is_true) {
       continue;
     }
-    if (alternatives.empty() || alternatives.size() == condition->arguments.size()) {
+    if (alternatives.empty()) {
       simplified.push_back(condition);
-    } else {
-      append_conjuncts(simplified, alternatives.size() == 1
-                                       ? alternatives[0]
-                                       : make_expression(ExpressionKind::logical_or, types::boolean,
-                                                         alternatives));
+      continue;
+    }
+    const ExpressionList common_conjuncts = extract_common_conjuncts(alternatives);
+    simplified.insert(simplified.end(), common_conjuncts.begin(), common_conjuncts.end());
+    if (common_conjuncts.empty() && alternatives.size() == condition->arguments.size()) {
+      simplified.push_back(condition);
+    } else if (!alternatives.empty()) {
+      append_conjuncts(simplified, make_junction(ExpressionKind::logical_or, alternatives));
     }
   }
   return simplified;

@@ -33,6 +33,10 @@ struct Request {
   SlotSet correlation_slots;
   // The starts are those of a subquery, of which there may be only one.
   bool is_start_count_unknown = false;
+  // Outer values that never decrease from one start to the next.
+  ExpressionList ascending_keys;
+  // The rows will probe other tables, which is mostly cheaper in the order of the primary key.
+  bool is_join_input = false;
 
   // The request for a child whose rows are all consumed, in any order.
   [[nodiscard]] Request keep_starts_only() const {

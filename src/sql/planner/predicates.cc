@@ -101,6 +101,19 @@ Value compute_like_bound(const FunctionCall& call) {
   return get_like_bound(call[0], is_upper);
 }
 
+// Such a condition cannot fail, so it may run before the terms that were written to guard it.
+bool is_plain_comparison(const Expression& condition) {
+  const bool is_comparison =
+      condition.kind == ExpressionKind::comparison || condition.kind == ExpressionKind::is_null ||
+      (condition.kind == ExpressionKind::any_element && condition.function.definition->comparison);
+  return is_comparison &&
+         std::ranges::all_of(condition.arguments, [](const ExpressionPtr& argument) {
+           return argument->is_leaf() ||
+                  (argument->kind == ExpressionKind::array_constructor &&
+                   std::ranges::all_of(argument->arguments, &Expression::is_leaf));
+         });
+}
+
 }  // namespace
 
 std::optional<Restriction> match_restriction(const Expression& condition, const Expression& subject,
@@ -185,6 +198,57 @@ std::optional<HashKey> match_hash_key(const Expression& condition, const SlotSet
     }
   }
   return std::nullopt;
+}
+
+ExpressionPtr make_junction(ExpressionKind kind, ExpressionList terms) {
+  return terms.size() == 1 ? terms[0] : make_expression(kind, types::boolean, std::move(terms));
+}
+
+ExpressionList extract_common_conjuncts(ExpressionList& alternatives) {
+  // Bounds the comparisons per conjunct.
+  constexpr std::size_t max_candidate_count = 32;
+  std::vector<ExpressionList> conjuncts(alternatives.size());
+  ExpressionList common;
+  append_conjuncts(common, alternatives[0]);
+  std::erase_if(common, [](const ExpressionPtr& term) { return !is_plain_comparison(*term); });
+  common.resize(std::min(common.size(), max_candidate_count));
+  for (std::size_t index = 0; index < alternatives.size(); ++index) {
+    append_conjuncts(conjuncts[index], alternatives[index]);
+    std::erase_if(common, [&](const ExpressionPtr& candidate) {
+      return !find_expression(conjuncts[index], *candidate);
+    });
+    if (common.empty()) {
+      return {};
+    }
+  }
+  alternatives.clear();
+  for (ExpressionList& terms : conjuncts) {
+    std::erase_if(terms, [&](const ExpressionPtr& term) {
+      return find_expression(common, *term).has_value();
+    });
+    if (terms.empty()) {
+      alternatives.clear();
+      break;
+    }
+    alternatives.push_back(make_junction(ExpressionKind::logical_and, std::move(terms)));
+  }
+  return common;
+}
+
+ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& slots) {
+  ExpressionList alternatives;
+  for (const ExpressionPtr& alternative : disjunction.arguments) {
+    ExpressionList terms;
+    append_conjuncts(terms, alternative);
+    std::erase_if(terms, [&](const ExpressionPtr& term) {
+      return term->slots.empty() || !term->slots.is_subset_of(slots) || !is_plain_comparison(*term);
+    });
+    if (terms.empty()) {
+      return nullptr;
+    }
+    alternatives.push_back(make_junction(ExpressionKind::logical_and, std::move(terms)));
+  }
+  return make_junction(ExpressionKind::logical_or, std::move(alternatives));
 }
 
 bool contains_subquery(const Expression& expression) {

@@ -45,6 +45,14 @@ struct HashKey {
 [[nodiscard]] std::optional<HashKey> match_hash_key(const Expression& condition,
                                                     const SlotSet& inner_slots);
 
+// AND or OR of `terms`, or the only term.
+[[nodiscard]] ExpressionPtr make_junction(ExpressionKind kind, ExpressionList terms);
+// Removes and returns the comparisons that all `alternatives` of an OR have as conjuncts. Clears
+// them if the rest is always true.
+[[nodiscard]] ExpressionList extract_common_conjuncts(ExpressionList& alternatives);
+// A condition on `slots` alone that `disjunction` implies and that cannot fail, or null.
+[[nodiscard]] ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& slots);
+
 [[nodiscard]] bool contains_subquery(const Expression& expression);
 
 // Moves the elements that satisfy `is_selected` to the result.

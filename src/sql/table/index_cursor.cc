@@ -110,10 +110,11 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   }
 }
 
-void IndexCursor::seek_keys(Transaction& transaction, KeyRange keys, ReadMode mode) {
-  begin_seek(transaction, ScanDirection::forward, mode);
+void IndexCursor::seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction) {
+  begin_seek(transaction, direction, {});
+  begin_key_ = keys.begin;
   end_key_ = keys.end;
-  cursor_.emplace(transaction.scan(keys, direction_, mode)).expect_bulk_read();
+  cursor_.emplace(transaction.scan(keys, direction)).expect_bulk_read();
   state_ = State::range_scan;
 }
 
@@ -121,7 +122,9 @@ std::optional<KeyInterval> IndexCursor::get_remaining_keys() const {
   if (state_ != State::range_scan || !cursor_.value().has_row()) {
     return std::nullopt;
   }
-  return KeyInterval{std::string(cursor_.value().get_key()) + '\0', end_key_};
+  const std::string key(cursor_.value().get_key());
+  return direction_ == ScanDirection::forward ? KeyInterval{key + '\0', end_key_}
+                                              : KeyInterval{begin_key_, key};
 }
 
 bool IndexCursor::read_point_entry(std::span<Value> row) {

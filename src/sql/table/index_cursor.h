@@ -73,9 +73,9 @@ class IndexCursor {
   // relative to the index's order.
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
-  // Starts a forward scan of stored keys, which are part of a range that seek() has scanned.
-  void seek_keys(Transaction& transaction, KeyRange keys, ReadMode mode = {});
-  // The keys after the current entry of a forward range. Nullopt if there is no such entry.
+  // Starts a scan of stored keys, which are part of a range that seek() has scanned.
+  void seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction);
+  // The keys of the range that follow the current entry. Nullopt if there is no such entry.
   [[nodiscard]] std::optional<KeyInterval> get_remaining_keys() const;
   // For a range: the bytes of the current entry.
   [[nodiscard]] std::size_t get_entry_size() const {

@@ -21,6 +21,7 @@ SELECT i, nullif(i::int8 * 7919 % 3100, 0), round(i % 50, i % 3), exp(i % 41) * 
        timestamptz '2026-01-01' + i * interval '1 minute'
 FROM generate_series(1, {ROW_COUNT}) i;
 CREATE TABLE notes (item_id int, number int, body text, PRIMARY KEY (item_id, number));
+CREATE INDEX ON notes (number);
 INSERT INTO notes SELECT i, n, 'note ' || i * n % 97
 FROM generate_series(1, {ROW_COUNT}, 3) i, generate_series(1, 2) n;
 CREATE TABLE totals (total numeric);
@@ -60,7 +61,17 @@ QUERIES = [
     "SELECT sum(CASE WHEN id > 120000 THEN (SELECT max(region) FROM owners) END) FROM items",
     "SELECT n, (SELECT sum(id % n) FROM items) FROM generate_series(2, 4) n",
     "SELECT part, count(*) FROM items, unnest(ARRAY[id % 2, id % 5]) part GROUP BY 1",
+    "SELECT id FROM items WHERE label LIKE '%abc%' ORDER BY id DESC LIMIT 900",
+    "SELECT sum(ratio), max((SELECT name FROM owners o WHERE o.id = owner_id)) FROM items",
+    "SELECT n % 9, array_agg(n) FROM "
+    "(SELECT id + 1 n FROM items UNION ALL VALUES (0) UNION ALL SELECT item_id FROM notes) numbers "
+    "GROUP BY 1",
+    "SELECT array_agg(item_id) FROM notes WHERE number IN (2, 5, 1) AND item_id > 9",
+    # Each of few rows causes much work.
+    "SELECT o.id, sum(ratio) FROM owners o JOIN items i ON i.id BETWEEN o.id AND o.id + 999 "
+    "WHERE o.id < 300 GROUP BY 1 ORDER BY 1 DESC",
     # Only the session has the catalog.
+    "SELECT id FROM items WHERE CASE WHEN id % 70000 = 0 THEN grade::text END > '' ORDER BY 1 DESC",
     "SELECT max(CASE WHEN id > 120000 THEN grade::text END) FROM items",
     # Later ranges have results above a worker's memory.
     "SELECT length(string_agg(repeat('x', CASE WHEN id % 90000 = 0 THEN 9000000 ELSE 0 END), '')) "
@@ -138,6 +149,16 @@ def test_partial_groups_spill(connection):
     )
     assert count_worker_ranges(connection, query) > 0
     assert_serial_result(connection, query)
+
+
+def test_hash_table_of_previous_execution_is_not_shared(connection):
+    # The session's first rows do not reach the join.
+    query = "SELECT count(name) FROM items i LEFT JOIN owners o ON o.id = owner_id"
+    query += " WHERE i.id + 0 > 9000"
+    connection.execute("SET max_parallel_workers_per_gather = 0")
+    expected_rows = connection.execute(query, prepare=True).fetchall()
+    connection.execute("RESET max_parallel_workers_per_gather")
+    assert connection.execute(query, prepare=True).fetchall() == expected_rows
 
 
 def test_first_error_in_key_order_is_reported(connection):
