@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/read_error.h"
+#include "replication/batch_replay.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/small_files.h"
@@ -29,6 +30,10 @@ absl::Status make_refusal(std::string_view damage, std::string_view alternative 
       "the data is damaged, and no file has been deleted: {}. Put back the original files, or move "
       "the data directory away and run `quorate restore`{}",
       damage, alternative));
+}
+
+bool has_reached_version_4(const StorageState& state) {
+  return decode_applied_view(state).cluster_version >= ClusterVersion::v4;
 }
 
 // Beside `path`, so that renames and hard links stay within one file system.
@@ -215,6 +220,7 @@ DiskStorageOptions DataDirectory::make_storage_options(const NodeResources& reso
               DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
           .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
                               get_table_prefix_size},
+          .allows_format_v2 = has_reached_version_4,
           .measure_free_memory =
               [budget = resources.memory_budget] { return measure_free_memory(budget); },
           .retained_entries =

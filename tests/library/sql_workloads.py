@@ -1,6 +1,7 @@
 """Schemas, loads and queries that several test modules use."""
 
 import os
+import random
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +52,13 @@ BULK_TABLES = """
     INSERT INTO depots VALUES (0);
     INSERT INTO parcels SELECT i, i, repeat('x', 100) FROM generate_series(0, 60000) i"""
 UPDATE_SIZES = [pytest.param(60000, id="staged"), pytest.param(1000, id="control_small")]
+
+
+def make_random_bytes_sql(size):
+    """Returns an expression for `size` bytes that differ by row, so table files cannot shrink."""
+    offset_count = 100_000
+    pool = random.Random(size).randbytes(offset_count + size).hex()
+    return f"substr('\\x{pool}'::bytea, 1 + (random() * {offset_count})::int, {size})"
 
 
 def format_connection_string(cluster, *nodes):

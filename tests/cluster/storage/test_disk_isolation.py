@@ -19,7 +19,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until, try_execute
-from sql_workloads import MEBIBYTE, SETTINGS
+from sql_workloads import MEBIBYTE, SETTINGS, make_random_bytes_sql
 
 
 def mount_storage_volume(cluster, node, image_path):
@@ -41,7 +41,8 @@ def fill_last_disk_and_import(cluster, free_mib):
     with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
     connection = cluster.open_connection()
-    statement = "INSERT INTO imports SELECT generate_series(1, 17850), repeat('x', 10000)"
+    body = make_random_bytes_sql(10_000)
+    statement = f"INSERT INTO imports SELECT i, {body} FROM generate_series(1, 17850) i"
 
     def try_import():
         sqlstate = try_execute(connection, statement).sqlstate
@@ -57,7 +58,7 @@ def test_one_full_disk_does_not_block_writes_on_other_nodes(start_cluster, free_
     cluster = start_cluster(node_count=3, **SETTINGS)
     cluster.limit_disk_size(1024)
     connection = cluster.execute_setup(
-        "CREATE TABLE imports (id int PRIMARY KEY, body text)",
+        "CREATE TABLE imports (id int PRIMARY KEY, body bytea)",
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
     )
     fill_last_disk_and_import(cluster, free_mib)
@@ -79,7 +80,7 @@ def test_node_with_full_disk_discards_its_data_and_rejoins(start_cluster, free_m
     cluster = start_cluster(node_count=3, **SETTINGS)
     cluster.limit_disk_size(1024)
     connection = cluster.execute_setup(
-        "CREATE TABLE imports (id int PRIMARY KEY, body text)",
+        "CREATE TABLE imports (id int PRIMARY KEY, body bytea)",
         "CREATE TABLE parcels (id int PRIMARY KEY, label text)",
         "INSERT INTO parcels SELECT generate_series(1, 1000), repeat('y', 1500)",
     )
@@ -108,11 +109,12 @@ def test_merges_leave_space_for_the_log(start_cluster, keeps_snapshot):
     """Half of a 450 MB table on a 1 GiB disk is updated while a read-only transaction is open."""
     cluster = start_cluster(node_count=1, **SETTINGS)
     cluster.limit_disk_size(1024)
-    writer = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY, label text)")
+    writer = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY, label bytea)")
+    label = make_random_bytes_sql(1000)
     offsets = range(0, 450_000, 1000)
     for offset in offsets:
         keys = f"generate_series({offset}, {offset + 999})"
-        writer.execute(f"INSERT INTO parcels SELECT {keys}, repeat('x', 1000)")
+        writer.execute(f"INSERT INTO parcels SELECT i, {label} FROM {keys} i")
     reader = cluster.open_connection()
     reader.execute("BEGIN READ ONLY; SELECT label FROM parcels WHERE id = 1")
     if not keeps_snapshot:
@@ -152,7 +154,7 @@ def test_stalled_flush_on_one_node_does_not_block_other_nodes(start_cluster, tmp
 def test_node_whose_flush_has_no_space_stops_cleanly(start_cluster):
     cluster = start_cluster(node_count=3, **SETTINGS)
     cluster.limit_disk_size(1024)
-    cluster.execute_setup("CREATE TABLE imports (id int PRIMARY KEY, body text)")
+    cluster.execute_setup("CREATE TABLE imports (id int PRIMARY KEY, body bytea)")
     fill_last_disk_and_import(cluster, 425)
     assert poll_until(lambda: "No space left" in read_log_tail(cluster, 2, 50), 60)
 
