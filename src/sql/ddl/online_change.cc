@@ -69,7 +69,10 @@ bool is_self_contained(const Constraint& constraint, const Relation& table,
 void require_valid_rewrite(StatementContext& context, const Relation& table) {
   const Catalog& catalog = *context.catalog;
   const ColumnRewrite& rewrite = *table.column_rewrite;
-  if (DependencyGraph(catalog, context)
+  const bool keeps_type = rewrite.position < table.columns.size() &&
+                          table.columns[rewrite.position].type == rewrite.column.type;
+  if (!keeps_type &&
+      DependencyGraph(catalog, context)
           .has_dependent({table.oid, rewrite.position}, DefinitionSite::Kind::view)) {
     throw_sql_error(SqlState::feature_not_supported,
                     "cannot alter type of a column used by a view or rule");
@@ -438,6 +441,21 @@ bool try_set_deadlines_online(DdlContext& ddl, const Relation& table, PendingExp
   start_column_rewrite(ddl, std::move(new_table), position, table.columns[position],
                        *make_resolved_column(table_range, position, table.columns[position].type));
   return true;
+}
+
+void rewrite_rows_online(DdlContext& ddl, const Relation& table) {
+  if (!table.list_pending_oids().empty()) {
+    throw SqlError(SqlState::lock_not_available,
+                   fmt::format("could not obtain lock on relation \"{}\"", table.name))
+        .with_detail("An online schema change of the table is in progress.");
+  }
+  if (can_change_online(ddl, table)) {
+    // Every table has this column.
+    const ColumnIndex position = table.get_clustered_index().keys[0].column.value();
+    const Column& column = table.columns[position];
+    start_column_rewrite(ddl, table, position, column,
+                         *make_resolved_column(table_range, position, column.type));
+  }
 }
 
 void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {

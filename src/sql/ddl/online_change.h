@@ -32,6 +32,10 @@ void await_pending_index(DdlContext& ddl, Oid class_oid);
 [[nodiscard]] bool try_set_deadlines_online(DdlContext& ddl, const Relation& table,
                                             PendingExpiry pending);
 
+// Schedules an online rewrite that changes no value, and so only frees those of dropped columns.
+// Throws 55P03 if another change of `table` is pending.
+void rewrite_rows_online(DdlContext& ddl, const Relation& table);
+
 // Waits until the change is complete. After an error or an interruption of any kind, removes it and
 // rethrows. It may stay pending only after a TransactionError other than TransactionLimitError.
 // Overwrites context.catalog. Resets `memory`, unless it is null, after each step.

@@ -32,6 +32,11 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
                                             const PgQuery__TruncateStmt& statement);
 void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
 
+// vacuum.cc
+// Returns the command tag.
+std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContext& context,
+                           UtilityClient& client, const UtilityOptions& options);
+
 // views.cc
 void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement);
 

@@ -13,7 +13,6 @@
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
-#include "sql/statistics/statistics_service.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"
 
@@ -46,41 +45,6 @@ std::string make_rename_tag(const PgQuery__RenameStmt& statement) {
   return make_alter_tag(statement.rename_type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN
                             ? statement.relation_type
                             : statement.rename_type);
-}
-
-// Storage needs no maintenance, so only ANALYZE has an effect.
-std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContext& context,
-                           const UtilityOptions& options) {
-  if (statement.is_vacuumcmd != 0 && !options.is_only_statement) {
-    throw_sql_error(SqlState::active_sql_transaction,
-                    "VACUUM cannot run inside a transaction block");
-  }
-  const bool is_analyzing =
-      statement.is_vacuumcmd == 0 ||
-      std::ranges::any_of(QUORATE_NODES(statement, options), [](const Node* node) {
-        return std::string_view(node->def_elem->defname) == "analyze" &&
-               get_option_boolean(*node->def_elem);
-      });
-  const auto analyze_table = [&](const Relation& table) {
-    if (is_analyzing && table.kind == RelationKind::table) {
-      StatisticsService::from_context(context).analyze_table(table, context);
-    }
-  };
-  if (statement.n_rels == 0) {
-    for (const auto& [oid, table] : context.catalog->get_relations()) {
-      analyze_table(*table);
-    }
-  }
-  for (const Node* node : QUORATE_NODES(statement, rels)) {
-    const PgQuery__VacuumRelation& target = *node->vacuum_relation;
-    const Relation& table =
-        context.catalog->resolve_relation(get_name(*target.relation), context.search_path);
-    for (const Node* column : QUORATE_NODES(target, va_cols)) {
-      std::ignore = resolve_column(table, get_string(*column));
-    }
-    analyze_table(table);
-  }
-  return statement.is_vacuumcmd != 0 ? "VACUUM" : "ANALYZE";
 }
 
 void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& context,
@@ -192,7 +156,7 @@ class StatementRunner {
         return fmt::format(
             "COPY {}", execute_copy(*node.copy_stmt, statement_.source_text, context_, client_));
       case PG_QUERY__NODE__NODE_VACUUM_STMT:
-        return execute_vacuum(*node.vacuum_stmt, context_, options_);
+        return execute_vacuum(*node.vacuum_stmt, context_, client_, options_);
       case PG_QUERY__NODE__NODE_LOCK_STMT:
         lock_tables(*node.lock_stmt, context_, options_);
         return "LOCK TABLE";

@@ -14,7 +14,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import execute_with_retry, poll_until
-from sql_workloads import MEBIBYTE, SETTINGS
+from sql_workloads import MEBIBYTE, SETTINGS, make_random_bytes_sql
 
 
 def measure_table_files_mib(cluster, node):
@@ -24,7 +24,6 @@ def measure_table_files_mib(cluster, node):
         return measure_table_files_mib(cluster, node)
 
 
-@pytest.mark.known_bug("a dropped column's values are never freed", cases=["drop_column"])
 @pytest.mark.parametrize(
     ("narrow_row_count", "statement"),
     [
@@ -37,12 +36,13 @@ def test_removed_data_is_reclaimed(start_cluster, narrow_row_count, statement):
     """statement removes 300 MB, over 99% of the table's bytes. A flush follows within 60 s."""
     cluster = start_cluster(node_count=1, **SETTINGS)
     connection = cluster.execute_setup(
-        "CREATE TABLE documents (id int PRIMARY KEY, body text)",
+        "CREATE TABLE documents (id int PRIMARY KEY, body bytea)",
         f"INSERT INTO documents SELECT generate_series(1, {narrow_row_count}), 'x'",
     )
+    body = make_random_bytes_sql(100_000)
     for offset in range(0, 3000, 10):
         keys = f"generate_series({offset + 1}, {offset + 10})"
-        connection.execute(f"INSERT INTO documents SELECT -i, repeat('x', 100000) FROM {keys} i")
+        connection.execute(f"INSERT INTO documents SELECT -i, {body} FROM {keys} i")
     connection.execute(statement)
     connection.execute("VACUUM FULL documents")
     poll_until(lambda: measure_table_files_mib(cluster, 0) < 150, 150)
@@ -62,7 +62,8 @@ def test_abandoned_snapshot_is_removed(start_cluster, is_interrupted):
     )
     cluster.run_dev("restart", "--node", names[1])
     cluster.run_dev("up")
-    connection = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY, label text)")
+    connection = cluster.execute_setup("CREATE TABLE parcels (id int PRIMARY KEY, label bytea)")
+    label = make_random_bytes_sql(1000)
 
     def stop_node(node):
         cluster.run_dev("kill", "--node", names[node], "--signal", "TERM")
@@ -77,7 +78,7 @@ def test_abandoned_snapshot_is_removed(start_cluster, is_interrupted):
     time.sleep(30)  # Node 0 keeps its log for a recent joiner this long.
     for offset in range(0, 250_000, 1000):
         keys = f"generate_series({offset}, {offset + 999})"
-        execute_with_retry(connection, f"INSERT INTO parcels SELECT {keys}, repeat('x', 1000)")
+        execute_with_retry(connection, f"INSERT INTO parcels SELECT i, {label} FROM {keys} i")
     stop_node(1)
     cluster.run_dev("restart", "--node", names[2], check=False)
     assert poll_until(lambda: measure_staging_mib() > 50, 30), "node 2 received no snapshot"
