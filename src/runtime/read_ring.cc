@@ -22,6 +22,9 @@ class ReadRing final : public DescriptorHandler {
   explicit ReadRing(EpollLoop& loop) : loop_(loop) {
     // The loop enters the kernel often enough to need no interrupt for a completion.
     int result = io_uring_queue_init(max_started_count, &ring_, IORING_SETUP_COOP_TASKRUN);
+    if (result == -EINVAL) {  // The flag needs Linux 5.19.
+      result = io_uring_queue_init(max_started_count, &ring_, 0);
+    }
     if (result == 0 && !loop.watch_descriptor(ring_.ring_fd, EPOLLIN, *this)) {
       result = -errno;
       io_uring_queue_exit(&ring_);

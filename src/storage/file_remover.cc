@@ -11,19 +11,25 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "common/descriptor_reserve.h"
 #include "common/file_descriptor.h"
 #include "common/removed_files.h"
 #include "storage/write_pacer.h"
 
 namespace quorate {
-namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double min_bytes_per_second = 64 << 20U;
-constexpr double max_backlog_seconds = 60;
-
-}  // namespace
+double choose_removal_rate(std::uint64_t backlog_size, std::uint64_t free_size) {
+  constexpr double min_bytes_per_second = 64 << 20U;
+  // On a file system that discards, this delays syncs for under a tenth of the time.
+  constexpr double max_bytes_per_second = 256 << 20U;
+  constexpr double backlog_seconds = 60;
+  const auto size = static_cast<double>(backlog_size);
+  // Merges that outrun the limit must not fill the disk.
+  const double urgency = std::max(size / (static_cast<double>(free_size) + 1), 1.0);
+  return std::clamp(size / backlog_seconds, min_bytes_per_second, max_bytes_per_second * urgency);
+}
 
 class FileRemover::OpenFile {
  public:
@@ -57,6 +63,7 @@ class FileRemover::OpenFile {
   }
 
   FileDescriptor descriptor_;
+  const TableFileCounter counter_;
 };
 
 void FileRemover::remove_file(const fs::path& path) {
@@ -85,7 +92,8 @@ void FileRemover::run_thread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "storage-remove");
   RemovedFiles<OpenFile> files(std::numeric_limits<std::size_t>::max());
   WritePacer pacer;
-  double bytes_per_second = 0;
+  // When the last file was added.
+  std::uint64_t backlog_size = 0;
   const auto has_work = [&] { return !new_files_.empty() || !files.is_empty(); };
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop_token, has_work) && !stop_token.stop_requested()) {
@@ -93,11 +101,11 @@ void FileRemover::run_thread(const std::stop_token& stop_token) {
     lock.unlock();
     for (std::shared_ptr<OpenFile>& file : new_files) {
       files.add_file(std::move(file));
-      bytes_per_second = std::max(
-          min_bytes_per_second, static_cast<double>(files.get_total_size()) / max_backlog_seconds);
+      backlog_size = files.get_total_size();
     }
-    pacer.set_rate(get_free_disk_size(directory_) < min_free_size_ ? WritePacer::unlimited_rate
-                                                                   : bytes_per_second);
+    const std::uint64_t free_size = get_free_disk_size(directory_);
+    pacer.set_rate(free_size < min_free_size_ ? WritePacer::unlimited_rate
+                                              : choose_removal_rate(backlog_size, free_size));
     const std::uint64_t previous_size = files.get_total_size();
     files.shrink_oldest_file();
     pacer.wait_before_write(previous_size - files.get_total_size());

@@ -13,7 +13,7 @@
 namespace quorate {
 
 // Removes the files of replaced databases and of checkpoints. Their names are gone when a method
-// returns; a thread, started on demand, frees their blocks within a minute. Errors are ignored,
+// returns; a thread, started on demand, frees their blocks gradually. Errors are ignored,
 // because the next start removes what is left. The destructor frees the rest at once. Thread-safe.
 class FileRemover {
  public:
@@ -37,6 +37,9 @@ class FileRemover {
   std::vector<std::shared_ptr<OpenFile>> new_files_;
   std::jthread thread_;
 };
+
+// In bytes per second.
+[[nodiscard]] double choose_removal_rate(std::uint64_t backlog_size, std::uint64_t free_size);
 
 // The greatest integer if the file system does not report it.
 [[nodiscard]] std::uint64_t get_free_disk_size(const std::filesystem::path& directory);

@@ -57,5 +57,12 @@ TEST_F(FileRemoverTest, NeverShrinksAFileWithAnotherLink) {
   EXPECT_EQ(fs::file_size(shared_path), file_size);
 }
 
+TEST(RemovalRateTest, LargeBacklogIsFreedSlowlyUnlessItExceedsTheFreeSpace) {
+  constexpr std::uint64_t gigabyte = 1'000'000'000;
+  EXPECT_DOUBLE_EQ(choose_removal_rate(6 * gigabyte, 500 * gigabyte), 100e6);
+  EXPECT_LT(choose_removal_rate(240 * gigabyte, 500 * gigabyte), 300e6);
+  EXPECT_GT(choose_removal_rate(240 * gigabyte, 24 * gigabyte), 2000e6);
+}
+
 }  // namespace
 }  // namespace quorate
