@@ -34,7 +34,7 @@ struct ServerContext {
   sql::Engine& engine;
   const SqlServerOptions options;
   // Set before the first connection. Only authenticated connections count as sessions.
-  std::uint64_t max_session_count = 0;
+  std::atomic<std::uint64_t> max_session_count = 0;
   std::atomic<std::uint64_t> session_count = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
   // Handshakes hold the last sockets.

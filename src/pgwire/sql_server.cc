@@ -98,15 +98,24 @@ struct SqlServer::State final : DescriptorHandler {
     }
     loops.push_back(std::make_unique<pgwire::ConnectionLoop>(context, "sql-refusal"));
     port = describe_local_address(listener).port;
-    context.max_session_count = std::min(context.options.max_connection_count,
-                                         descriptor_reserve.limit - descriptor_reserve.count);
-    if (context.max_session_count < context.options.max_connection_count) {
-      spdlog::warn("open_file_limit={} lowers max_connections to {}", descriptor_reserve.limit,
-                   context.max_session_count);
+    update_connection_limit();
+  }
+
+  // Table files take descriptors as the data grows.
+  void update_connection_limit() {
+    descriptor_reserve = DescriptorReserve();
+    const std::size_t limit = std::min(context.options.max_connection_count,
+                                       descriptor_reserve.count_client_descriptors());
+    context.max_session_count = limit;
+    if (limit < min_unreported_limit) {
+      spdlog::warn("max_connections is lowered to {}: {}", limit,
+                   descriptor_reserve.describe_shortage());
+      min_unreported_limit = limit - limit / 4;
     }
   }
 
   void handle_events(std::uint32_t /*events*/) override {
+    update_connection_limit();
     // The bound lets drain() stop this thread during a flood.
     for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
       context.is_handshake_limit_reached = check_handshake_limit();
@@ -187,7 +196,8 @@ struct SqlServer::State final : DescriptorHandler {
   }
 
   pgwire::ServerContext context;
-  const DescriptorReserve descriptor_reserve;
+  DescriptorReserve descriptor_reserve;
+  std::size_t min_unreported_limit = context.options.max_connection_count;
   const int refusing_count =
       static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
   // The last one gets only the connections that arrive while the node is stalled.

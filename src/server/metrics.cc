@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "common/descriptor_reserve.h"
 #include "group/quorum.h"
 #include "server/node_report.h"
 
@@ -223,6 +224,8 @@ void add_storage_metrics(const NodeReport& report, MetricSet& metrics) {
                     report.storage.unflushed_byte_count);
   metrics.add_value("quorate_storage_pending_compaction_bytes", "Compaction backlog",
                     report.storage.pending_compaction_byte_count);
+  metrics.add_value("quorate_storage_open_files", "Table files that hold a descriptor",
+                    TableFileCounter::get_count());
   metrics.add_value("quorate_storage_reads_total", "Reads of table files",
                     report.storage.read_count);
   metrics.add_value("quorate_storage_written_bytes_total", "Bytes that flushes and merges wrote",

@@ -1,2 +1,6 @@
 add_executable(insert_stray_row insert_stray_row.cc)
 target_link_libraries(insert_stray_row PRIVATE quorate_storage)
+
+find_package(CLI11 REQUIRED)
+add_executable(add_filler_rows add_filler_rows.cc)
+target_link_libraries(add_filler_rows PRIVATE quorate_sql_table quorate_storage CLI11::CLI11)

@@ -30,6 +30,13 @@ int choose_thread_count(const DiskStorageOptions& options) {
   return std::min(options.background_thread_count, std::max(static_cast<int>(affordable_count), 2));
 }
 
+absl::Status check_open_file_limit(std::size_t file_count) {
+  const DescriptorReserve reserve(file_count);
+  return reserve.count_client_descriptors() > 0
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(reserve.describe_shortage());
+}
+
 class TableDatabase final : public Database {
  public:
   TableDatabase(fs::path directory, DiskStorageOptions options, std::shared_ptr<BackgroundIo> io)
@@ -197,9 +204,10 @@ class TableEngine final : public DatabaseEngine {
     }
     QUORATE_DECLARE_OR_RETURN(file_system,
                               open_posix_file_system(directory, AccessMode::read_only));
-    QUORATE_DECLARE_OR_RETURN(store,
-                              TableStore::open(*file_system, {.access_mode = AccessMode::read_only,
-                                                              .retained_entries = entries}));
+    QUORATE_DECLARE_OR_RETURN(
+        store, TableStore::open(*file_system, {.access_mode = AccessMode::read_only,
+                                               .retained_entries = entries,
+                                               .check_file_count = check_open_file_limit}));
     return store->get_state();
   }
   absl::StatusOr<std::shared_ptr<Database>> open_database(const fs::path& directory) override {

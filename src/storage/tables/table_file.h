@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "common/descriptor_reserve.h"
 #include "common/file_system.h"
 #include "storage/tables/block_index.h"
 #include "storage/tables/lru_cache.h"
@@ -142,6 +143,7 @@ class TableFile : public std::enable_shared_from_this<TableFile> {
   TableContext& context_;
   const TableDescriptor descriptor_;
   const std::shared_ptr<File> file_;
+  const TableFileCounter counter_;
   mutable std::atomic<bool> uses_direct_io_ = false;
   std::string encoded_samples_;
   // Guards the next two members. The index belongs to TableContext::index_cache.

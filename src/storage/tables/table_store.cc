@@ -58,6 +58,9 @@ TableStore::~TableStore() {
 
 void TableStore::recover() {
   const Manifest manifest = manifest_files_.load_manifest();
+  if (options_.check_file_count != nullptr) {
+    throw_if_error(options_.check_file_count(manifest.files.size()));
+  }
   RecoveredLayout recovered = recover_layout(manifest, options_.retained_entries, files_);
   for (const Run run : recovered.layout->find_runs({})) {
     last_run_ = std::max(last_run_, run.front().run);

@@ -38,6 +38,8 @@ struct TableStoreOptions {
   WritePacer* flush_pacer = nullptr;
   WritePacer* merge_pacer = nullptr;
   FileSet::FileDeleter delete_file;
+  // Called with the number of table files before they are opened. An error ends the opening.
+  absl::Status (*check_file_count)(std::size_t file_count) = nullptr;
   // Called for every read that fails with DataLoss.
   std::function<void(const absl::Status&)> handle_damage;
 };
