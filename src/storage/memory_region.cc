@@ -62,8 +62,9 @@ void MemoryRegion::collapse_to_huge_pages() {
   madvise(data_, size_, collapse_advice);
 }
 
-absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
-                                         std::size_t used_size, WritePacer* pacer) {
+absl::Status MemoryRegion::map_copy(const std::filesystem::path& directory, std::string_view bytes,
+                                    WritePacer* pacer) {
+  const std::size_t used_size = bytes.size();
   const auto make_error = [&] {
     return absl::ErrnoToStatus(errno, fmt::format("cannot spill to {}", directory.string()));
   };
@@ -82,7 +83,7 @@ absl::Status MemoryRegion::spill_to_file(const std::filesystem::path& directory,
     if (pacer != nullptr) {
       pacer->wait_before_write(size);
     }
-    const ssize_t written_size = write(descriptor, data_ + offset, size);
+    const ssize_t written_size = write(descriptor, &bytes[offset], size);
     if (written_size < 0 && errno != EINTR) {
       return make_error();
     }

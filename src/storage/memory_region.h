@@ -37,7 +37,12 @@ class MemoryRegion {
   // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
   // same address, so that the kernel can evict them. Concurrent readers are unaffected.
   absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size,
-                             WritePacer* pacer = nullptr);
+                             WritePacer* pacer = nullptr) {
+    return map_copy(directory, {data_, used_size}, pacer);
+  }
+  // The same, but the region then starts with a copy of `bytes`.
+  absl::Status map_copy(const std::filesystem::path& directory, std::string_view bytes,
+                        WritePacer* pacer = nullptr);
 
  private:
   char* data_;

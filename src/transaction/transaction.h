@@ -247,6 +247,7 @@ class Transaction {
   [[nodiscard]] bool is_replay() const;
 
  private:
+  friend class BulkInserter;
   friend class ReadView;
   friend class StatementFrame;
 

@@ -5,6 +5,7 @@
 #include "common/random.h"
 #include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
+#include "sql/ddl/load_storage.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
 #include "transaction/snapshot_reads.h"
@@ -106,12 +107,15 @@ void ChangeSupervisor::throw_if_stopping() const {
 }
 
 void ChangeSupervisor::supervise_changes() {
-  while (wait_unless_stopping(inspection_interval)) {
+  for (std::uint64_t count = 1; wait_unless_stopping(inspection_interval); ++count) {
     takeovers_.remove_if([](const std::future<void>& takeover) {
       return takeover.wait_for(Duration::zero()) == std::future_status::ready;
     });
     try {
       inspect_changes();
+      if (count % (stall_timeout / inspection_interval) == 0) {
+        drop_abandoned_loads(service_.get_transaction_manager());
+      }
     } catch (const TransactionError&) {
       observations_.clear();  // The node cannot commit now; the changes stay pending.
     } catch (const std::exception& error) {

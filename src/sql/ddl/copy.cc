@@ -3,22 +3,19 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/bulk_loader.h"
 #include "sql/ddl/copy_binary.h"
 #include "sql/ddl/copy_options.h"
 #include "sql/ddl/ddl_context.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/executor/execution.h"
 #include "sql/planner/standalone_expression.h"
-#include "sql/table/column_defaults.h"
 #include "sql/table/write_plan.h"
-#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 #include "transaction/statement_frame.h"
 
 namespace quorate::sql {
 namespace {
-
-constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
 
 std::vector<ColumnIndex> resolve_copied_columns(const Relation& table, NodeList names) {
   std::vector<ColumnIndex> columns;
@@ -45,202 +42,122 @@ std::vector<ColumnIndex> resolve_copied_columns(const Relation& table, NodeList 
   return columns;
 }
 
-// Valid UTF-8 of bounded length, for an error's context.
-std::string abbreviate_input(std::string_view text) {
-  constexpr std::size_t max_size = 100;
-  try {
-    validate_utf8(text);
-  } catch (const SqlError&) {
-    return "...";
-  }
-  const std::size_t size = find_character_offset(text, max_size);
-  return fmt::format("{}{}", text.substr(0, size), size < text.size() ? "..." : "");
-}
-
 class CopyLoader {
  public:
-  CopyLoader(const Relation& table, std::vector<ColumnIndex> columns, const CopyOptions& options,
+  CopyLoader(const Relation& table, const std::vector<ColumnIndex>& columns,
+             const CopyOptions& options, std::optional<StandaloneExpression> filter,
              StatementContext& context, UtilityClient& client)
-      : table_(table),
-        columns_(std::move(columns)),
+      : columns_(columns),
         options_(options),
         context_(context),
         client_(client),
+        plan_(create_write_plan(table, ModificationCause::copy, context)),
+        parser_(*plan_, columns, options, std::move(filter), context),
         reader_(options.format, [&client] { return client.read_copy_data(); }),
-        binary_reader_([&client] { return client.read_copy_data(); }) {
-    for (const ColumnIndex column : columns_) {
-      names_.push_back(table.columns[column].name);
-    }
-    forces_not_null_ = select_columns(options.force_not_null, names_);
-    forces_null_ = select_columns(options.force_null, names_);
-  }
+        binary_reader_([&client] { return client.read_copy_data(); }) {}
 
-  std::uint64_t load_rows(const std::optional<StandaloneExpression>& filter) {
-    std::vector<ColumnIndex> default_columns = list_all_columns(table_);
-    std::erase_if(default_columns, [&](ColumnIndex column) {
-      return std::ranges::count(columns_, column) != 0 ||
-             table_.columns[column].generation == ColumnGeneration::stored;
-    });
-    const ColumnDefaults defaults(table_, default_columns, context_);
-    const std::shared_ptr<const WritePlan> plan =
-        create_write_plan(table_, ModificationCause::copy, context_);
+  std::uint64_t load_rows() {
+    const bool can_load_in_bulk = BulkLoader::can_load_table(*plan_, parser_, context_);
     StatementModifications modifications;
-    ModificationPipeline pipeline(*plan, modifications, context_);
-    Row row(table_.columns.size());
+    ModificationPipeline pipeline(*plan_, modifications, context_);
+    CopyFieldSplitter splitter(options_.format);
+    Row row(plan_->table->columns.size());
     std::uint64_t row_count = 0;
-    client_.begin_copy_in(table_, columns_, options_.is_binary);
+    std::size_t input_size = 0;
+    bool continues_in_bulk = false;
+    client_.begin_copy_in(*plan_->table, columns_, options_.is_binary);
     try {
       if (options_.header != CopyHeader::absent) {
         std::ignore = reader_.read_record();
       }
       // Input without any line has an empty header.
       if (options_.header == CopyHeader::matched) {
-        match_header();
+        parser_.match_header(reader_.get_record());
       }
-      while (options_.is_binary ? read_binary_row(row) : read_text_row(row)) {
+      while (!continues_in_bulk && read_record()) {
         context_.check_interrupts();
-        defaults.complete_row(row, *context_.evaluation);
-        if (filter && plan->generated_columns) {
-          plan->generated_columns->complete_row(row, *context_.evaluation);
-        }
-        if (!filter || filter->evaluate(row, *context_.evaluation).is_true()) {
+        const bool is_included =
+            parser_.parse_record(get_record(), row, splitter, *context_.evaluation);
+        report_byte_order_mark();
+        if (is_included) {
           pipeline.insert_row(row);
           ++row_count;
         }
+        input_size += get_record().bytes.size();
+        // In a block, READ COMMITTED locks each row.
+        continues_in_bulk =
+            can_load_in_bulk &&
+            (input_size >= min_bulk_input_size || row_count >= min_bulk_row_count) &&
+            !context_.transaction->is_read_committed();
       }
     } catch (SqlError& error) {
-      add_input_context(error);
+      parser_.add_input_context(error, get_record());
       throw;
+    }
+    if (continues_in_bulk) {
+      row_count += load_remaining_rows();
     }
     modifications.finish_statement(context_);
     return row_count;
   }
 
  private:
-  void match_header() {
-    validate_utf8(reader_.get_record());
-    const std::vector<CopyField>& fields = reader_.split_fields(max_column_count + 1);
-    if (fields.size() != names_.size()) {
-      throw_sql_error(SqlState::bad_copy_file_format,
-                      "wrong number of fields in header line: got {}, expected {}", fields.size(),
-                      names_.size());
-    }
-    for (std::size_t index = 0; index < fields.size(); ++index) {
-      if (fields[index].text != names_[index]) {
-        throw_sql_error(SqlState::bad_copy_file_format,
-                        R"(column name mismatch in header line field {}: got "{}", expected "{}")",
-                        index + 1, abbreviate_input(fields[index].text), names_[index]);
-      }
-    }
-  }
+  // Fewer rows do not repay the start of background tasks and a run in the write buffer.
+  static constexpr std::size_t min_bulk_input_size = std::size_t{2} << 20U;
+  static constexpr std::uint64_t min_bulk_row_count = 16'384;
 
-  bool read_binary_row(Row& row) {
-    if (!binary_reader_.begin_row(columns_.size())) {
-      return false;
-    }
-    for (const ColumnIndex column : columns_) {
-      const std::optional<std::string_view> bytes = binary_reader_.read_field();
-      row[column] =
-          bytes ? parse_binary_value(*bytes, table_.columns[column].type, *context_.evaluation)
-                : Value();
-    }
-    return true;
-  }
-
-  bool read_text_row(Row& row) {
-    if (!reader_.read_record()) {
-      return false;
-    }
-    const std::vector<CopyField>& fields = reader_.split_fields(columns_.size() + 1);
-    if (fields.size() > columns_.size() && !reader_.get_record().empty()) {
-      throw_sql_error(SqlState::bad_copy_file_format, "extra data after last expected column");
-    }
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      if (index == fields.size()) {
-        throw_sql_error(SqlState::bad_copy_file_format, "missing data for column \"{}\"",
-                        names_[index]);
-      }
-      const CopyField& field = fields[index];
-      const bool is_null = field.is_null
-                               ? !forces_not_null_[index]
-                               : forces_null_[index] && field.text == options_.format.null_marker;
+  std::uint64_t load_remaining_rows() {
+    BulkLoader loader(*plan_, parser_, context_);
+    std::optional<SqlError> error;
+    const auto try_read_record = [&] {
       try {
-        row[columns_[index]] =
-            is_null ? Value()
-                    : parse_text_value(field.text, table_.columns[columns_[index]].type,
-                                       *context_.evaluation);
-      } catch (SqlError& error) {
-        error.context =
-            fmt::format(R"(COPY {}, line {}, column {}: "{}")", table_.name,
-                        reader_.get_line_number(), names_[index], abbreviate_input(field.text));
-        throw;
+        context_.check_interrupts();
+        return read_record();
+      } catch (SqlError& caught) {
+        parser_.add_input_context(error.emplace(std::move(caught)), get_record());
+        return false;
       }
+    };
+    while (try_read_record()) {
+      loader.add_record(get_record());
     }
-    if (has_byte_order_mark()) {
+    if (!error) {
+      return loader.finish_load();
+    }
+    if (error->sqlstate == SqlState::bad_copy_file_format) {
+      loader.check_records();
+    }
+    throw SqlError(*std::move(error));
+  }
+
+  bool read_record() {
+    return options_.is_binary ? binary_reader_.read_record(columns_.size()) : reader_.read_record();
+  }
+
+  [[nodiscard]] CopyRecord get_record() const {
+    return options_.is_binary
+               ? CopyRecord{binary_reader_.get_record(), binary_reader_.get_row_number()}
+               : CopyRecord{reader_.get_record(), reader_.get_line_number()};
+  }
+
+  void report_byte_order_mark() const {
+    if (get_record().has_byte_order_mark()) {
       client_.send_notice(SqlError(
           SqlState::warning,
           fmt::format(
               "line 1 starts with a byte-order mark, which is loaded as part of column \"{}\"",
-              names_.at(0))));
-    }
-    return true;
-  }
-
-  [[nodiscard]] bool has_byte_order_mark() const {
-    return reader_.get_line_number() == 1 && reader_.get_record().starts_with(byte_order_mark);
-  }
-
-  void add_input_context(SqlError& error) const {
-    const std::string_view record = reader_.get_record();
-    if (error.context.empty()) {
-      error.context = fmt::format(
-          "COPY {}, line {}", table_.name,
-          options_.is_binary ? binary_reader_.get_row_number() : reader_.get_line_number());
-      if (!record.empty() || error.message.starts_with("missing data")) {
-        error.context += fmt::format(": \"{}\"", abbreviate_input(record));
-      }
-    }
-    if (options_.is_binary || !error.hint.empty() ||
-        !format_sqlstate(error.sqlstate).starts_with("22")) {
-      return;
-    }
-    if (has_byte_order_mark()) {
-      error.hint = "The input starts with a byte-order mark. Save it as UTF-8 without one.";
-    } else if (error.sqlstate == SqlState::character_not_in_repertoire ||
-               record.starts_with("\xFF\xFE") || record.starts_with("\xFE\xFF")) {
-      error.hint = "Save the input as UTF-8.";
-    } else if (record.empty() ? error.message.starts_with("missing data")
-                              : record.find_first_not_of(' ') == std::string_view::npos) {
-      error.hint = "The line is blank. Remove blank lines from the input.";
-    } else if (has_other_delimiter(record)) {
-      error.hint =
-          "The line seems to use another delimiter. Check the FORMAT and DELIMITER options.";
-    } else if (error.sqlstate == SqlState::datetime_field_overflow) {
-      error.hint = "A date is read as year-month-day or month/day/year.";
-    } else if (reader_.get_line_number() == 1 && options_.header == CopyHeader::absent) {
-      error.hint = "If the first line names the columns, add the HEADER option.";
+              plan_->table->columns[columns_.at(0)].name)));
     }
   }
 
-  [[nodiscard]] bool has_other_delimiter(std::string_view record) const {
-    const auto separates_all_columns = [&](char delimiter) {
-      return std::ranges::count(record, delimiter) + 1 >= std::ssize(columns_);
-    };
-    return !separates_all_columns(options_.format.delimiter) &&
-           std::ranges::any_of(std::string_view(",;\t|"), separates_all_columns);
-  }
-
-  const Relation& table_;
-  std::vector<ColumnIndex> columns_;
+  const std::vector<ColumnIndex>& columns_;
   const CopyOptions& options_;
   StatementContext& context_;
   UtilityClient& client_;
+  const std::shared_ptr<const WritePlan> plan_;
+  const CopyRowParser parser_;
   CopyReader reader_;
   BinaryCopyReader binary_reader_;
-  // These three have one element per element of columns_.
-  std::vector<std::string> names_;
-  std::vector<bool> forces_not_null_;
-  std::vector<bool> forces_null_;
 };
 
 std::uint64_t write_binary_rows(const std::shared_ptr<const Plan>& plan, StatementContext& context,
@@ -352,7 +269,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     throw_sql_error(SqlState::wrong_object_type, "cannot copy {} {} \"{}\"",
                     is_input ? "to" : "from", table.get_kind_name(), table.name);
   }
-  std::vector<ColumnIndex> columns =
+  const std::vector<ColumnIndex> columns =
       resolve_copied_columns(table, QUORATE_NODES(statement, attlist));
   if (!is_input) {
     const std::string query = fmt::format("SELECT {} FROM {}", quote_column_names(table, columns),
@@ -374,7 +291,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
                                          .source_text = source_text});
   }
   context.transaction->require_certification();
-  return CopyLoader(table, std::move(columns), options, context, client).load_rows(filter);
+  return CopyLoader(table, columns, options, std::move(filter), context, client).load_rows();
 }
 
 }  // namespace quorate::sql

@@ -19,6 +19,13 @@ void require_valid(bool is_valid, std::string_view message) {
   }
 }
 
+template <typename Integer>
+Integer load_integer(std::string_view bytes) {
+  Integer value = 0;
+  std::memcpy(&value, bytes.data(), sizeof(value));
+  return boost::endian::big_to_native(value);
+}
+
 void append_integer(std::string& output, std::integral auto value) {
   boost::endian::native_to_big_inplace(value);
   output.append(reinterpret_cast<const char*>(&value), sizeof(value));
@@ -26,17 +33,19 @@ void append_integer(std::string& output, std::integral auto value) {
 
 }  // namespace
 
-std::string_view BinaryCopyReader::read_bytes(std::size_t byte_count) {
+void BinaryCopyReader::require_bytes(std::size_t byte_count) {
   require_valid(byte_count == 0 || input_.require_byte(byte_count - 1),
                 "unexpected EOF in COPY data");
+}
+
+std::string_view BinaryCopyReader::read_bytes(std::size_t byte_count) {
+  require_bytes(byte_count);
   return input_.consume_bytes(byte_count);
 }
 
 template <typename Integer>
 Integer BinaryCopyReader::read_integer() {
-  Integer value = 0;
-  std::memcpy(&value, read_bytes(sizeof(value)).data(), sizeof(value));
-  return boost::endian::big_to_native(value);
+  return load_integer<Integer>(read_bytes(sizeof(Integer)));
 }
 
 void BinaryCopyReader::read_header() {
@@ -49,7 +58,8 @@ void BinaryCopyReader::read_header() {
   read_bytes(static_cast<std::size_t>(extension_size));
 }
 
-bool BinaryCopyReader::begin_row(std::size_t field_count) {
+bool BinaryCopyReader::read_record(std::size_t field_count) {
+  record_ = {};
   if (row_number_++ == 0) {
     read_header();
   }
@@ -65,13 +75,22 @@ bool BinaryCopyReader::begin_row(std::size_t field_count) {
     throw_sql_error(SqlState::bad_copy_file_format, "row field count is {}, expected {}",
                     found_count, field_count);
   }
+  std::size_t size = 0;
+  for (std::size_t index = 0; index < field_count; ++index) {
+    require_bytes(size + sizeof(std::int32_t));
+    const auto field_size = load_integer<std::int32_t>(input_.get_available_bytes().substr(size));
+    require_valid(field_size >= -1, "invalid field size");
+    size += sizeof(field_size) + std::max(field_size, 0);
+  }
+  record_ = read_bytes(size);
   return true;
 }
 
-std::optional<std::string_view> BinaryCopyReader::read_field() {
-  const auto size = read_integer<std::int32_t>();
-  require_valid(size >= -1, "invalid field size");
-  return size >= 0 ? std::optional(read_bytes(static_cast<std::size_t>(size))) : std::nullopt;
+std::optional<std::string_view> take_binary_field(std::string_view& record) {
+  const auto size = load_integer<std::int32_t>(record);
+  const std::string_view field = record.substr(sizeof(size), std::max(size, 0));
+  record.remove_prefix(sizeof(size) + field.size());
+  return size >= 0 ? std::optional(field) : std::nullopt;
 }
 
 void append_binary_copy_row(std::string& output, std::span<const Value> row,

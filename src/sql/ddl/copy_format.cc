@@ -173,7 +173,9 @@ bool CopyReader::read_record() {
   return size > 0;
 }
 
-const std::vector<CopyField>& CopyReader::split_fields(std::size_t max_field_count) {
+const std::vector<CopyField>& CopyFieldSplitter::split_fields(std::string_view record,
+                                                              std::size_t max_field_count) {
+  record_ = record;
   fields_.clear();
   // Unescaping never lengthens the text, so earlier fields stay valid.
   unescaped_.clear();
@@ -194,7 +196,7 @@ const std::vector<CopyField>& CopyReader::split_fields(std::size_t max_field_cou
   return fields_;
 }
 
-CopyField CopyReader::read_text_field(std::size_t& offset) {
+CopyField CopyFieldSplitter::read_text_field(std::size_t& offset) {
   const std::size_t start = offset;
   const std::size_t output_start = unescaped_.size();
   // Excludes a backslash that ends the record.
@@ -214,7 +216,7 @@ CopyField CopyReader::read_text_field(std::size_t& offset) {
           record_.substr(start, end - start) == format_.null_marker};
 }
 
-CopyField CopyReader::read_csv_field(std::size_t& offset) {
+CopyField CopyFieldSplitter::read_csv_field(std::size_t& offset) {
   const std::size_t output_start = unescaped_.size();
   bool is_quoted = false;
   while (offset < record_.size() && (is_quoted || record_[offset] != format_.delimiter)) {

@@ -62,7 +62,7 @@ class CopyInput {
   bool is_finished_ = false;
 };
 
-// Splits a stream into records and fields. Throws SqlError on malformed input.
+// Splits a stream into records. Throws SqlError on malformed input.
 class CopyReader {
  public:
   CopyReader(CopyFormat format, CopyInput::ChunkSource read_chunk)
@@ -70,8 +70,7 @@ class CopyReader {
 
   // Returns false at the end of the data, having consumed the whole stream.
   [[nodiscard]] bool read_record();
-  // Both are valid until the next call of read_record(). Returns at most `max_field_count` fields.
-  [[nodiscard]] const std::vector<CopyField>& split_fields(std::size_t max_field_count);
+  // Valid until the next call of read_record().
   [[nodiscard]] std::string_view get_record() const { return record_; }
   // One-based; the last line of the current record.
   [[nodiscard]] std::uint64_t get_line_number() const { return line_number_; }
@@ -81,14 +80,29 @@ class CopyReader {
 
   bool is_end_marker(std::size_t offset);
   std::size_t consume_line_ending(std::size_t offset);
-  CopyField read_text_field(std::size_t& offset);
-  CopyField read_csv_field(std::size_t& offset);
 
   CopyFormat format_;
   CopyInput input_;
   bool is_data_finished_ = false;
   LineEnding line_ending_ = LineEnding::unknown;
   std::uint64_t line_number_ = 0;
+  std::string_view record_;
+};
+
+// Splits a record into fields. Throws SqlError on malformed input.
+class CopyFieldSplitter {
+ public:
+  explicit CopyFieldSplitter(CopyFormat format) : format_(std::move(format)) {}
+
+  // Returns at most `max_field_count` fields, which are valid until the next call.
+  [[nodiscard]] const std::vector<CopyField>& split_fields(std::string_view record,
+                                                           std::size_t max_field_count);
+
+ private:
+  CopyField read_text_field(std::size_t& offset);
+  CopyField read_csv_field(std::size_t& offset);
+
+  CopyFormat format_;
   std::string_view record_;
   std::string unescaped_;
   std::vector<CopyField> fields_;

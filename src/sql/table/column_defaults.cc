@@ -19,4 +19,12 @@ void ColumnDefaults::complete_row(std::span<Value> row, EvaluationContext& conte
   }
 }
 
+void ColumnDefaults::visit_expressions(StandaloneExpressionVisitor visit) const {
+  for (const auto& [column, expression] : assignments_) {
+    if (expression.root != nullptr) {
+      visit(expression);
+    }
+  }
+}
+
 }  // namespace quorate::sql

@@ -9,6 +9,8 @@
 
 namespace quorate::sql {
 
+using StandaloneExpressionVisitor = absl::FunctionRef<void(const StandaloneExpression&)>;
+
 // Computes defaults and generated columns outside a plan.
 class ColumnDefaults {
  public:
@@ -17,6 +19,7 @@ class ColumnDefaults {
 
   // Assigns each of `columns`.
   void complete_row(std::span<Value> row, EvaluationContext& context) const;
+  void visit_expressions(StandaloneExpressionVisitor visit) const;
 
  private:
   // An unbound expression stands for NULL.

@@ -19,7 +19,7 @@ void StatementModifications::finish_statement(StatementContext& context) {
 }
 
 void ModificationPipeline::insert_row(std::span<Value> row) {
-  prepare_row(row);
+  prepare_row(plan_, row, context_);
   writer_.insert_row(row);
   record_change({}, row);
 }
@@ -27,7 +27,7 @@ void ModificationPipeline::insert_row(std::span<Value> row) {
 bool ModificationPipeline::try_insert_row(std::span<Value> row,
                                           std::span<const Index* const> arbiters,
                                           std::span<Value> existing_row) {
-  prepare_row(row);
+  prepare_row(plan_, row, context_);
   const bool is_inserted = writer_.try_insert_row(row, arbiters, existing_row);
   if (is_inserted) {
     record_change({}, row);
@@ -36,7 +36,7 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
 }
 
 void ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
-  prepare_row(new_row);
+  prepare_row(plan_, new_row, context_);
   writer_.update_row(old_row, new_row);
   record_change(old_row, new_row);
 }
@@ -46,33 +46,33 @@ void ModificationPipeline::delete_row(std::span<const Value> old_row) {
   record_change(old_row, {});
 }
 
-void ModificationPipeline::prepare_row(std::span<Value> row) const {
-  if (plan_.generated_columns) {
-    plan_.generated_columns->complete_row(row, *context_.evaluation);
+void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context) {
+  if (plan.generated_columns) {
+    plan.generated_columns->complete_row(row, *context.evaluation);
   }
-  const Relation& table = *plan_.table;
-  for (const ColumnIndex column : plan_.not_null_columns) {
+  const Relation& table = *plan.table;
+  for (const ColumnIndex column : plan.not_null_columns) {
     if (row[column].is_null()) [[unlikely]] {
       const std::string& column_name = table.columns[column].name;
       throw_violation(
-          context_, table,
+          context, table,
           {.sqlstate = SqlState::not_null_violation,
            .message = fmt::format(
                R"(null value in column "{}" of relation "{}" violates not-null constraint)",
                column_name, table.name),
-           .detail = describe_failing_row(table, row, *context_.evaluation),
+           .detail = describe_failing_row(table, row, *context.evaluation),
            .column_name = column_name});
     }
   }
-  for (const WritePlan::Check& check : plan_.checks) {
-    const Value result = check.expression.evaluate(row, *context_.evaluation);
+  for (const WritePlan::Check& check : plan.checks) {
+    const Value result = check.expression.evaluate(row, *context.evaluation);
     if (!result.is_null() && !result.get_bool()) [[unlikely]] {
       throw_violation(
-          context_, table,
+          context, table,
           {.sqlstate = SqlState::check_violation,
            .message = fmt::format(R"(new row for relation "{}" violates check constraint "{}")",
                                   table.name, check.constraint->name),
-           .detail = describe_failing_row(table, row, *context_.evaluation),
+           .detail = describe_failing_row(table, row, *context.evaluation),
            .constraint_name = check.constraint->name});
     }
   }

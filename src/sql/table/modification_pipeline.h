@@ -19,6 +19,9 @@
 
 namespace quorate::sql {
 
+// Stages 1 and 2.
+void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context);
+
 // What the pipelines of one statement share. Not thread-safe.
 class StatementModifications {
  public:
@@ -63,8 +66,6 @@ class ModificationPipeline {
   }
 
  private:
-  // Stages 1 and 2.
-  void prepare_row(std::span<Value> row) const;
   // Stage 4. `old_row` is empty for an insert, and `new_row` for a delete.
   void record_change(std::span<const Value> old_row, std::span<const Value> new_row);
 

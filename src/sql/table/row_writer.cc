@@ -19,29 +19,31 @@ namespace {
 
 constexpr std::size_t min_bulk_insert_count = 256;
 
-// Ascending within a process and roughly across nodes, so scans return rows in insertion order.
-// The low bits differ between processes; the caller handles the rare collision.
-std::int64_t generate_row_id(WallTime current_time) {
-  constexpr std::int64_t step = 1024;
-  static const auto process_offset = static_cast<std::int64_t>(generate_random_id() % step);
-  static std::atomic<std::int64_t> last_row_id = 0;
-  const std::int64_t lower_bound = convert_to_timestamp(current_time) * step + process_offset;
-  std::int64_t previous = last_row_id.load(std::memory_order_relaxed);
-  std::int64_t row_id = 0;
-  do {
-    row_id = std::max(previous + step, lower_bound);
-  } while (!last_row_id.compare_exchange_weak(previous, row_id, std::memory_order_relaxed));
-  return row_id;
-}
-
 bool can_be_referenced(const Index& index) {
   return index.is_unique && index.predicate.empty() &&
          std::ranges::all_of(index.keys,
                              [](const IndexKey& key) { return key.column.has_value(); });
 }
 
-[[noreturn]] void throw_duplicate_key(const Relation& table, const Index& index,
-                                      std::span<const Value> row, StatementContext& context) {
+}  // namespace
+
+std::int64_t reserve_row_ids(WallTime current_time, std::size_t count) {
+  static const auto process_offset = static_cast<std::int64_t>(generate_random_id() % row_id_step);
+  static std::atomic<std::int64_t> next_row_id = 0;
+  const std::int64_t lower_bound =
+      convert_to_timestamp(current_time) * row_id_step + process_offset;
+  std::int64_t previous = next_row_id.load(std::memory_order_relaxed);
+  std::int64_t row_id = 0;
+  do {
+    row_id = std::max(previous, lower_bound);
+  } while (!next_row_id.compare_exchange_weak(
+      previous, row_id + static_cast<std::int64_t>(count) * row_id_step,
+      std::memory_order_relaxed));
+  return row_id;
+}
+
+void throw_duplicate_key(const Relation& table, const Index& index, std::span<const Value> row,
+                         StatementContext& context) {
   throw_violation(
       context, table,
       {.sqlstate = SqlState::unique_violation,
@@ -51,8 +53,6 @@ bool can_be_referenced(const Index& index) {
            IndexEntryEncoder(table, index, context).describe_key(row, *context.evaluation)),
        .constraint_name = index.name});
 }
-
-}  // namespace
 
 RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
     : plan_(&plan),
@@ -242,9 +242,11 @@ void RowWriter::prepare_insert(std::span<Value> row) {
     encode_row_key(row_key_, *plan_->table, row);
     return;
   }
+  // Another process's load may have used billions of consecutive identifiers.
+  std::size_t skipped_count = 1;
   do {
-    row[*plan_->row_id_column] =
-        Value::from_integer(generate_row_id(context_->evaluation->statement_time));
+    row[*plan_->row_id_column] = Value::from_integer(reserve_row_ids(
+        context_->evaluation->statement_time, std::exchange(skipped_count, 2 * skipped_count)));
     encode_row_key(row_key_, *plan_->table, row);
   } while (context_->transaction->contains(row_key_, constraint_read_mode));
 }

@@ -19,6 +19,16 @@ namespace quorate::sql {
 struct WritePlan;
 class IndexEntryEncoder;
 
+inline constexpr std::int64_t row_id_step = 1024;
+
+// Returns the first of `count` identifiers at row_id_step. They ascend within a process and roughly
+// across nodes, so scans return rows in insertion order. The low bits differ between processes; the
+// caller handles the rare collision. Thread-safe.
+[[nodiscard]] std::int64_t reserve_row_ids(WallTime current_time, std::size_t count);
+
+[[noreturn]] void throw_duplicate_key(const Relation& table, const Index& index,
+                                      std::span<const Value> row, StatementContext& context);
+
 // What an update has done to the clustered key of its row.
 enum class KeyChange : std::uint8_t { none, moved_committed_row, moved_own_row };
 

@@ -1,17 +1,38 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 
 #include "common/mutation.h"
+#include "transaction/limits.h"
 
 namespace quorate {
+
+[[noreturn]] void throw_write_limit_error(std::string_view key);
+
+// `encoded_size` is that of all writes, with the one to `key`. Throws TransactionLimitError.
+inline void check_write_limits(std::string_view key, std::size_t encoded_size) {
+  if (!is_valid_key(key) || encoded_size > max_mutations_size) [[unlikely]] {
+    throw_write_limit_error(key);
+  }
+}
+
+// The first bytes of `key`, big-endian and padded with zeros.
+[[nodiscard]] inline std::array<std::uint64_t, 2> load_key_head(std::string_view key) {
+  std::array<std::uint64_t, 2> head{};
+  key.copy(reinterpret_cast<char*>(head.data()), sizeof(head));
+  return {__builtin_bswap64(head[0]), __builtin_bswap64(head[1])};
+}
 
 // One uncommitted write. It and its bytes are immutable, and live as long as their WriteBuffer.
 struct BufferedWrite {
   Mutation mutation;
   // Positions are not reused after a rollback.
   std::uint32_t position = 0;
+  // If not zero, this write stands for all puts of a SegmentRun, which have that encoded size.
+  // `mutation` is then empty.
+  std::uint32_t run_size = 0;
   const BufferedWrite* previous_version = nullptr;
   const BufferedWrite* previous_write = nullptr;
 };

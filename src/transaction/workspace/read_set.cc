@@ -121,10 +121,9 @@ WallTime ReadSet::compute_write_expiry() const {
   const KeyIntervalSet discarded_keys(std::move(discards));
   WallTime earliest = no_expiry;
   for (auto reader = writes_.get_index().read_entries(); const auto entry = reader.read_next();) {
-    if (const BufferedWrite* write = entry->latest_write;
-        write != nullptr && write->mutation.kind == MutationKind::put &&
+    if (entry->latest_write != nullptr && entry->get_mutation().kind == MutationKind::put &&
         !discarded_keys.contains(entry->key)) {
-      earliest = std::min(earliest, write->mutation.expiry);
+      earliest = std::min(earliest, entry->get_mutation().expiry);
     }
   }
   // An earlier deadline is that of a row which may expire before the commit.

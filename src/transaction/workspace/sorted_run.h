@@ -14,28 +14,26 @@
 #include "storage/key_hash.h"
 #include "transaction/workspace/buffered_write.h"
 #include "transaction/workspace/write_arena.h"
+#include "transaction/workspace/write_run.h"
 
 namespace quorate {
 
-// Index entries in ascending key order, in mapped temporary files. Immutable and thread-safe.
-class SortedRun {
+// A run in mapped temporary files.
+class SortedRun final : public WriteRun {
  public:
   // Copies the entries, with their keys and small mutations, until `read_next` returns nullopt.
   // Blocks on `directory`, and needs about 10 MiB of memory for any number of entries.
   SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_next,
             const std::filesystem::path& directory);
 
-  [[nodiscard]] std::size_t get_entry_count() const { return entry_count_; }
-  [[nodiscard]] std::string_view get_key(std::size_t index) const {
-    return get_record(index).get_key();
-  }
-  [[nodiscard]] WriteIndexEntry get_entry(std::size_t index) const {
+  [[nodiscard]] std::size_t get_entry_count() const override { return entry_count_; }
+  [[nodiscard]] WriteIndexEntry get_entry(std::size_t index) const override {
     return get_record(index).to_entry();
   }
-  // The index of the first entry whose key is not less than `key`.
-  [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
-  // Nullopt if `key` is absent, which usually takes one access to the files.
-  [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key, KeyHash hash) const;
+  [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const override;
+  // An absent key usually takes one access to the files.
+  [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key,
+                                                          KeyHash hash) const override;
 
  private:
   static constexpr std::size_t segment_entry_count = std::size_t{1} << 16U;

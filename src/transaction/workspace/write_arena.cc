@@ -12,6 +12,15 @@ constexpr std::size_t region_size = std::size_t{4} << 20U;
 
 }  // namespace
 
+void throw_if_spill_failed(const absl::Status& status) {
+  if (absl::IsResourceExhausted(status)) {
+    throw DiskFullError(std::string(status.message()));
+  }
+  if (!status.ok()) {
+    throw StorageReadError(std::string(status.message()));
+  }
+}
+
 // Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
 WriteArena::~WriteArena() {
   if (!regions_.empty()) {
@@ -46,13 +55,7 @@ std::string_view WriteArena::copy_bytes(std::string_view bytes) {
 
 void WriteArena::spill_next_region(const std::filesystem::path& directory) {
   Region& region = regions_[spilled_region_count_];
-  const absl::Status status = region.memory->spill_to_file(directory, region.used_size);
-  if (absl::IsResourceExhausted(status)) {
-    throw DiskFullError(std::string(status.message()));
-  }
-  if (!status.ok()) {
-    throw StorageReadError(std::string(status.message()));
-  }
+  throw_if_spill_failed(region.memory->spill_to_file(directory, region.used_size));
   ++spilled_region_count_;
 }
 

@@ -12,6 +12,9 @@
 
 namespace quorate {
 
+// Throws TransactionError.
+void throw_if_spill_failed(const absl::Status& status);
+
 // Monotonic memory for one transaction. Beyond the first megabytes it consists of regions that can
 // be moved to files, and that are released off the calling thread. Not thread-safe.
 class WriteArena final : public std::pmr::memory_resource {

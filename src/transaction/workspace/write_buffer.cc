@@ -7,6 +7,7 @@
 #include "runtime/fiber.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
+#include "transaction/workspace/segment_run.h"
 
 namespace quorate {
 namespace {
@@ -19,11 +20,24 @@ std::size_t get_max_encoded_size(const Mutation& mutation) {
          (mutation.expiry != no_expiry ? sizeof(WallTime) : 0);
 }
 
+void check_allocated_size(std::size_t size) {
+  if (size > max_write_buffer_size) {
+    throw TransactionLimitError(
+        fmt::format("transaction's writes use more than the limit of {} MiB of memory",
+                    max_write_buffer_size >> 20U));
+  }
+}
+
 const BufferedWrite* find_version(const BufferedWrite* write, WritePosition position) {
   while (write != nullptr && write->position >= position.write_count) {
     write = write->previous_version;
   }
   return write;
+}
+
+// A put of a SegmentRun, as a write of its own.
+BufferedWrite make_run_write(const WriteIndexEntry& entry) {
+  return {.mutation = entry.get_mutation(), .position = entry.latest_write->position};
 }
 
 class WriteIterator final : public RowIterator {
@@ -45,7 +59,7 @@ class WriteIterator final : public RowIterator {
         break;
       }
       if (const BufferedWrite* write = find_version(entry->latest_write, position_)) {
-        row_ = make_uncommitted_row(*write);
+        row_ = make_uncommitted_row(write->run_size != 0 ? make_run_write(*entry) : *write);
         return &row_;
       }
     }
@@ -85,7 +99,7 @@ StoredRow make_uncommitted_row(const BufferedWrite& write) {
 }
 
 void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
-  std::size_t growth = get_max_encoded_size(write.mutation);
+  std::size_t growth = write.run_size != 0 ? write.run_size : get_max_encoded_size(write.mutation);
   if (write.previous_version != nullptr) {
     growth -= get_max_encoded_size(write.previous_version->mutation);
   }
@@ -94,21 +108,19 @@ void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
 }
 
+void throw_write_limit_error(std::string_view key) {
+  if (!is_valid_key(key)) {
+    throw TransactionLimitError(
+        fmt::format("key size {} is outside the range of 1 to {} bytes", key.size(), max_key_size));
+  }
+  throw TransactionLimitError(
+      fmt::format("transaction writes more than the limit of {} MiB", max_mutations_size >> 20U));
+}
+
 void WriteBuffer::add(Mutation mutation) {
-  if (!is_valid_key(mutation.key)) {
-    throw TransactionLimitError(fmt::format("key size {} is outside the range of 1 to {} bytes",
-                                            mutation.key.size(), max_key_size));
-  }
   const std::size_t size = get_max_encoded_size(mutation);
-  if (encoded_size_ + size > max_mutations_size) {
-    throw TransactionLimitError(
-        fmt::format("transaction writes more than the limit of {} MiB", max_mutations_size >> 20U));
-  }
-  if (allocated_size_ + size > max_write_buffer_size) {
-    throw TransactionLimitError(
-        fmt::format("transaction's writes use more than the limit of {} MiB of memory",
-                    max_write_buffer_size >> 20U));
-  }
+  check_write_limits(mutation.key, encoded_size_ + size);
+  check_allocated_size(allocated_size_ + size);
   allocated_size_ += size + sizeof(BufferedWrite) + map_node_size;
 
   mutation.key = arena_.copy_bytes(mutation.key);
@@ -118,11 +130,36 @@ void WriteBuffer::add(Mutation mutation) {
   if (mutation.kind != MutationKind::discard_range) {
     index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
       write->previous_version = previous ? previous->latest_write : nullptr;
+      if (write->previous_version != nullptr && write->previous_version->run_size != 0)
+          [[unlikely]] {
+        write->previous_version =
+            new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite)))
+                BufferedWrite(make_run_write(*previous));
+      }
       return write;
     });
   }
   last_write_ = write;
   count_write(*write, 1);
+}
+
+void WriteBuffer::add_segments(std::vector<RowSegment> segments,
+                               const std::filesystem::path& directory) {
+  std::size_t size = 0;
+  for (const RowSegment& segment : segments) {
+    size += segment.get_encoded_size();
+  }
+  check_write_limits(segments.front().get_key(0), encoded_size_ + size);
+  check_allocated_size(allocated_size_ + size);
+  index_.spill_tree(directory, next_position_);
+  allocated_size_ += size;
+  found_run_write_ = std::make_unique<BufferedWrite>();
+  last_write_ = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite)))
+      BufferedWrite{.position = next_position_++,
+                    .run_size = static_cast<std::uint32_t>(size),
+                    .previous_write = last_write_};
+  index_.add_run(std::make_unique<SegmentRun>(std::move(segments), *last_write_), next_position_);
+  count_write(*last_write_, 1);
 }
 
 void WriteBuffer::roll_back_to(WritePosition position) {
@@ -141,7 +178,11 @@ const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition posit
     return nullptr;
   }
   const std::optional<WriteIndexEntry> entry = index_.find_entry(key);
-  return entry ? find_version(entry->latest_write, position) : nullptr;
+  const BufferedWrite* write = entry ? find_version(entry->latest_write, position) : nullptr;
+  if (write != nullptr && write->run_size != 0) [[unlikely]] {
+    return &(*found_run_write_ = make_run_write(*entry));
+  }
+  return write;
 }
 
 std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,

@@ -12,6 +12,7 @@
 #include "certification/key_interval_set.h"
 #include "storage/snapshot.h"
 #include "transaction/options.h"
+#include "transaction/workspace/row_segment.h"
 #include "transaction/workspace/write_arena.h"
 #include "transaction/workspace/write_index.h"
 
@@ -28,11 +29,14 @@ class WriteBuffer {
  public:
   // Copies the mutation's bytes. Throws TransactionLimitError.
   void add(Mutation mutation);
+  // Adds all puts of `segments` at one position, without copying them. Blocks on `directory`.
+  // Preconditions: as for SegmentRun, and any earlier write of these keys is rolled back with them.
+  void add_segments(std::vector<RowSegment> segments, const std::filesystem::path& directory);
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
 
-  // Both see the writes before `position`. The iterator includes removals, as absent rows, and may
-  // be null if there are no writes in `range`.
+  // Both see the writes before `position`. A found write is valid until the next call. The iterator
+  // includes removals, as absent rows, and may be null if there are no writes in `range`.
   [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
@@ -81,6 +85,8 @@ class WriteBuffer {
   // Holds the writes and their bytes, and never changes them.
   WriteArena arena_;
   const BufferedWrite* last_write_ = nullptr;
+  // Holds the last result of find() if that is a put of add_segments().
+  std::unique_ptr<BufferedWrite> found_run_write_;
   std::uint32_t next_position_ = 0;
   std::int64_t catalog_write_count_ = 0;
   std::int64_t discard_count_ = 0;

@@ -8,12 +8,13 @@ namespace {
 // A run is merged once the newer ones together are this many times its size.
 constexpr std::size_t merge_size_ratio = 3;
 
+bool precedes(std::string_view first, std::string_view second, bool is_forward) {
+  return is_forward ? is_key_less(first, second) : is_key_less(second, first);
+}
+
 }  // namespace
 
-WriteIndex::TreeKey::TreeKey(std::string_view key) : bytes(key) {
-  key.copy(reinterpret_cast<char*>(head.data()), sizeof(head));
-  head = {__builtin_bswap64(head[0]), __builtin_bswap64(head[1])};
-}
+WriteIndex::TreeKey::TreeKey(std::string_view key) : head(load_key_head(key)), bytes(key) {}
 
 WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
                            std::size_t first_run_index)
@@ -23,7 +24,7 @@ WriteIndex::Reader::Reader(const WriteIndex& index, std::string_view bound, Scan
     advance_in_tree();
   }
   for (std::size_t run_index = index.runs_.size(); run_index > first_run_index; --run_index) {
-    const SortedRun& run = *index.runs_[run_index - 1];
+    const WriteRun& run = *index.runs_[run_index - 1];
     run_positions_.push_back({&run, run.find_lower_bound(bound) - (is_forward_ ? 0 : 1)});
   }
 }
@@ -59,30 +60,52 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_any_entry() {
     }
     next = {node_key_, node_->second};
   }
-  // Of equal keys, the newest is found first.
-  RunPosition* source = nullptr;
-  for (RunPosition& position : run_positions_) {
-    if (position.index >= position.run->get_entry_count()) {
-      continue;
-    }
-    const int order = next ? position.run->get_key(position.index).compare(next->key) : 0;
-    if (!next || (is_forward_ ? order < 0 : order > 0)) {
-      next = position.run->get_entry(position.index);
-      source = &position;
-    } else if (order == 0) {
-      // A newer entry hides it, whether or not that is the next one.
-      position.index += is_forward_ ? 1 : -1;
+  const auto run_entry = run_positions_.empty() ? std::nullopt : peek_run_entry();
+  if (run_entry && (!next || !precedes(next->key, run_entry->key, is_forward_))) {
+    run_positions_[leading_run_index_].index += is_forward_ ? 1 : -1;
+    if (!next || next->key != run_entry->key) {
+      return index_->skip_undone_writes(*run_entry);
     }
   }
   if (!next) {
     return std::nullopt;
   }
-  if (source != nullptr) {
-    source->index += is_forward_ ? 1 : -1;
-  } else {
-    advance_in_tree();
-  }
+  advance_in_tree();
   return index_->skip_undone_writes(*next);
+}
+
+std::optional<WriteIndexEntry> WriteIndex::Reader::peek_run_entry() {
+  const auto peek_entry = [](const RunPosition& position) {
+    return position.index < position.run->get_entry_count()
+               ? std::optional(position.run->get_entry(position.index))
+               : std::nullopt;
+  };
+  if (!other_runs_key_.empty()) {
+    if (const auto entry = peek_entry(run_positions_[leading_run_index_]);
+        entry && precedes(entry->key, other_runs_key_, is_forward_)) {
+      return entry;
+    }
+  }
+  // Of equal keys, the newest is found first.
+  std::optional<WriteIndexEntry> next;
+  other_runs_key_ = is_forward_ ? key_space_end : std::string_view();
+  for (std::size_t run_index = 0; run_index < run_positions_.size(); ++run_index) {
+    RunPosition& position = run_positions_[run_index];
+    std::optional<WriteIndexEntry> entry = peek_entry(position);
+    if (entry && next && entry->key == next->key) {
+      // A newer entry hides it, whether or not that is the next one.
+      position.index += is_forward_ ? 1 : -1;
+      entry = peek_entry(position);
+    }
+    if (entry && (!next || precedes(entry->key, next->key, is_forward_))) {
+      std::swap(entry, next);
+      leading_run_index_ = run_index;
+    }
+    if (entry && precedes(entry->key, other_runs_key_, is_forward_)) {
+      other_runs_key_ = entry->key;
+    }
+  }
+  return next;
 }
 
 WriteIndex::WriteIndex() {
@@ -164,7 +187,7 @@ bool WriteIndex::contains_key_in(KeyRange range) const {
   return (node != tree_->end() && node->first.bytes < range.end) ||
          std::ranges::any_of(runs_, [&](const auto& run) {
            const std::size_t index = run->find_lower_bound(range.begin);
-           return index < run->get_entry_count() && run->get_key(index) < range.end;
+           return index < run->get_entry_count() && run->get_entry(index).key < range.end;
          });
 }
 
@@ -179,7 +202,7 @@ std::size_t WriteIndex::estimate_key_count() const {
 void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_t write_count) {
   std::size_t first_merged_index = runs_.size();
   std::size_t newer_entry_count = tree_->size();
-  for (std::size_t run_index = runs_.size(); run_index > 0; --run_index) {
+  for (std::size_t run_index = runs_.size(); run_index > unmergeable_run_count_; --run_index) {
     const std::size_t entry_count = runs_[run_index - 1]->get_entry_count();
     if (merge_size_ratio * entry_count <= newer_entry_count) {
       first_merged_index = run_index - 1;
@@ -193,6 +216,12 @@ void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_
   create_tree();
   spilled_write_count_ = write_count;
   ++spill_count_;
+}
+
+void WriteIndex::add_run(std::unique_ptr<const WriteRun> run, std::uint32_t write_count) {
+  runs_.push_back(std::move(run));
+  unmergeable_run_count_ = runs_.size();
+  spilled_write_count_ = write_count;
 }
 
 }  // namespace quorate

@@ -60,7 +60,7 @@ class WriteIndex {
     static constexpr std::size_t prefetch_group_size = 32;
 
     struct RunPosition {
-      const SortedRun* run;
+      const WriteRun* run;
       // Not below the run's entry count once it is exhausted, in either direction.
       std::size_t index;
     };
@@ -68,6 +68,8 @@ class WriteIndex {
     Reader(const WriteIndex& index, std::string_view bound, ScanDirection direction,
            std::size_t first_run_index);
     [[nodiscard]] std::optional<WriteIndexEntry> read_any_entry();
+    // Returns the least unread entry of the runs, and makes its run the leading one.
+    [[nodiscard]] std::optional<WriteIndexEntry> peek_run_entry();
     void move_to_node(Tree::const_iterator node);
     void advance_in_tree();
 
@@ -82,6 +84,9 @@ class WriteIndex {
     std::size_t nodes_until_prefetch_ = prefetch_group_size;
     // Newest first.
     std::vector<RunPosition> run_positions_;
+    // The run of the last entry, and the least unread key of the other runs.
+    std::size_t leading_run_index_ = 0;
+    std::string_view other_runs_key_;
   };
 
   WriteIndex();
@@ -115,6 +120,9 @@ class WriteIndex {
   // Blocks. Frees the tree's memory. `write_count` exceeds every position inserted so far, and no
   // later one.
   void spill_tree(const std::filesystem::path& directory, std::uint32_t write_count);
+  // Adds a run that is newer than every write so far. Precondition: only its write has followed the
+  // last spill_tree(), and write_count exceeds that write's position.
+  void add_run(std::unique_ptr<const WriteRun> run, std::uint32_t write_count);
   // Changes with each spill_tree().
   [[nodiscard]] std::uint64_t get_spill_count() const { return spill_count_; }
 
@@ -142,7 +150,9 @@ class WriteIndex {
   // The last result of seek_key(), or the successor of a node that was inserted since.
   mutable Tree::iterator last_node_;
   // Oldest first.
-  std::vector<std::unique_ptr<const SortedRun>> runs_;
+  std::vector<std::unique_ptr<const WriteRun>> runs_;
+  // The runs through the last one of add_run() are not merged again.
+  std::size_t unmergeable_run_count_ = 0;
   // Runs cannot be changed, so their writes are undone by listing them here, in ascending order.
   std::vector<PositionRange> undone_ranges_;
   std::uint32_t spilled_write_count_ = 0;

@@ -48,4 +48,23 @@ void WriteMemoryCharge::charge_pool(std::size_t size, TransactionClient* client)
   }
 }
 
+OptionalWriteMemory::~OptionalWriteMemory() {
+  if (pool_ != nullptr) {
+    const std::scoped_lock lock(pool_->mutex);
+    pool_->used_size -= size_;
+  }
+}
+
+bool OptionalWriteMemory::try_reserve_below(WriteMemoryPool& pool, std::size_t size,
+                                            std::size_t max_used_size) {
+  const std::scoped_lock lock(pool.mutex);
+  if (pool.used_size + size > max_used_size) {
+    return false;
+  }
+  pool_ = &pool;
+  pool.used_size += size;
+  size_ += size;
+  return true;
+}
+
 }  // namespace quorate

@@ -48,4 +48,29 @@ class WriteMemoryCharge {
   bool is_exempt_ = false;
 };
 
+// Memory of a pool that its user can do without, returned on destruction. It never waits.
+class OptionalWriteMemory {
+ public:
+  OptionalWriteMemory() = default;
+  ~OptionalWriteMemory();
+  OptionalWriteMemory(const OptionalWriteMemory&) = delete;
+  OptionalWriteMemory& operator=(const OptionalWriteMemory&) = delete;
+
+  // For rows, which may stay until the commit. Fails beyond half of the pool.
+  [[nodiscard]] bool try_reserve(WriteMemoryPool& pool, std::size_t size) {
+    return try_reserve_below(pool, size, pool.capacity / 2);
+  }
+  // For a thread's brief use. Fails beyond seven eighths of the pool.
+  [[nodiscard]] bool try_reserve_workspace(WriteMemoryPool& pool, std::size_t size) {
+    return try_reserve_below(pool, size, pool.capacity / 8 * 7);
+  }
+
+ private:
+  [[nodiscard]] bool try_reserve_below(WriteMemoryPool& pool, std::size_t size,
+                                       std::size_t max_used_size);
+
+  WriteMemoryPool* pool_ = nullptr;
+  std::size_t size_ = 0;
+};
+
 }  // namespace quorate

@@ -20,11 +20,12 @@ std::optional<std::vector<Record>> read_records(std::string_view input, const Co
     input.remove_prefix(chunk.size());
     return chunk.empty() ? std::nullopt : std::optional(chunk);
   });
+  CopyFieldSplitter splitter(format);
   std::vector<Record> records;
   try {
     while (reader.read_record()) {
       Record& record = records.emplace_back();
-      for (const CopyField& field : reader.split_fields(SIZE_MAX)) {
+      for (const CopyField& field : splitter.split_fields(reader.get_record(), SIZE_MAX)) {
         record.push_back(field.is_null ? std::nullopt : std::optional<std::string>(field.text));
       }
     }
@@ -66,8 +67,9 @@ void read_binary_rows(std::string_view body) {
     return chunk;
   });
   try {
-    while (reader.begin_row(1)) {
-      QUORATE_ASSERT(reader.read_field().value_or("").size() < body.size(),
+    while (reader.read_record(1)) {
+      std::string_view record = reader.get_record();
+      QUORATE_ASSERT(take_binary_field(record).value_or("").size() < body.size(),
                      "a field exceeds the input");
     }
   } catch (const SqlError& error) {

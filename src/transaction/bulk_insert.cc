@@ -1,0 +1,248 @@
+#include "transaction/bulk_insert.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "runtime/background_tasks.h"
+#include "transaction/snapshot_reads.h"
+#include "transaction/transaction_state.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t partition_size = std::size_t{2} << 20U;
+constexpr std::size_t samples_per_partition = 32;
+// A partition's unsorted and sorted bytes, and what sorts them.
+constexpr std::size_t lane_memory_size = 4 * partition_size;
+constexpr std::size_t cancellation_check_interval = 256;
+
+// Where at most two segments overlap, cutting at their ends leaves slices that need no merge.
+void add_segment_ends(const std::vector<KeyInterval>& spans, std::vector<std::string>& bounds) {
+  std::vector<std::pair<std::string_view, int>> ends;
+  for (const KeyInterval& span : spans) {
+    ends.emplace_back(span.begin, 1);
+    ends.emplace_back(span.end, -1);
+  }
+  std::ranges::sort(ends);
+  int depth = 0;
+  for (const auto& [key, change] : ends) {
+    if (std::max(depth, depth + change) <= 2) {
+      bounds.emplace_back(key);
+    }
+    depth += change;
+  }
+}
+
+// Returns ascending keys, between which `segments` hold at most about partition_size bytes.
+std::vector<std::string> choose_partition_bounds(const std::vector<RowSegment>& segments,
+                                                 const std::vector<KeyInterval>& spans) {
+  std::vector<std::string_view> samples;
+  std::size_t offset = 0;
+  for (const RowSegment& segment : segments) {
+    const std::size_t size = segment.get_encoded_size();
+    while (offset < size) {
+      samples.push_back(segment.get_key(offset * segment.get_count() / size));
+      // At a constant distance, segments of equal size could all be sampled at the same ranks.
+      offset += 1 + KeyHash(std::to_string(samples.size()))
+                        .get_index(2 * partition_size / samples_per_partition);
+    }
+    offset -= size;
+  }
+  std::ranges::sort(samples, is_key_less);
+  std::vector<std::string> bounds;
+  for (std::size_t index = samples_per_partition; index < samples.size();
+       index += samples_per_partition) {
+    bounds.emplace_back(samples[index]);
+  }
+  add_segment_ends(spans, bounds);
+  std::ranges::sort(bounds);
+  bounds.erase(std::ranges::unique(bounds).begin(), bounds.end());
+  return bounds;
+}
+
+// Sorts and checks the puts of one key range, on a background thread.
+class PartitionMerge {
+ public:
+  PartitionMerge(const Transaction::State& state, const BulkInsertOptions& options,
+                 const BackgroundTasks& tasks)
+      : state_(state), options_(options), tasks_(tasks) {}
+
+  [[nodiscard]] RowSegment merge_slices(const std::vector<RowSegment>& slices) {
+    if (slices.size() == 1 && options_.prefix_replacements.empty()) {
+      return slices.front();
+    }
+    RowSegmentBuilder builder;
+    std::size_t size = 0;
+    for (const RowSegment& slice : slices) {
+      // A replaced prefix is usually at most one byte longer.
+      size += slice.get_encoded_size() + slice.get_count();
+    }
+    builder.reserve_bytes(size);
+    for (const RowSegment& slice : slices) {
+      for (std::size_t index = 0; index < slice.get_count(); ++index) {
+        const Mutation put = slice.get_put(index);
+        builder.add_put(replace_prefix(put.key), put.value, put.expiry,
+                        slice.get_row_number(index));
+        count_step();
+      }
+    }
+    return std::move(builder).build_segment(state_.services.write_memory);
+  }
+
+  [[nodiscard]] std::optional<DuplicateKey> find_duplicate(const RowSegment& segment) {
+    const KeyInterval span = KeyInterval::from_keys(segment.get_key(0), segment.get_last_key());
+    const KeyRange range{span.begin, span.end};
+    std::optional<bool> has_stored_rows;
+    std::string_view previous_key;
+    for (std::size_t index = 0; index < segment.get_count(); ++index) {
+      if (segment.get_row_number(index) == 0) {
+        continue;
+      }
+      if (!has_stored_rows) {
+        has_stored_rows =
+            read_next_row(*state_.snapshot->scan(range, ScanDirection::forward)) != nullptr;
+      }
+      const std::string_view key = segment.get_key(index);
+      if (std::exchange(previous_key, key) == key ||
+          (*has_stored_rows && read_row(*state_.snapshot, key, nullptr).is_present())) {
+        record_duplicate(segment, index);
+      }
+      count_step();
+    }
+    find_written_duplicates(segment, range);
+    return duplicate_;
+  }
+
+ private:
+  void find_written_duplicates(const RowSegment& segment, KeyRange range) {
+    const WriteBuffer& writes = state_.writes;
+    const auto rows = writes.scan(range, ScanDirection::forward, writes.get_position());
+    while (const StoredRow* row = rows != nullptr ? rows->read_next() : nullptr) {
+      const std::size_t index = segment.find_lower_bound(row->key);
+      if (segment.get_key(index) == row->key && segment.get_row_number(index) != 0 &&
+          row->version.is_live_at(state_.get_write_expiry_time(Visibility::latest))) {
+        record_duplicate(segment, index);
+      }
+      count_step();
+    }
+  }
+
+  void record_duplicate(const RowSegment& segment, std::size_t index) {
+    if (duplicate_ && duplicate_->row_number <= segment.get_row_number(index)) {
+      return;
+    }
+    duplicate_ = {segment.get_row_number(index), std::string(segment.get_key(index))};
+    for (const auto& [prefix, replacement] : options_.prefix_replacements) {
+      if (duplicate_->key.starts_with(replacement)) {
+        duplicate_->key.replace(0, replacement.size(), prefix);
+        return;
+      }
+    }
+  }
+
+  // Valid until the next call.
+  std::string_view replace_prefix(std::string_view key) {
+    for (const auto& [prefix, replacement] : options_.prefix_replacements) {
+      if (key.starts_with(prefix)) {
+        return key_.assign(replacement).append(key.substr(prefix.size()));
+      }
+    }
+    return key;
+  }
+
+  void count_step() {
+    if (++step_count_ % cancellation_check_interval == 0) {
+      tasks_.check_cancellation();
+    }
+  }
+
+  const Transaction::State& state_;
+  const BulkInsertOptions& options_;
+  const BackgroundTasks& tasks_;
+  std::optional<DuplicateKey> duplicate_;
+  std::string key_;
+  std::size_t step_count_ = 0;
+};
+
+std::vector<RowSegment> slice_segments(const std::vector<RowSegment>& segments,
+                                       const std::vector<KeyInterval>& spans, KeyRange range) {
+  std::vector<RowSegment> slices;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (spans[index].begin < range.end && range.begin < spans[index].end) {
+      const RowSegment& segment = segments[index];
+      const std::size_t begin = segment.find_lower_bound(range.begin);
+      if (const std::size_t end = segment.find_lower_bound(range.end); begin < end) {
+        slices.push_back(segment.get_slice(begin, end));
+      }
+    }
+  }
+  return slices;
+}
+
+}  // namespace
+
+WriteMemoryPool& BulkInserter::get_memory_pool() const {
+  return state_.services.write_memory;
+}
+
+WallTime BulkInserter::get_expiry_time() const {
+  return state_.get_write_expiry_time(Visibility::latest);
+}
+
+void BulkInserter::require_capacity(std::size_t byte_count) const {
+  if (state_.services.channel->get_state() == NodeState::non_primary) {
+    throw NotPrimaryError();
+  }
+  state_.services.admission->require_disk_space(state_.writes.get_encoded_size() + byte_count,
+                                                /*adds_rows=*/true);
+}
+
+std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegment>& segments,
+                                                      const BulkInsertOptions& options) {
+  if (segments.empty()) {
+    return std::nullopt;
+  }
+  std::vector<KeyInterval> spans;
+  std::vector<std::string> bounds;
+  run_on_reader_thread([&] {
+    for (const RowSegment& segment : segments) {
+      spans.push_back(KeyInterval::from_keys(segment.get_key(0), segment.get_last_key()));
+    }
+    bounds = choose_partition_bounds(segments, spans);
+  });
+  // The first lane needs no reservation.
+  std::size_t lane_count = 1;
+  OptionalWriteMemory lane_memory;
+  while (lane_count < get_background_thread_count() &&
+         lane_memory.try_reserve_workspace(get_memory_pool(), lane_memory_size)) {
+    ++lane_count;
+  }
+  std::vector<std::optional<RowSegment>> partitions(bounds.size() - 1);
+  std::vector<std::optional<DuplicateKey>> duplicates(partitions.size());
+  const auto merge_partition = [&](std::size_t index, const BackgroundTasks& tasks) {
+    const std::vector<RowSegment> slices =
+        slice_segments(segments, spans, {bounds[index], bounds[index + 1]});
+    if (!slices.empty()) {
+      PartitionMerge merge(state_, options, tasks);
+      duplicates[index] =
+          merge.find_duplicate(partitions[index].emplace(merge.merge_slices(slices)));
+    }
+  };
+  run_background_tasks(partitions.size(), lane_count, merge_partition, options.check_interrupts);
+  std::erase(duplicates, std::nullopt);
+  if (!duplicates.empty()) {
+    return std::ranges::min(duplicates);
+  }
+  std::vector<RowSegment> merged;
+  for (std::optional<RowSegment>& partition : partitions) {
+    if (partition) {
+      merged.push_back(*std::move(partition));
+    }
+  }
+  state_.adds_rows = true;
+  run_on_reader_thread(
+      [&] { state_.writes.add_segments(std::move(merged), get_memory_pool().spill_directory); });
+  return std::nullopt;
+}
+
+}  // namespace quorate

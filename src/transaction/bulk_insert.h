@@ -1,0 +1,54 @@
+#pragma once
+
+// Many new rows at once: background threads sort them and check their keys, and the write buffer
+// takes them without a step per row. See journal/loading.md.
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "transaction/transaction.h"
+#include "transaction/workspace/row_segment.h"
+
+namespace quorate {
+
+struct DuplicateKey {
+  // The lowest number of a row whose key exists, or occurs with a lower number.
+  std::uint32_t row_number = 0;
+  std::string key;
+
+  auto operator<=>(const DuplicateKey&) const = default;
+};
+
+struct BulkInsertOptions {
+  // Each key that starts with a first element gets the second one instead. That must keep their
+  // order.
+  std::vector<std::pair<std::string, std::string>> prefix_replacements;
+  // As for run_background_tasks().
+  std::function<void()> check_interrupts;
+};
+
+class BulkInserter {
+ public:
+  explicit BulkInserter(Transaction& transaction) : state_(*transaction.state_) {}
+
+  [[nodiscard]] WriteMemoryPool& get_memory_pool() const;
+  // A written row is invisible unless its deadline is later. The minimum while expiry is deferred.
+  [[nodiscard]] WallTime get_expiry_time() const;
+  // Throws unless this node is primary, and the cluster has room for that many more encoded bytes.
+  void require_capacity(std::size_t byte_count) const;
+  // Adds the puts of `segments` to the transaction, unless a numbered one is a duplicate. Waits.
+  // Preconditions: the transaction is not READ COMMITTED, and only its current statement has
+  // written keys that occur in `segments`.
+  [[nodiscard]] std::optional<DuplicateKey> insert_rows(const std::vector<RowSegment>& segments,
+                                                        const BulkInsertOptions& options);
+
+ private:
+  Transaction::State& state_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/mutation.h"
+
+namespace quorate {
+
+struct WriteMemoryPool;
+
+// Encoded puts in ascending order of key and row number. Immutable, cheap to copy and thread-safe.
+class RowSegment {
+ public:
+  struct Entry {
+    std::uint32_t offset;
+    std::uint32_t row_number;
+  };
+
+  // The last of `entries` only holds the end of the bytes.
+  RowSegment(std::shared_ptr<const void> owner, const char* bytes, std::span<const Entry> entries)
+      : owner_(std::move(owner)), bytes_(bytes), entries_(entries) {}
+
+  [[nodiscard]] std::size_t get_count() const { return entries_.size() - 1; }
+  [[nodiscard]] std::size_t get_encoded_size() const {
+    return entries_.back().offset - entries_.front().offset;
+  }
+  [[nodiscard]] std::string_view get_encoded_put(std::size_t index) const {
+    return {bytes_ + entries_[index].offset, bytes_ + entries_[index + 1].offset};
+  }
+  [[nodiscard]] Mutation get_put(std::size_t index) const {
+    Decoder decoder(get_encoded_put(index));
+    return read_mutation(decoder);
+  }
+  [[nodiscard]] std::string_view get_key(std::size_t index) const {
+    std::string_view key;
+    Decoder(get_encoded_put(index).substr(1))(key);
+    return key;
+  }
+  [[nodiscard]] std::string_view get_last_key() const { return get_key(get_count() - 1); }
+  [[nodiscard]] std::uint32_t get_row_number(std::size_t index) const {
+    return entries_[index].row_number;
+  }
+  // The index of the first put whose key is not less than `key`.
+  [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
+  [[nodiscard]] RowSegment get_slice(std::size_t begin, std::size_t end) const {
+    return {owner_, bytes_, entries_.subspan(begin, end - begin + 1)};
+  }
+
+ private:
+  std::shared_ptr<const void> owner_;
+  const char* bytes_;
+  std::span<const Entry> entries_;
+};
+
+// Collects puts in any order.
+class RowSegmentBuilder {
+ public:
+  void reserve_bytes(std::size_t byte_count) { bytes_.reserve(byte_count); }
+  // `row_number` orders equal keys. Zero means that the key is unique if the numbered keys are.
+  // Throws TransactionLimitError.
+  void add_put(std::string_view key, std::string_view value, WallTime expiry,
+               std::uint32_t row_number);
+  [[nodiscard]] std::size_t get_encoded_size() const { return bytes_.size(); }
+  // The segment takes memory from `pool` while that has ample room. Otherwise it is written to a
+  // temporary file, which blocks. Precondition: a put has been added.
+  [[nodiscard]] RowSegment build_segment(WriteMemoryPool& pool) &&;
+
+ private:
+  struct Put {
+    // The first bytes of the key, big-endian.
+    std::array<std::uint64_t, 2> head;
+    std::uint32_t offset;
+    std::uint32_t size;
+    std::uint32_t row_number;
+  };
+
+  [[nodiscard]] std::string_view get_key(const Put& put) const;
+  void sort_puts();
+
+  std::string bytes_;
+  std::vector<Put> puts_;
+};
+
+}  // namespace quorate

@@ -1,0 +1,57 @@
+#include "transaction/workspace/segment_run.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "transaction/snapshot_reads.h"
+
+namespace quorate {
+
+SegmentRun::SegmentRun(std::vector<RowSegment> segments, const BufferedWrite& shared_write)
+    : segments_(std::move(segments)),
+      shared_write_(shared_write),
+      first_key_(segments_.front().get_key(0)) {
+  for (const RowSegment& segment : segments_) {
+    first_indexes_.push_back(first_indexes_.back() + segment.get_count());
+    group_segment_indexes_.resize((first_indexes_.back() - 1) / group_entry_count + 1,
+                                  last_keys_.size());
+    last_keys_.emplace_back(segment.get_last_key());
+  }
+}
+
+// As in ~WriteArena().
+SegmentRun::~SegmentRun() {
+  post_to_reader_thread([segments = std::move(segments_)]() mutable { segments.clear(); });
+}
+
+WriteIndexEntry SegmentRun::get_entry(std::size_t index) const {
+  std::size_t segment_index = group_segment_indexes_[index / group_entry_count];
+  while (first_indexes_[segment_index + 1] <= index) {
+    ++segment_index;
+  }
+  const RowSegment& segment = segments_[segment_index];
+  index -= first_indexes_[segment_index];
+  return {segment.get_key(index), &shared_write_, segment.get_encoded_put(index),
+          /*is_from_run=*/true};
+}
+
+std::size_t SegmentRun::find_lower_bound(std::string_view key) const {
+  if (!is_key_less(first_key_, key)) {
+    return 0;
+  }
+  const std::size_t index =
+      std::ranges::lower_bound(last_keys_, key, is_key_less) - last_keys_.begin();
+  return first_indexes_[index] +
+         (index < segments_.size() ? segments_[index].find_lower_bound(key) : 0);
+}
+
+std::optional<WriteIndexEntry> SegmentRun::find_entry(std::string_view key,
+                                                      KeyHash /*hash*/) const {
+  if (is_key_less(key, first_key_) || is_key_less(last_keys_.back(), key)) {
+    return std::nullopt;
+  }
+  const WriteIndexEntry entry = get_entry(find_lower_bound(key));
+  return entry.key == key ? std::optional(entry) : std::nullopt;
+}
+
+}  // namespace quorate
