@@ -83,7 +83,8 @@ void ReliableSender::transmit_blocks(MonotonicTime now, std::size_t datagram_byt
       }
     } else {
       blocks_.push_back({queue_.take_block(window_.get_max_block_byte_count(), datagram_byte_count,
-                                           /*may_split=*/true)});
+                                           /*may_split=*/true),
+                         !window_.sends_single_packets()});
       retained_byte_count_ += blocks_.back().bytes.size();
     }
     const std::size_t index = is_retransmission ? lost_index : blocks_.size() - 1;
@@ -96,7 +97,8 @@ void ReliableSender::transmit_blocks(MonotonicTime now, std::size_t datagram_byt
                     .retained_block_count = static_cast<std::uint16_t>(index),
                     .bytes = block.bytes,
                     .data_shard_count = block.data_shard_count,
-                    .is_retransmission = is_retransmission});
+                    .is_retransmission = is_retransmission,
+                    .has_parity = block.has_parity});
   }
 }
 
@@ -114,7 +116,9 @@ void ReliableSender::handle_acknowledgement(const BlockAcknowledgement& acknowle
     if (acknowledgement.contains_block(block_number++)) {
       set_state(block, BlockState::acknowledged);
     } else if (block.send_time < loss_time && block.state != BlockState::lost) {
-      window_.record_lost_block(block.send_time);
+      if (block.has_parity) {
+        window_.record_lost_block(block.send_time);
+      }
       if (&block == &blocks_.front() && oldest_block_loss_count_++ == 0) {
         oldest_block_loss_time_ = loss_time;
       }

@@ -18,6 +18,7 @@ struct OutboundBlock {
   std::string_view bytes;
   std::size_t data_shard_count = 0;
   bool is_retransmission = false;
+  bool has_parity = true;
 };
 using BlockTransmitter = absl::FunctionRef<void(const OutboundBlock&)>;
 
@@ -108,6 +109,7 @@ class ReliableSender {
   // An acknowledged block is retained until all earlier ones are: a receiver may forget it.
   enum class BlockState : std::uint8_t { in_flight, lost, acknowledged };
   struct Block : PackedBlock {
+    bool has_parity = true;
     MonotonicTime send_time;
     BlockState state = BlockState::acknowledged;
   };

@@ -29,6 +29,16 @@ constexpr int min_congestion_lost_block_count = 2;
 constexpr double min_loss_reduction_factor = 0.7;
 constexpr int rounds_before_fast_growth = 3;
 constexpr int max_ineffective_reduction_count = 3;
+constexpr std::size_t min_interactive_byte_count = std::size_t{128} << 10U;
+constexpr std::size_t min_bulk_byte_count = 2 * max_shard_byte_count;
+// Until its first reduction, a window below this doubles.
+constexpr std::size_t max_doubled_byte_count = std::size_t{512} << 10U;
+// A bulk flow keeps a slow link busy only with this many packets queued, for at most this long.
+constexpr double bulk_queue_packet_count = 3;
+constexpr Duration max_bulk_queue_allowance = 8ms;
+constexpr double drained_window_share = 0.5;
+// A slower bulk flow would spend a seventh of its link on the parity of small blocks.
+constexpr double max_single_packet_bytes_per_microsecond = 16;
 
 }  // namespace
 
@@ -57,11 +67,33 @@ MonotonicTime CongestionWindow::get_release_time() const {
 }
 
 std::size_t CongestionWindow::get_max_block_byte_count() const {
+  if (sends_single_packets()) {
+    return max_shard_byte_count;
+  }
   const auto byte_count =
       static_cast<std::size_t>(get_pacing_bytes_per_microsecond() * max_block_duration.count());
   return std::clamp(byte_count / max_shard_byte_count, min_full_block_shard_count,
                     max_data_shard_count) *
          max_shard_byte_count;
+}
+
+bool CongestionWindow::sends_single_packets() const {
+  return options_.is_bulk &&
+         get_pacing_bytes_per_microsecond() < max_single_packet_bytes_per_microsecond &&
+         byte_count_ < max_outstanding_block_count / 2 * max_shard_byte_count;
+}
+
+std::size_t CongestionWindow::get_min_byte_count() const {
+  return options_.is_bulk ? min_bulk_byte_count : min_interactive_byte_count;
+}
+
+Duration CongestionWindow::get_max_queue_delay() const {
+  if (!sends_single_packets()) {
+    return options_.max_queue_delay;
+  }
+  const Duration allowance(std::llround(bulk_queue_packet_count * max_shard_byte_count /
+                                        get_pacing_bytes_per_microsecond()));
+  return options_.max_queue_delay + std::min(allowance, max_bulk_queue_allowance);
 }
 
 double CongestionWindow::get_pacing_bytes_per_microsecond() const {
@@ -107,6 +139,11 @@ void CongestionWindow::update_base_delay(Duration delay, MonotonicTime now) {
   if (now >= base_period_end_) {
     base_period_end_ = now + base_delay_period;
     previous_base_delay_ = std::exchange(base_delay_, delay);
+    if (options_.is_bulk && 2 * round_.peak_in_flight_byte_count >= byte_count_) {
+      byte_count_ = std::max(
+          static_cast<std::size_t>(drained_window_share * static_cast<double>(byte_count_)),
+          min_bulk_byte_count);
+    }
   }
   base_delay_ = std::min(base_delay_, delay);
 }
@@ -125,7 +162,7 @@ void CongestionWindow::finish_round() {
       (round_.lost_shard_count >= min_congestion_loss_count &&
        static_cast<double>(round_.lost_shard_count) >
            congestion_loss_fraction * static_cast<double>(round_.sent_shard_count));
-  const bool has_long_queue = queue_delay > options_.max_queue_delay;
+  const bool has_long_queue = queue_delay > get_max_queue_delay();
   if (reset_base_delay_if_persistent(has_long_queue)) {
     return;
   }
@@ -140,7 +177,7 @@ bool CongestionWindow::reset_base_delay_if_persistent(bool has_long_queue) {
   if (!has_long_queue) {
     ineffective_reduction_count_ = 0;
   } else if (ineffective_reduction_count_ == 0 ||
-             round_.min_delay < unreduced_delay_ - options_.max_queue_delay / 4) {
+             round_.min_delay < unreduced_delay_ - get_max_queue_delay() / 4) {
     ineffective_reduction_count_ = 1;
     unreduced_delay_ = round_.min_delay;
   } else if (++ineffective_reduction_count_ > max_ineffective_reduction_count) {
@@ -154,12 +191,12 @@ bool CongestionWindow::reset_base_delay_if_persistent(bool has_long_queue) {
 
 void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) {
   // A flow that sent almost nothing did not cause the congestion and learned nothing about it.
-  if (round_.peak_in_flight_byte_count < min_byte_count) {
+  if (round_.peak_in_flight_byte_count < get_min_byte_count()) {
     return;
   }
   // Keep the share of the round trip that remains once the queue is half its limit.
   const double excess_share =
-      std::chrono::duration<double>(queue_delay - options_.max_queue_delay / 2) / round_trip_time_;
+      std::chrono::duration<double>(queue_delay - get_max_queue_delay() / 2) / round_trip_time_;
   const double delivered_share =
       1 - static_cast<double>(round_.lost_shard_count) /
               static_cast<double>(std::max<std::int64_t>(round_.sent_shard_count, 1));
@@ -169,10 +206,11 @@ void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) 
   const std::size_t used_byte_count = std::min(byte_count_, round_.peak_in_flight_byte_count);
   // At most half per round: a flow with headroom rides out a single false alarm.
   byte_count_ = std::max({static_cast<std::size_t>(factor * static_cast<double>(used_byte_count)),
-                          byte_count_ / 2, min_byte_count});
+                          byte_count_ / 2, get_min_byte_count()});
   overflow_byte_count_ = has_heavy_loss ? used_byte_count : 0;
   overflow_expiry_time_ = round_.start_time + overflow_memory;
   uncongested_round_count_ = 0;
+  was_reduced_ = true;
 }
 
 void CongestionWindow::increase_window(Duration queue_delay) {
@@ -182,12 +220,14 @@ void CongestionWindow::increase_window(Duration queue_delay) {
     return;
   }
   const bool has_spare_capacity =
-      queue_delay < options_.max_queue_delay / 4 && byte_count_ > overflow_byte_count_;
+      queue_delay < get_max_queue_delay() / 4 && byte_count_ > overflow_byte_count_;
   uncongested_round_count_ =
       has_spare_capacity ? std::min(uncongested_round_count_ + 1, rounds_before_fast_growth) : 0;
+  const double growth_factor =
+      !was_reduced_ && byte_count_ < max_doubled_byte_count ? 2 : options_.fast_growth_factor;
   const std::size_t increased_byte_count =
       uncongested_round_count_ == rounds_before_fast_growth
-          ? static_cast<std::size_t>(options_.fast_growth_factor * static_cast<double>(byte_count_))
+          ? static_cast<std::size_t>(growth_factor * static_cast<double>(byte_count_))
           : byte_count_ + byte_count_ / 16 + get_max_block_byte_count();
   byte_count_ = std::min(increased_byte_count, max_byte_count);
 }

@@ -19,14 +19,16 @@ struct CongestionOptions {
   Duration max_burst_duration = std::chrono::milliseconds(12);
   // After heavy loss, the window keeps the share of its shards that arrived, but at most this.
   double max_loss_reduction_factor = 0.7;
+  // A bulk flow values throughput above latency. It follows a link down to two packets per round
+  // trip, and lasts long enough to mistake its own queue for the path unless it drains it.
+  bool is_bulk = false;
 };
 
 // Limits the bytes in flight on one channel, and paces them. It backs off on queueing delay and on
-// heavy loss, but not on the sparse random loss that parity repairs, and it never drains the path
-// to measure it. See journal/lossy-links.md for why no existing algorithm is used.
+// heavy loss, but not on the sparse random loss that parity repairs, and it never stops to measure
+// the path. See journal/lossy-links.md for why no existing algorithm is used.
 class CongestionWindow {
  public:
-  static constexpr std::size_t min_byte_count = std::size_t{128} << 10U;
   static constexpr std::size_t max_byte_count = std::size_t{16} << 20U;
 
   explicit CongestionWindow(CongestionOptions options);
@@ -45,6 +47,9 @@ class CongestionWindow {
   [[nodiscard]] MonotonicTime get_release_time() const;
   // A block leaves in one burst, so a slow flow uses small ones.
   [[nodiscard]] std::size_t get_max_block_byte_count() const;
+  // True while a bulk flow is too slow for large blocks. Each packet is then a
+  // block without parity, and is sent again if it is lost.
+  [[nodiscard]] bool sends_single_packets() const;
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
@@ -67,6 +72,8 @@ class CongestionWindow {
   void reduce_window(Duration queue_delay, bool has_heavy_loss);
   void increase_window(Duration queue_delay);
   [[nodiscard]] double get_pacing_bytes_per_microsecond() const;
+  [[nodiscard]] std::size_t get_min_byte_count() const;
+  [[nodiscard]] Duration get_max_queue_delay() const;
   [[nodiscard]] Duration get_queue_delay(Duration delay) const;
 
   CongestionOptions options_;
@@ -79,6 +86,7 @@ class CongestionWindow {
   Duration previous_base_delay_ = Duration::max();
   MonotonicTime base_period_end_;
   int uncongested_round_count_;
+  bool was_reduced_ = false;
   // The window at which a buffer recently overflowed, or zero. Until it is forgotten, bursts are
   // short and growth up to it is slow.
   std::size_t overflow_byte_count_ = 0;

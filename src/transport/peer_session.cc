@@ -23,11 +23,12 @@ constexpr double max_repaired_loss_probability = 0.05;
 constexpr CongestionOptions stream_congestion{.initial_byte_count = std::size_t{2} << 20U,
                                               .max_queue_delay = 20ms,
                                               .max_loss_reduction_factor = 0.9};
-constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{512} << 10U,
+constexpr CongestionOptions transfer_congestion{.initial_byte_count = std::size_t{32} << 10U,
                                                 .max_queue_delay = 3ms,
                                                 .fast_growth_factor = 1.25,
                                                 .pacing_gain = 1,
-                                                .max_burst_duration = 3ms};
+                                                .max_burst_duration = 3ms,
+                                                .is_bulk = true};
 
 std::size_t get_reliable_index(Channel channel) {
   return channel == Channel::stream ? 0 : 1;
@@ -222,7 +223,7 @@ void PeerSession::transmit_block(Channel channel, const OutboundBlock& block, Mo
       channel == Channel::control &&
       now - std::exchange(last_control_time_, now) < frequent_control_interval;
   const std::size_t parity_shard_count =
-      is_frequent_control_block
+      is_frequent_control_block || !block.has_parity
           ? 0
           : choose_parity_shard_count(
                 data_shard_count, std::clamp(path_.get_loss_probability(), min_loss_probability_,

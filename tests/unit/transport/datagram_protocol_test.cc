@@ -536,8 +536,24 @@ TEST(CongestionTest, TransferPassesABufferSmallerThanItsWindow) {
       scenario.get_link(0, 1) = {.bytes_per_second = bytes_per_second,
                                  .max_queue_delay = max_queue_delay};
       const std::chrono::seconds duration(std::lround(20 * megabyte / bytes_per_second));
-      EXPECT_GE(scenario.measure_transfer(duration, 0), 9U)
+      EXPECT_GE(scenario.measure_transfer(duration, 0), 16U)
           << "bytes_per_second=" << bytes_per_second << " max_queue_delay=" << max_queue_delay;
+    }
+  }
+}
+
+TEST(CongestionTest, TransferFillsASlowLinkAndKeepsItsQueueShort) {
+  for (const double loss_probability : {0.001, 0.05}) {
+    for (const double bytes_per_second : {625'000, 2'500'000, 12'500'000}) {
+      SCOPED_TRACE(fmt::format("loss={} rate={}", loss_probability, bytes_per_second));
+      Scenario scenario;
+      scenario.get_link(0, 1) = {.loss_probability = loss_probability,
+                                 .bytes_per_second = bytes_per_second};
+      const std::chrono::seconds duration(std::lround(100 * megabyte / bytes_per_second));
+      EXPECT_GE(scenario.measure_transfer(duration, 0), 83U);
+      const MonotonicTime start_time = scenario.get_time();
+      scenario.measure_transfer(10s, 10'000);
+      EXPECT_LE(scenario.get_latency_quantile(0.9, start_time), 35ms);
     }
   }
 }
