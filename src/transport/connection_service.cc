@@ -1,6 +1,7 @@
 #include "transport/connection_service.h"
 
 #include <algorithm>
+#include <atomic>
 #include <list>
 #include <map>
 #include <mutex>
@@ -9,7 +10,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
-#include <boost/asio/co_spawn.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -17,8 +17,9 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "common/random.h"
 #include "runtime/thread_name.h"
-#include "transport/tls_connection.h"
+#include "transport/transfer_streams.h"
 
 namespace quorate {
 namespace {
@@ -36,26 +37,25 @@ constexpr std::size_t max_admin_connection_count = 64;
 constexpr Duration admin_idle_timeout = 10min;
 constexpr Duration accept_retry_delay = 100ms;
 constexpr Duration refusal_log_interval = 10s;
+constexpr Duration stream_retry_interval = 1s;
 
-// Posts to the service's thread for as long as the service exists. Thread-safe.
+// Posts to the service's threads for as long as the service exists. Thread-safe.
 class Mailbox {
  public:
-  explicit Mailbox(asio::io_context& io_context) : io_context_(&io_context) {}
-
-  void post(auto handler) {
+  void post(asio::io_context& io_context, auto handler) {
     const std::lock_guard lock(mutex_);
-    if (io_context_ != nullptr) {
-      asio::post(*io_context_, std::move(handler));
+    if (!is_closed_) {
+      asio::post(io_context, std::move(handler));
     }
   }
   void close() {
     const std::lock_guard lock(mutex_);
-    io_context_ = nullptr;
+    is_closed_ = true;
   }
 
  private:
   std::mutex mutex_;
-  asio::io_context* io_context_;
+  bool is_closed_ = false;
 };
 
 struct PendingCall {
@@ -66,8 +66,9 @@ struct PendingCall {
 // Completes a PendingCall; with an error if it is destroyed before it is invoked.
 class CallResponder {
  public:
-  CallResponder(std::shared_ptr<Mailbox> mailbox, std::weak_ptr<PendingCall> call)
-      : mailbox_(std::move(mailbox)), call_(std::move(call)) {}
+  CallResponder(std::shared_ptr<Mailbox> mailbox, asio::io_context& io_context,
+                std::weak_ptr<PendingCall> call)
+      : mailbox_(std::move(mailbox)), io_context_(&io_context), call_(std::move(call)) {}
   CallResponder(CallResponder&&) = default;
   ~CallResponder() { (*this)(absl::UnavailableError("the node discarded the request")); }
 
@@ -81,9 +82,9 @@ class CallResponder {
                                                    response->size(), max_admin_message_byte_count));
     }
     std::exchange(mailbox_, nullptr)
-        ->post([weak_call = call_, frame = encode_result(response)]() mutable {
+        ->post(*io_context_, [weak_call = call_, response = std::move(response)] {
           if (const auto call = weak_call.lock()) {
-            call->response_frame = std::move(frame);
+            call->response_frame = encode_result(response);
             call->completion.cancel();
           }
         });
@@ -91,6 +92,7 @@ class CallResponder {
 
  private:
   std::shared_ptr<Mailbox> mailbox_;
+  asio::io_context* io_context_;
   std::weak_ptr<PendingCall> call_;
 };
 
@@ -102,9 +104,10 @@ class AsioConnectionService final : public ConnectionService {
  public:
   // Throws boost::system::system_error.
   AsioConnectionService(const HostAndPort& address, std::shared_ptr<TlsCredentials> credentials,
-                        Hello hello, Listener& listener)
+                        Hello hello, std::size_t queue_byte_limit, Listener& listener)
       : credentials_(std::move(credentials)),
         hello_(std::move(hello)),
+        queue_byte_limit_(queue_byte_limit),
         listener_(listener),
         local_endpoint_(*tcp::resolver(io_context_)
                              .resolve(address.host, std::to_string(address.port),
@@ -118,10 +121,11 @@ class AsioConnectionService final : public ConnectionService {
     if (thread_.joinable()) {
       thread_.join();
     }
+    stream_threads_.stop_threads();
   }
 
   void start() override {
-    spawn_task(accept_connections());
+    spawn_task(io_context_, accept_connections());
     thread_ = std::thread([this] {
       set_thread_name("peer-tls");
       io_context_.run();
@@ -129,7 +133,29 @@ class AsioConnectionService final : public ConnectionService {
   }
 
   void dial(PeerAddress peer) override {
-    asio::post(io_context_, [this, peer = std::move(peer)] { spawn_task(agree_on_key(peer)); });
+    asio::post(io_context_,
+               [this, peer = std::move(peer)] { spawn_task(io_context_, agree_on_key(peer)); });
+  }
+
+  void open_streams(const PeerAddress& peer) override {
+    const std::scoped_lock lock(senders_mutex_);
+    OutboundStreams& streams = senders_by_peer_[peer.id];
+    const MonotonicTime now = SystemClock().get_monotonic_time();
+    if ((!streams.sender || streams.sender->is_closed()) && now >= streams.retry_time) {
+      streams = {std::make_shared<StreamSender>(queue_byte_limit_), now + stream_retry_interval};
+      spawn_task(io_context_, connect_streams(peer, streams.sender));
+    }
+  }
+
+  bool send_on_streams(NodeId peer, const SharedBytes& message) override {
+    const std::shared_ptr<StreamSender> sender = find_sender(peer);
+    return sender && sender->send_message(message);
+  }
+
+  void close_streams(NodeId peer) override {
+    if (const std::shared_ptr<StreamSender> sender = find_sender(peer)) {
+      sender->close_streams();
+    }
   }
 
   [[nodiscard]] SocketAddress get_local_address() const override {
@@ -137,12 +163,54 @@ class AsioConnectionService final : public ConnectionService {
   }
 
  private:
-  void spawn_task(asio::awaitable<void> task) {
-    asio::co_spawn(io_context_, std::move(task), [](const std::exception_ptr& exception) {
-      if (exception) {
-        std::rethrow_exception(exception);
+  struct OutboundStreams {
+    std::shared_ptr<StreamSender> sender;
+    MonotonicTime retry_time;
+  };
+
+  std::shared_ptr<StreamSender> find_sender(NodeId peer) {
+    const std::scoped_lock lock(senders_mutex_);
+    const auto entry = senders_by_peer_.find(peer);
+    return entry == senders_by_peer_.end() ? nullptr : entry->second.sender;
+  }
+
+  asio::awaitable<void> connect_streams(PeerAddress peer, std::shared_ptr<StreamSender> sender) {
+    Hello hello = hello_;
+    hello.stream_group_id = generate_random_id();
+    std::vector<std::shared_ptr<TlsConnection>> connections;
+    try {
+      for (; hello.stream_index < transfer_stream_count; ++hello.stream_index) {
+        TlsConnection& connection = *connections.emplace_back(make_outbound_connection());
+        co_await connection.connect(peer.name, peer.address, hello, &resolver_);
       }
-    });
+      sender->start_streams(std::move(connections), stream_threads_);
+    } catch (const ConnectionError&) {
+      sender->close_streams();
+    }
+  }
+
+  std::shared_ptr<TlsConnection> make_outbound_connection() {
+    auto connection = std::make_shared<TlsConnection>(tcp::socket(io_context_), *credentials_);
+    connection->set_timeout(handshake_timeout);
+    connection->set_address_family(local_endpoint_.protocol());
+    return connection;
+  }
+
+  void receive_stream(NodeId sender, const Hello& hello,
+                      std::shared_ptr<TlsConnection> connection) {
+    std::erase_if(receivers_, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<StreamReceiver>& entry = receivers_[{sender, hello.stream_group_id}];
+    std::shared_ptr<StreamReceiver> receiver = entry.lock();
+    if (!receiver) {
+      entry = receiver = std::make_shared<StreamReceiver>(
+          queue_byte_limit_, [this, sender](const SharedBytes& message) {
+            return listener_.deliver_stream_message(sender, message);
+          });
+    }
+    asio::io_context& io_context = stream_threads_.get_context(hello.stream_index);
+    connection->move_to_context(io_context);
+    spawn_task(io_context, StreamReceiver::read_messages(std::move(receiver), hello.stream_index,
+                                                         std::move(connection)));
   }
 
   asio::awaitable<void> agree_on_key(PeerAddress peer) {
@@ -151,12 +219,9 @@ class AsioConnectionService final : public ConnectionService {
         max_connected_dial_count_per_peer) {
       co_return;
     }
-    const auto connection =
-        std::make_shared<TlsConnection>(tcp::socket(io_context_), *credentials_);
+    const auto connection = make_outbound_connection();
     dials.push_back(connection.get());
     const absl::Cleanup remove_entry = [&] { dials.remove(connection.get()); };
-    connection->set_timeout(handshake_timeout);
-    connection->set_address_family(local_endpoint_.protocol());
     try {
       const Hello hello = co_await connection->connect(peer.name, peer.address, hello_, &resolver_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
@@ -185,23 +250,24 @@ class AsioConnectionService final : public ConnectionService {
         retry_timer.expires_after(accept_retry_delay);
         co_await retry_timer.async_wait(asio::use_awaitable);
       } else {
-        spawn_task(
-            serve_connection(std::make_shared<TlsConnection>(std::move(socket), *credentials_)));
+        spawn_task(io_context_, serve_connection(std::make_shared<TlsConnection>(std::move(socket),
+                                                                                 *credentials_)));
       }
     }
   }
 
   asio::awaitable<void> serve_connection(std::shared_ptr<TlsConnection> connection) {
-    bool is_established = false;
     try {
       connection->set_timeout(handshake_timeout);
       const Identity identity = co_await authenticate_client(connection);
-      const std::string hello = co_await connection->read_frame(max_hello_byte_count);
-      const absl::StatusOr<std::string> reply = admit_client(*connection, identity, hello);
+      const std::string hello_frame = co_await connection->read_frame(max_hello_byte_count);
+      const absl::StatusOr<Hello> hello = decode_hello(hello_frame);
+      const absl::StatusOr<std::string> reply =
+          hello.ok() ? admit_client(*connection, identity, *hello) : hello.status();
       const std::size_t added_admin_count =
           reply.ok() && identity.role == CertificateRole::admin ? 1 : 0;
       admin_connection_count_ += added_admin_count;
-      const absl::Cleanup release_slot = [&] { admin_connection_count_ -= added_admin_count; };
+      absl::Cleanup release_slot = [&] { admin_connection_count_ -= added_admin_count; };
       const std::string reply_frame = encode_result(reply);
       co_await connection->write_frame(reply_frame);
       // Peers keep dialing a node that is starting, which needs no warning.
@@ -211,14 +277,16 @@ class AsioConnectionService final : public ConnectionService {
       if (!reply.ok()) {
         throw ConnectionError(reply.status());
       }
-      is_established = true;
-      while (identity.role == CertificateRole::admin) {
-        co_await serve_admin_call(*connection, connection);
+      if (identity.role == CertificateRole::admin) {
+        std::move(release_slot).Cancel();
+        asio::io_context& io_context = stream_threads_.get_context(next_admin_thread_index_++);
+        connection->move_to_context(io_context);
+        spawn_task(io_context, serve_admin_calls(std::move(connection), &io_context));
+      } else if (hello->stream_group_id != 0) {
+        receive_stream(make_node_id(identity.name), *hello, std::move(connection));
       }
     } catch (const ConnectionError& error) {
-      if (!is_established) {
-        log_refusal(connection->get_remote_endpoint(), error.what());
-      }
+      log_refusal(connection->get_remote_endpoint(), error.what());
     }
   }
 
@@ -239,22 +307,20 @@ class AsioConnectionService final : public ConnectionService {
 
   // Returns the server's hello, or the reason for the refusal.
   absl::StatusOr<std::string> admit_client(TlsConnection& connection, const Identity& identity,
-                                           std::string_view hello_frame) {
-    const absl::StatusOr<Hello> hello = decode_hello(hello_frame);
-    if (!hello.ok()) {
-      return hello.status();
-    }
+                                           const Hello& hello) {
     if (identity.role == CertificateRole::admin &&
         admin_connection_count_ == max_admin_connection_count) {
       return absl::ResourceExhaustedError(
           fmt::format("more than {} administrative connections", max_admin_connection_count));
     }
-    const PeerAdmission admission =
-        identity.role == CertificateRole::node
-            ? listener_.accept_key(
-                  {make_node_id(identity.name), identity.name, hello->site, hello->peer_address},
-                  export_agreement(connection, *hello))
-            : PeerAdmission::accepted;
+    const NodeId peer = make_node_id(identity.name);
+    PeerAdmission admission = PeerAdmission::accepted;
+    if (identity.role == CertificateRole::node && hello.stream_group_id == 0) {
+      admission = listener_.accept_key({peer, identity.name, hello.site, hello.peer_address},
+                                       export_agreement(connection, hello));
+    } else if (identity.role == CertificateRole::node && !listener_.is_peer_configured(peer)) {
+      admission = PeerAdmission::not_configured;
+    }
     if (admission == PeerAdmission::starting) {
       return absl::UnavailableError(
           fmt::format(R"(node "{}" is starting)", credentials_->get_identity().name));
@@ -275,18 +341,37 @@ class AsioConnectionService final : public ConnectionService {
     return connection.encode_hello(hello_);
   }
 
-  asio::awaitable<void> serve_admin_call(TlsConnection& connection, AdminConnectionToken token) {
-    connection.set_timeout(admin_idle_timeout);
-    std::string request = co_await connection.read_frame(max_admin_message_byte_count);
-    connection.cancel_timeout();
-    const auto call = std::make_shared<PendingCall>(
-        PendingCall{asio::steady_timer(io_context_, asio::steady_timer::time_point::max())});
-    listener_.handle_admin_request(std::move(request), std::move(token),
-                                   CallResponder(mailbox_, call));
-    boost::system::error_code cancellation;
-    co_await call->completion.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
-    connection.set_timeout(admin_idle_timeout);
-    co_await connection.write_frame(call->response_frame);
+  asio::awaitable<void> serve_admin_calls(std::shared_ptr<TlsConnection> connection,
+                                          asio::io_context* io_context) {
+    const auto token = std::make_shared<const bool>();
+    try {
+      while (true) {
+        connection->set_timeout(admin_idle_timeout);
+        std::string request = co_await connection->read_frame(max_admin_message_byte_count);
+        connection->cancel_timeout();
+        const auto call = std::make_shared<PendingCall>(
+            PendingCall{asio::steady_timer(*io_context, asio::steady_timer::time_point::max())});
+        listener_.handle_admin_request(std::move(request), token,
+                                       CallResponder(mailbox_, *io_context, call));
+        // A client sends nothing while it waits, so input means that it has gone.
+        connection->watch_for_input([weak_call = std::weak_ptr(call)] {
+          if (const auto pending_call = weak_call.lock()) {
+            pending_call->completion.cancel();
+          }
+        });
+        boost::system::error_code cancellation;
+        co_await call->completion.async_wait(
+            asio::redirect_error(asio::use_awaitable, cancellation));
+        if (call->response_frame.empty()) {
+          throw ConnectionError(absl::CancelledError("the client has closed the connection"));
+        }
+        connection->cancel_input_watch();
+        connection->set_timeout(admin_idle_timeout);
+        co_await connection->write_frame(call->response_frame);
+      }
+    } catch (const ConnectionError&) {
+      --admin_connection_count_;
+    }
   }
 
   void log_refusal(const tcp::endpoint& endpoint, std::string_view reason) {
@@ -301,18 +386,24 @@ class AsioConnectionService final : public ConnectionService {
 
   const std::shared_ptr<TlsCredentials> credentials_;
   const Hello hello_;
+  const std::size_t queue_byte_limit_;
   Listener& listener_;
   // Coroutines update these when io_context_ destroys them, so they are declared before it.
   std::list<TlsConnection*> unauthenticated_connections_;
   std::map<NodeId, std::list<const TlsConnection*>> dials_by_peer_;
-  std::size_t admin_connection_count_ = 0;
+  std::atomic<std::size_t> admin_connection_count_ = 0;
+  std::size_t next_admin_thread_index_ = 0;
+  std::map<std::pair<NodeId, std::uint64_t>, std::weak_ptr<StreamReceiver>> receivers_;
+  std::mutex senders_mutex_;
+  std::map<NodeId, OutboundStreams> senders_by_peer_;
   std::uint64_t refusal_count_ = 0;
   MonotonicTime next_refusal_log_time_;
   HostResolver resolver_;
   asio::io_context io_context_;
   const tcp::endpoint local_endpoint_;
   tcp::acceptor acceptor_;
-  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>(io_context_);
+  StreamThreads stream_threads_;
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::thread thread_;
 };
 
@@ -320,7 +411,7 @@ class AsioConnectionService final : public ConnectionService {
 
 absl::StatusOr<std::unique_ptr<ConnectionService>> ConnectionService::create(
     const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
-    Listener& listener) {
+    std::size_t queue_byte_limit, Listener& listener) {
   const std::string& address = local_node.address;
   const absl::StatusOr<HostAndPort> host_and_port = parse_host_and_port(address);
   if (!host_and_port.ok()) {
@@ -329,7 +420,8 @@ absl::StatusOr<std::unique_ptr<ConnectionService>> ConnectionService::create(
   try {
     return std::make_unique<AsioConnectionService>(
         *host_and_port, std::move(credentials),
-        Hello{.boot_id = boot_id, .peer_address = address, .site = local_node.site}, listener);
+        Hello{.boot_id = boot_id, .peer_address = address, .site = local_node.site},
+        queue_byte_limit, listener);
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(
         fmt::format("cannot listen on peer_address {}: {}", address, error.code().message()));

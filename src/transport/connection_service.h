@@ -35,11 +35,12 @@ enum class PeerAdmission : std::uint8_t {
   duplicate,
 };
 
-// The TCP side of the peer port: key agreements with peers, and administrative calls. It has its
-// own thread, so that handshakes and large responses never delay datagrams. Thread-safe.
+// The TCP side of the peer port: key agreements with peers, transfer streams and administrative
+// calls. It has its own threads, so that handshakes and bulk data never delay datagrams.
+// Thread-safe.
 class ConnectionService {
  public:
-  // Invoked on the service's thread.
+  // Invoked on the service's threads.
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -51,17 +52,25 @@ class ConnectionService {
     virtual void handle_not_configured_reply(const PeerAddress& peer) = 0;
     virtual void handle_admin_request(std::string request, AdminConnectionToken connection,
                                       AdminResponder responder) = 0;
+    virtual bool is_peer_configured(NodeId peer) = 0;
+    // Returns false if the message must be offered again later.
+    virtual bool deliver_stream_message(NodeId sender, const SharedBytes& message) = 0;
   };
 
   // Binds the address of `local_node`. `listener` must outlive the result.
   static absl::StatusOr<std::unique_ptr<ConnectionService>> create(
       const PeerAddress& local_node, std::shared_ptr<TlsCredentials> credentials, BootId boot_id,
-      Listener& listener);
+      std::size_t queue_byte_limit, Listener& listener);
   virtual ~ConnectionService() = default;
 
   virtual void start() = 0;
   // Starts one handshake, unless two with that peer are connected and still in progress.
   virtual void dial(PeerAddress peer) = 0;
+  // Starts to connect the transfer streams to `peer`, unless they exist or have just failed.
+  virtual void open_streams(const PeerAddress& peer) = 0;
+  // Returns false unless those streams are connected.
+  virtual bool send_on_streams(NodeId peer, const SharedBytes& message) = 0;
+  virtual void close_streams(NodeId peer) = 0;
   [[nodiscard]] virtual SocketAddress get_local_address() const = 0;
 };
 

@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/identifiers.h"
+#include "common/tagged_fields.h"
 
 namespace quorate {
 
@@ -24,11 +25,17 @@ struct Hello {
   // version 3.
   std::string peer_address;
   std::string site;
+  // From cluster version 4 on. Not zero if the connection is one of a StreamSender's, which share
+  // this identifier.
+  std::uint64_t stream_group_id = 0;
+  std::uint8_t stream_index = 0;
 
   void serialize(auto& archive) {
     archive(protocol_version, boot_id);
     if (archive.has_trailing_fields(!peer_address.empty())) {
       archive(peer_address, site);
+      serialize_trailing_tagged_fields(archive, tag_field<1>(stream_group_id),
+                                       tag_field<2>(stream_index));
     }
   }
 };

@@ -37,6 +37,10 @@ constexpr int max_receive_call_count = 8;
 constexpr std::uint64_t max_shared_bytes_per_second = std::uint64_t{64} << 20U;
 // It does so again after this long at a lower rate. An idle sequencer broadcasts more often.
 constexpr Duration dedicated_thread_hold_time = 2s;
+// A transfer message of this size opens the streams.
+constexpr std::size_t min_streamed_message_size = std::size_t{64} << 10U;
+// Streams cannot be relayed, so they are closed after this long without a direct route.
+constexpr Duration stream_route_timeout = 1s;
 
 MonotonicTime get_current_time() {
   return SystemClock().get_monotonic_time();
@@ -54,6 +58,9 @@ class UdpPeerNetwork final : public PeerNetwork,
         protocol_executor_(protocol_executor),
         admin_handler_(std::make_shared<AdminHandler>(std::move(options.admin_handler))),
         deliveries_(std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
+        stream_deliveries_(
+            std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
+        stream_scope_(options.stream_scope),
         protocol_(local_node_, boot_id_, *this, options.queue_byte_limit) {}
 
   ~UdpPeerNetwork() override {
@@ -61,9 +68,10 @@ class UdpPeerNetwork final : public PeerNetwork,
     connections_.reset();
   }
 
-  absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials) {
-    auto connections =
-        ConnectionService::create(local_node_, std::move(credentials), boot_id_, *this);
+  absl::Status bind_sockets(std::shared_ptr<TlsCredentials> credentials,
+                            std::size_t queue_byte_limit) {
+    auto connections = ConnectionService::create(local_node_, std::move(credentials), boot_id_,
+                                                 queue_byte_limit, *this);
     if (!connections.ok()) {
       return connections.status();
     }
@@ -128,7 +136,14 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
 
-  void set_receiver(Receiver receiver) override { deliveries_->set_receiver(std::move(receiver)); }
+  void set_receiver(Receiver receiver) override {
+    const auto forward = [shared = std::make_shared<Receiver>(std::move(receiver))](
+                             NodeId sender, SharedBytes message) {
+      (*shared)(sender, std::move(message));
+    };
+    deliveries_->set_receiver(forward);
+    stream_deliveries_->set_receiver(forward);
+  }
 
   bool is_peer_silent(NodeId peer) const override {
     const std::lock_guard lock(mutex_);
@@ -170,6 +185,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::uint32_t message_version = base_message_version;
     bool is_silent = false;
     LinkStatistics statistics;
+    std::uint64_t received_stream_byte_count = 0;
     std::string configured_address;
     // What the process that answers this node's dials has announced; empty if none is running.
     std::string running_address;
@@ -189,6 +205,11 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::string last_error;
     MonotonicTime next_error_log_time;
     NodeId logged_next_hop;
+    // The process that has answered the latest dial, if it accepts streams.
+    BootId stream_boot_id;
+    std::uint64_t streamed_byte_count = 0;
+    // The latest time with a direct route, while streams may be open.
+    std::optional<MonotonicTime> stream_route_time;
   };
 
   static void retain_peers(auto& entries_by_id, const std::vector<PeerAddress>& peers) {
@@ -197,7 +218,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     });
   }
 
-  // ConnectionService::Listener, on the connection thread.
+  // ConnectionService::Listener, on the service's threads.
 
   PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) override {
     const std::lock_guard lock(mutex_);
@@ -253,7 +274,7 @@ class UdpPeerNetwork final : public PeerNetwork,
       handle_dial_failure(peer, describe_outdated_release(peer.name));
       return;
     }
-    post_link_task(peer.id, [address = peer.address, agreement](Link& link) {
+    post_link_task(peer.id, [this, address = peer.address, agreement](Link& link) {
       if (address == link.address.address) {
         link.discovered_address.clear();
       } else if (address != link.discovered_address) {
@@ -262,6 +283,12 @@ class UdpPeerNetwork final : public PeerNetwork,
       link.announced_address = agreement.announced_address;
       link.dial_success_time = get_current_time();
       link.has_accepted_dial = true;
+      const BootId stream_boot_id = agreement.remote_cluster_version >= ClusterVersion::v4
+                                        ? agreement.remote_boot_id
+                                        : BootId{};
+      if (std::exchange(link.stream_boot_id, stream_boot_id) != stream_boot_id) {
+        connections_->close_streams(link.address.id);
+      }
       link.keys.set_send_key(agreement, get_current_time());
       if (++link.unconfirmed_key_count > max_unconfirmed_key_count) {
         record_error(link, "TCP connects, but the peer confirms no datagram; is UDP blocked?");
@@ -278,6 +305,24 @@ class UdpPeerNetwork final : public PeerNetwork,
         (*handler)(std::move(request), std::move(connection), std::move(responder));
       }
     });
+  }
+
+  bool is_peer_configured(NodeId peer) override {
+    const std::lock_guard lock(mutex_);
+    return shared_peers_.contains(peer);
+  }
+
+  bool deliver_stream_message(NodeId sender, const SharedBytes& message) override {
+    const std::lock_guard lock(mutex_);
+    if (stream_deliveries_->is_full(Channel::transfer)) {
+      return false;
+    }
+    if (const auto position = shared_peers_.find(sender); position != shared_peers_.end()) {
+      position->second.received_stream_byte_count += message.size();
+      stream_deliveries_->push_message(sender, Channel::transfer, message);
+      stream_deliveries_->flush();
+    }
+    return true;
   }
 
   void post_link_task(NodeId peer, auto task) {
@@ -423,10 +468,34 @@ class UdpPeerNetwork final : public PeerNetwork,
       protocol_.set_peers(*peers, now);
     }
     for (OutboundMessage& outbound : taken_messages_) {
-      router_.send_message(outbound.destinations, outbound.channel, std::move(outbound.message),
-                           now);
+      if (!send_on_streams(outbound, now)) {
+        router_.send_message(outbound.destinations, outbound.channel, std::move(outbound.message),
+                             now);
+      }
     }
     taken_messages_.clear();
+  }
+
+  // Datagrams carry the transfer channel until the streams are connected.
+  bool send_on_streams(const OutboundMessage& outbound, MonotonicTime now) {
+    if (outbound.channel != Channel::transfer || outbound.destinations.size() != 1 ||
+        !links_.contains(outbound.destinations.front())) {
+      return false;
+    }
+    Link& link = links_.at(outbound.destinations.front());
+    const PeerAddress& peer = link.address;
+    const bool is_in_scope =
+        stream_scope_ >=
+        (peer.site == local_node_.site ? StreamScope::local_site : StreamScope::all_sites);
+    if (is_in_scope && link.stream_boot_id &&
+        outbound.message.size() >= min_streamed_message_size &&
+        protocol_.get_routes().get_next_hop(peer.id) == peer.id) {
+      link.stream_route_time = now;
+      connections_->open_streams(peer);
+    }
+    const bool is_sent = connections_->send_on_streams(peer.id, outbound.message);
+    link.streamed_byte_count += is_sent ? outbound.message.size() : 0;
+    return is_sent;
   }
 
   void maintain_links(MonotonicTime now) {
@@ -447,6 +516,12 @@ class UdpPeerNetwork final : public PeerNetwork,
         }
       }
       const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
+      if (link.stream_route_time && next_hop == peer) {
+        link.stream_route_time = now;
+      } else if (link.stream_route_time && now - *link.stream_route_time > stream_route_timeout) {
+        link.stream_route_time.reset();
+        connections_->close_streams(peer);
+      }
       if (std::exchange(link.logged_next_hop, next_hop) != next_hop) {
         spdlog::info("route changed: peer={} next_hop={}", link.address.name,
                      next_hop ? links_.at(next_hop).address.name : "none");
@@ -473,6 +548,8 @@ class UdpPeerNetwork final : public PeerNetwork,
       position->second.is_silent = protocol_.get_session(peer).get_silence_detector().is_silent();
       if (is_statistics_due) {
         position->second.statistics = collect_statistics(link);
+        position->second.statistics.received_byte_count +=
+            position->second.received_stream_byte_count;
         const bool is_running = protocol_.get_routes().is_neighbor(peer) ||
                                 now - link.dial_success_time < dial_success_validity;
         position->second.running_address = is_running ? link.announced_address : "";
@@ -494,8 +571,9 @@ class UdpPeerNetwork final : public PeerNetwork,
             .round_trip_time = next_hop ? session.get_path().get_round_trip_time() : std::nullopt,
             .silence_timeout = session.get_silence_detector().get_timeout(get_current_time()),
             .datagram_byte_count = session.get_datagram_byte_count(),
-            .sent_byte_count = counters.sent_byte_count,
+            .sent_byte_count = counters.sent_byte_count + link.streamed_byte_count,
             .received_byte_count = counters.received_byte_count,
+            .streamed_byte_count = link.streamed_byte_count,
             .dropped_message_count = counters.dropped_message_count,
             .retransmitted_packet_count = counters.retransmitted_packet_count,
             .last_error = link.last_error};
@@ -516,6 +594,8 @@ class UdpPeerNetwork final : public PeerNetwork,
   EpollLoop& protocol_executor_;
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
+  const std::shared_ptr<DeliveryQueue> stream_deliveries_;
+  const StreamScope stream_scope_;
   std::unique_ptr<ConnectionService> connections_;
   // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
@@ -559,8 +639,10 @@ absl::StatusOr<std::unique_ptr<PeerNetwork>> PeerNetwork::start(PeerNetworkOptio
                                                      format_identity(expected)));
   }
   std::shared_ptr<TlsCredentials> credentials = options.credentials;
+  const std::size_t queue_byte_limit = options.queue_byte_limit;
   auto network = std::make_unique<UdpPeerNetwork>(std::move(options), protocol_executor);
-  if (absl::Status status = network->bind_sockets(std::move(credentials)); !status.ok()) {
+  if (absl::Status status = network->bind_sockets(std::move(credentials), queue_byte_limit);
+      !status.ok()) {
     return status;
   }
   return network;

@@ -15,6 +15,9 @@
 
 namespace quorate {
 
+// The peers whose transfer channel uses TLS streams. See journal/transfer-transport.md.
+enum class StreamScope : std::uint8_t { none, local_site, all_sites };
+
 struct PeerNetworkOptions {
   std::string cluster_name;
   // The node listens on local_node.address, for TCP and for UDP.
@@ -25,6 +28,7 @@ struct PeerNetworkOptions {
   AdminHandler admin_handler;
   // The memory budget's share for one queue. At most max_queue_byte_count.
   std::size_t queue_byte_limit = max_queue_byte_count;
+  StreamScope stream_scope = StreamScope::local_site;
 };
 
 // Counters run from process start.
@@ -39,6 +43,8 @@ struct LinkStatistics {
   std::size_t datagram_byte_count = 0;  // The largest that the route is known to carry.
   std::uint64_t sent_byte_count = 0;
   std::uint64_t received_byte_count = 0;
+  // The part of sent_byte_count that TLS streams have carried.
+  std::uint64_t streamed_byte_count = 0;
   std::uint64_t dropped_message_count = 0;
   std::uint64_t retransmitted_packet_count = 0;
   // Why the latest connection attempt failed; empty once one succeeds.

@@ -33,7 +33,7 @@ auto store_error(boost::system::error_code& error) {
 TlsConnection::TlsConnection(tcp::socket socket, const TlsCredentials& credentials)
     : cluster_name_(credentials.get_identity().cluster_name),
       stream_(std::move(socket), SSL_new(credentials.get_peer_context().get())),
-      timer_(stream_.get_executor()) {
+      timer_(std::make_shared<asio::steady_timer>(stream_.get_executor())) {
   stream_.set_verify_callback([this](bool is_trusted, asio::ssl::verify_context& context) {
     return verify_certificate(is_trusted, *context.native_handle());
   });
@@ -42,25 +42,55 @@ TlsConnection::TlsConnection(tcp::socket socket, const TlsCredentials& credentia
 }
 
 void TlsConnection::set_timeout(Duration timeout) {
-  timer_.expires_after(timeout);
-  timer_.async_wait([weak_self = weak_from_this(), timeout](boost::system::error_code) {
-    // A handler that was already queued cannot be cancelled, so the expiry time decides.
-    const auto self = weak_self.lock();
-    if (self && self->timer_.expiry() <= std::chrono::steady_clock::now()) {
-      self->close(absl::DeadlineExceededError(
-          fmt::format("timed out after {} ms", timeout / std::chrono::milliseconds(1))));
-    }
-  });
+  timer_->expires_after(timeout);
+  timer_->async_wait(
+      [this, weak_timer = std::weak_ptr(timer_), timeout](boost::system::error_code) {
+        // A handler that was already queued cannot be cancelled, so the expiry time decides.
+        const auto timer = weak_timer.lock();
+        if (timer && timer->expiry() <= std::chrono::steady_clock::now()) {
+          close(absl::DeadlineExceededError(
+              fmt::format("timed out after {} ms", timeout / std::chrono::milliseconds(1))));
+        }
+      });
 }
 
 void TlsConnection::cancel_timeout() {
-  timer_.expires_at(asio::steady_timer::time_point::max());
+  timer_->expires_at(asio::steady_timer::time_point::max());
 }
 
 void TlsConnection::close(absl::Status reason) {
   failure_.Update(std::move(reason));
   boost::system::error_code ignored;
   std::ignore = stream_.next_layer().close(ignored);
+}
+
+void TlsConnection::move_to_context(asio::io_context& io_context) {
+  timer_ = std::make_shared<asio::steady_timer>(io_context);
+  // After an error the socket is closed, which the next operation reports.
+  boost::system::error_code ignored;
+  tcp::socket socket(io_context);
+  std::ignore =
+      socket.assign(remote_endpoint_.protocol(), stream_.next_layer().release(ignored), ignored);
+  stream_.next_layer() = std::move(socket);
+}
+
+void TlsConnection::watch_for_input(std::function<void()> handle_input) {
+  // Unlike a wait for readiness, a peek never completes without input.
+  auto byte = std::make_unique<char>();
+  const asio::mutable_buffer buffer(byte.get(), 1);
+  stream_.next_layer().async_receive(
+      buffer, tcp::socket::message_peek,
+      [byte = std::move(byte), handle_input = std::move(handle_input)](
+          boost::system::error_code error, std::size_t) {
+        if (error != asio::error::operation_aborted) {
+          handle_input();
+        }
+      });
+}
+
+void TlsConnection::cancel_input_watch() {
+  boost::system::error_code ignored;
+  std::ignore = stream_.next_layer().cancel(ignored);
 }
 
 asio::awaitable<void> TlsConnection::authenticate_node(std::string node_name, std::string address,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -7,6 +8,7 @@
 #include <utility>
 
 #include <boost/asio/awaitable.hpp>
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -38,9 +40,9 @@ T get_value_or_throw(absl::StatusOr<T> result) {
   return *std::move(result);
 }
 
-// A mutually authenticated connection that carries length-prefixed frames. Must be owned by a
-// shared_ptr and used on its socket's thread. The coroutines throw ConnectionError.
-class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
+// A mutually authenticated connection that carries length-prefixed frames. Must be used on its
+// socket's thread. The coroutines throw ConnectionError.
+class TlsConnection {
  public:
   template <typename T>
   using Awaitable = boost::asio::awaitable<T>;
@@ -52,6 +54,13 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
   void cancel_timeout();
   // Pending and later operations fail with `reason`.
   void close(absl::Status reason);
+  // Hands the connection to the thread of `io_context`, and cancels the timeout. The previous
+  // context must outlive the connection. Precondition: no operation is pending.
+  void move_to_context(boost::asio::io_context& io_context);
+
+  // Invokes `handle_input` when bytes or the end of the connection arrive, unless it is cancelled.
+  void watch_for_input(std::function<void()> handle_input);
+  void cancel_input_watch();
 
   // Connects to `address`, and checks that it is the node `node_name`. `resolver` must outlive the
   // call.
@@ -93,7 +102,8 @@ class TlsConnection : public std::enable_shared_from_this<TlsConnection> {
 
   std::string cluster_name_;
   boost::asio::ssl::stream<boost::asio::ip::tcp::socket> stream_;
-  boost::asio::steady_timer timer_;
+  // Shared, so that a wait that is queued on a previous thread finds it replaced.
+  std::shared_ptr<boost::asio::steady_timer> timer_;
   boost::asio::ip::tcp::endpoint remote_endpoint_;
   int address_family_ = AF_UNSPEC;
   absl::Status failure_;

@@ -123,7 +123,7 @@ class TestNode {
     if (request == "fail") {
       responder(absl::NotFoundError("no such backup"));
     } else if (request == "hold") {
-      held_responder_ = std::move(responder);
+      held_responders_.push_back(std::move(responder));
     } else if (request != "discard") {
       responder("reply to " + request);
     }
@@ -132,7 +132,7 @@ class TestNode {
   WorkerThread thread_{"test-protocol"};
   std::mutex mutex_;
   std::vector<std::pair<NodeId, std::string>> messages_;
-  AdminResponder held_responder_;
+  std::vector<AdminResponder> held_responders_;
   std::unique_ptr<PeerNetwork> network_;
 };
 
@@ -179,6 +179,31 @@ TEST_F(PeerNetworkTest, DeliversMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(wait_until([&] {
     return a->get_link(b_).round_trip_time && a->get_link(b_).sent_byte_count > (40 << 20);
   }));
+}
+
+TEST_F(PeerNetworkTest, TransfersWithinASiteUseStreamsInOrderAlsoAfterARestart) {
+  b_.site = a_.site;
+  const auto a = start_node(a_, {b_});
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    const auto b = start_node(b_, {a_});
+    ASSERT_TRUE(a->wait_until_connected(b_));
+    const std::uint64_t initial_byte_count = a->get_link(b_).streamed_byte_count;
+    ASSERT_TRUE(wait_until([&] {
+      a->send_message(b_.id, Channel::transfer, std::string(100'000, 'x'));
+      b->wait_for_messages(1);
+      return a->get_link(b_).streamed_byte_count > initial_byte_count;
+    }));
+    std::vector<std::pair<NodeId, std::string>> expected;
+    for (const std::size_t byte_count : {20 << 20, 0, 1, 52'000, 5, 100'000, 7, 1 << 20, 9}) {
+      expected.emplace_back(a_.id, generate_bytes(byte_count, byte_count));
+      a->send_message(b_.id, Channel::transfer, expected.back().second);
+    }
+    EXPECT_TRUE(b->wait_for_messages(expected.size()) == expected);
+    EXPECT_TRUE(wait_until(
+        [&] { return a->get_link(b_).streamed_byte_count > initial_byte_count + (20 << 20); }));
+    b->set_peers({});
+    ASSERT_TRUE(wait_until([&] { return !a->get_link(b_).is_connected; }));
+  }
 }
 
 TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
@@ -334,6 +359,13 @@ TEST_F(PeerNetworkTest, AdminCallsReturnResponsesAndErrors) {
             absl::StatusCode::kResourceExhausted);
   EXPECT_EQ(client->call("hold", 50ms).status().code(), absl::StatusCode::kDeadlineExceeded);
   EXPECT_FALSE(client->call("status", call_timeout).ok());
+}
+
+TEST_F(PeerNetworkTest, AdminClientThatLeavesDuringACallReleasesItsConnection) {
+  const auto a = start_node(a_, {});
+  for (int index = 0; index < 100; ++index) {
+    EXPECT_TRUE(absl::IsDeadlineExceeded(connect_admin()->call("hold", 5ms).status()));
+  }
 }
 
 TEST_F(PeerNetworkTest, AdminClientChecksTheNodeName) {

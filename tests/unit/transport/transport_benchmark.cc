@@ -29,8 +29,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t node_count = 5;
 constexpr std::size_t sequencer_index = 2;
-constexpr std::size_t donor_index = 3;
-constexpr std::size_t joiner_index = 4;
 constexpr std::array<const char*, node_count> site_names{"east", "east", "central", "central",
                                                          "west"};
 constexpr std::size_t chunk_byte_count = std::size_t{1} << 20U;
@@ -46,6 +44,9 @@ struct Options {
   int batch_rate = 3000;
   int duration_seconds = 12;
   bool has_transfer = false;
+  std::size_t donor_index = 3;
+  std::size_t joiner_index = 4;
+  StreamScope stream_scope = StreamScope::local_site;
 };
 
 // The first bytes 2 and 3 are reserved on the reliable channels.
@@ -76,7 +77,10 @@ class Node {
     const auto credentials =
         TlsCredentials::load(get_node_credential_files(credentials_directory, peers[index].name))
             .value();
-    network_ = PeerNetwork::start({"benchmark", peers[index], credentials}, thread_).value();
+    network_ = PeerNetwork::start({"benchmark", peers[index], credentials, nullptr,
+                                   max_queue_byte_count, options.stream_scope},
+                                  thread_)
+                   .value();
     std::ranges::transform(peers, std::back_inserter(node_ids_), &PeerAddress::id);
   }
   ~Node() { thread_.stop(); }
@@ -99,10 +103,10 @@ class Node {
       if (index_ == sequencer_index) {
         send_batch();
       }
-      while (options_.has_transfer && index_ == donor_index &&
+      while (options_.has_transfer && index_ == options_.donor_index &&
              outstanding_chunk_count < max_outstanding_chunk_count) {
         ++outstanding_chunk_count;
-        network_->send({&node_ids_[joiner_index], 1}, Channel::transfer, chunk_);
+        network_->send({&node_ids_[options_.joiner_index], 1}, Channel::transfer, chunk_);
       }
     });
   }
@@ -310,8 +314,8 @@ void run_benchmark(const Options& options) {
       (get_cpu_seconds("self", "peer-") - initial_transport_seconds) / (load_time / 1.0s),
       (get_cpu_seconds(emulator_process, "") - initial_emulator_seconds) / (load_time / 1.0s));
   if (options.has_transfer) {
-    fmt::print(" transfer_mib_s={:.0f}",
-               static_cast<double>(nodes[joiner_index]->get_chunk_count()) /
+    fmt::print(" transfer_mib_s={:.2f}",
+               static_cast<double>(nodes[options.joiner_index]->get_chunk_count()) /
                    ((load_time - warm_up_time + drain_time) / 1.0s));
   }
   fmt::print("\n");
@@ -330,7 +334,12 @@ int main(int argument_count, char** arguments) {
   app.add_option("--batch-rate", options.batch_rate, "Batches, and submissions per node, a second");
   app.add_option("--seconds", options.duration_seconds, "Measured time");
   app.add_flag("--transfer", options.has_transfer,
-               "Add an unlimited transfer from central to west");
+               "Add an unlimited transfer, by default from central to west");
+  app.add_option("--donor", options.donor_index, "0 and 1 are in east, 2 and 3 in central")
+      ->check(CLI::Range(0, 4));
+  app.add_option("--joiner", options.joiner_index, "Like --donor")->check(CLI::Range(0, 4));
+  app.add_option("--stream-scope", options.stream_scope,
+                 "TLS streams carry transfers nowhere (0), within sites (1) or everywhere (2)");
   bool is_verbose = false;
   app.add_flag("--verbose", is_verbose, "Log route changes and link counters");
   CLI11_PARSE(app, argument_count, arguments);
