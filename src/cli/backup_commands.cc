@@ -9,8 +9,12 @@
 #include <absl/time/time.h>
 
 #include "cli/backup_directory.h"
+#include "cli/backup_writer.h"
+#include "cli/checkpoint_fetcher.h"
 #include "cli/cluster_client.h"
+#include "cli/copy_progress.h"
 #include "cli/log_fetcher.h"
+#include "common/status_macros.h"
 #include "replication/batch_replay.h"
 #include "server/errors.h"
 
@@ -40,6 +44,57 @@ SequenceNumber submit_barrier(const Configuration& configuration) {
   return require_value(client.call_node(client.find_synced_node()["name"], BarrierRequest{}));
 }
 
+// NotFound: the node no longer has the checkpoint. Precondition: a backup has begun.
+absl::Status copy_checkpoint(const Configuration& configuration, BackupWriter& writer) {
+  const backup_format::Record& record = writer.get_record().value();
+  const CheckpointManifest& manifest = record.description.manifest;
+  const std::uint64_t total_size = manifest.get_total_size();
+  const std::uint64_t start_offset = writer.get_written_size();
+  CheckpointFetcher fetcher(configuration, record.node_name, manifest, start_offset);
+  CopyProgress progress(start_offset, total_size);
+  // A node of release 0.3 does not limit the rate itself.
+  const auto bytes_per_second =
+      static_cast<double>(configuration.get_node(record.node_name).settings.transfer_rate_limit);
+  const auto start_time = std::chrono::steady_clock::now();
+  while (writer.get_written_size() < total_size) {
+    const auto copied_size = static_cast<double>(writer.get_written_size() - start_offset);
+    std::this_thread::sleep_until(start_time +
+                                  std::chrono::duration<double>(copied_size / bytes_per_second));
+    QUORATE_DECLARE_OR_RETURN(chunk, fetcher.fetch_chunk(writer.get_stored_size()));
+    writer.append_chunk(chunk.get_view());
+    progress.report_if_due(writer.get_written_size());
+  }
+  // From this version on, no node runs a release that sends files without verifying them.
+  writer.finish_backup(decode_applied_view(manifest.state).cluster_version >= ClusterVersion::v3);
+  if (const absl::Status status = fetcher.report_stored_size(total_size); !status.ok()) {
+    fmt::print(stderr,
+               "The backup is complete, but the node may not keep the log for its archive: {}\n",
+               get_message(status));
+  }
+  fmt::print("Backed up {} bytes from node {} at sequence number {} ({})\n", total_size,
+             record.node_name, manifest.state.position.sequence_number,
+             format_time(manifest.state.timestamp));
+  return absl::OkStatus();
+}
+
+// NotFound: the backup must begin again.
+absl::Status resume_backup(const Configuration& configuration, const std::string& node_name,
+                           BackupWriter& writer) {
+  const backup_format::Record& record = writer.get_record().value();
+  if ((!node_name.empty() && node_name != record.node_name) ||
+      std::ranges::count(configuration.nodes, record.node_name, &NodeConfiguration::name) == 0) {
+    return absl::NotFoundError(fmt::format("it was taken from node {}", record.node_name));
+  }
+  fmt::print("Resuming the backup from node {} at byte {}\n", record.node_name, record.stored_size);
+  CheckpointFetcher fetcher(configuration, record.node_name, record.description.manifest,
+                            record.stored_size);
+  QUORATE_RETURN_IF_ERROR(fetcher.report_stored_size(0));
+  if (!writer.resume_backup([&] { fetcher.report_stored_size(0).IgnoreError(); })) {
+    return absl::NotFoundError("its stored bytes are damaged");
+  }
+  return copy_checkpoint(configuration, writer);
+}
+
 }  // namespace
 
 std::string format_time(WallTime time) {
@@ -48,33 +103,27 @@ std::string format_time(WallTime time) {
 
 void back_up_cluster(const Configuration& configuration, const std::string& node_name,
                      const std::filesystem::path& directory) {
-  // The root of a new file system has a lost+found.
-  if (std::filesystem::exists(directory) &&
-      std::ranges::any_of(std::filesystem::directory_iterator(directory), [](const auto& entry) {
-        return entry.path().filename() != "lost+found";
-      })) {
-    throw OperationError("--directory={} is not empty", directory.string());
-  }
   ClusterClient client(configuration);
-  const std::string source_name = node_name.empty() ? choose_backup_node(client) : node_name;
-  const BackupDescription description =
-      require_value(client.call_node(source_name, BeginBackupRequest{}, checkpoint_timeout));
-  const auto bytes_per_second =
-      static_cast<double>(configuration.get_node(source_name).settings.transfer_rate_limit);
-  const auto start_time = std::chrono::steady_clock::now();
-  // From this version on, no node runs a release that sends files without verifying them.
-  const bool is_verified =
-      decode_applied_view(description.manifest.state).cluster_version >= ClusterVersion::v3;
-  BackupDirectory::create_backup(directory, description, is_verified, [&](std::uint64_t offset) {
-    std::this_thread::sleep_until(
-        start_time + std::chrono::duration<double>(static_cast<double>(offset) / bytes_per_second));
-    return require_value(client.call_node(
-        source_name, ReadBackupRequest{description.manifest.checkpoint_id, offset}));
-  });
-  const StorageState& state = description.manifest.state;
-  fmt::print("Backed up {} bytes from node {} at sequence number {} ({})\n",
-             description.manifest.get_total_size(), source_name, state.position.sequence_number,
-             format_time(state.timestamp));
+  BackupWriter writer(directory);
+  absl::Status status;
+  if (writer.get_record()) {
+    status = resume_backup(configuration, node_name, writer);
+  }
+  if (absl::IsNotFound(status)) {
+    fmt::print("Discarding the interrupted backup: {}\n", get_message(status));
+  }
+  if (!writer.get_record() || absl::IsNotFound(status)) {
+    const std::string source_name = node_name.empty() ? choose_backup_node(client) : node_name;
+    writer.begin_backup(source_name, require_value(client.call_node(
+                                         source_name, BeginBackupRequest{}, checkpoint_timeout)));
+    status = copy_checkpoint(configuration, writer);
+  }
+  if (absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status)) {
+    throw OperationError(
+        "{}. Run the command again to resume the backup, or with another --node to begin it again",
+        get_message(status));
+  }
+  require_ok(status);
 }
 
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,

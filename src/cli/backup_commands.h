@@ -9,6 +9,7 @@
 
 namespace quorate {
 
+// Resumes an interrupted backup in `directory`, if its node still has the checkpoint.
 // An empty `node_name` selects a synced node, other than the sequencer where possible.
 void back_up_cluster(const Configuration& configuration, const std::string& node_name,
                      const std::filesystem::path& directory);

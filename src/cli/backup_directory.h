@@ -16,12 +16,6 @@ namespace quorate {
 // docs/formats/data-directory.md. Every function throws OperationError.
 class BackupDirectory {
  public:
-  // Writes a new backup to a missing or empty directory. `read_chunk` returns the checkpoint's
-  // bytes from an offset. The backup is complete and durable on return.
-  static void create_backup(const std::filesystem::path& path, const BackupDescription& description,
-                            bool is_verified_by_source,
-                            absl::FunctionRef<std::string(std::uint64_t offset)> read_chunk);
-
   BackupDirectory(const std::filesystem::path& path, AccessMode access_mode);
 
   [[nodiscard]] const BackupDescription& get_description() const { return description_; }

@@ -10,6 +10,7 @@
 #include "cli/backup_commands.h"
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
+#include "cli/copy_progress.h"
 #include "common/random.h"
 #include "replication/entry.h"
 #include "replication/offline_recovery.h"
@@ -166,8 +167,10 @@ void restore_backup(const Configuration& configuration, const std::string& node_
 
   const CheckpointManifest& manifest = backup.get_description().manifest;
   require_ok(storage.begin_staging(manifest).status());
+  CopyProgress progress(0, manifest.get_total_size());
   backup.read_checkpoint([&](std::uint64_t offset, std::string_view chunk) {
     require_ok(storage.stage_chunk(offset, chunk));
+    progress.report_if_due(offset + chunk.size());
   });
   require_ok(storage.install_staged_checkpoint());
   backup.read_archive(limit.sequence_number, [&](std::vector<Batch>& batches) {

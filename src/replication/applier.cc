@@ -22,19 +22,7 @@ Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer&
         "the storage ends at position {}, before the log's base {}; this node keeps its vote, and "
         "serves again after a snapshot",
         state_.position, base_position);
-    is_storage_lost_ = is_replacing_storage_ = true;
-    checkpoint_floor_ = base_position.sequence_number;
-  }
-}
-
-void Applier::suspend_applying() {
-  is_replacing_storage_ = true;
-  checkpoint_floor_ = parts_.group.get_stable_sequence_number();
-}
-
-void Applier::resume_applying() {
-  if (!is_storage_lost_) {
-    checkpoint_floor_.reset();
+    replacement_ = StorageReplacement::make_lost(base_position.sequence_number);
   }
 }
 
@@ -76,10 +64,12 @@ void Applier::apply_stable_batches() {
   if (!is_busy_ && installation_) {
     start_installation();
   }
-  if (checkpoint_floor_) {
+  if (replacement_.get_checkpoint_floor()) {
     return;
   }
-  is_replacing_storage_ = is_replacing_storage_ && get_lag() > parts_.options.max_lag / 4;
+  if (replacement_.is_in_progress() && get_lag() <= parts_.options.max_lag / 4) {
+    replacement_.record_catch_up();
+  }
   const SequenceNumber first_sequence_number = get_sequence_number() + 1;
   const SequenceNumber last_sequence_number = released_sequence_number_;
   if (is_busy_ || first_sequence_number > last_sequence_number) {
@@ -183,8 +173,7 @@ void Applier::start_installation() {
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);
           absences_ = {view_, parts_.thread.current_time};
-          is_storage_damaged_ = is_storage_lost_ = false;
-          resume_applying();
+          replacement_.record_installation();
           parts_.group.handle_installed_snapshot(state_.position, view_);
           // The entries that the checkpoint skips may have decided them.
           origin_.abandon_submissions(OutcomeKind::not_synced);

@@ -12,6 +12,7 @@
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
 #include "replication/status.h"
+#include "replication/storage_replacement.h"
 #include "storage/storage.h"
 
 namespace quorate {
@@ -43,20 +44,9 @@ class Applier {
   // Replaces the storage with the staged checkpoint, which is at `position`, unless the log has
   // carried the storage past it meanwhile.
   void install_checkpoint(LogPosition position, absl::AnyInvocable<void(absl::Status)> callback);
-  // Applies nothing more, so that a checkpoint can overtake the storage, until one is installed or
-  // resume_applying() is called.
-  void suspend_applying();
-  // Does nothing while is_storage_lost().
-  void resume_applying();
-  // Set while nothing is applied. Only a checkpoint after this entry can end that.
-  [[nodiscard]] std::optional<SequenceNumber> get_checkpoint_floor() const {
-    return checkpoint_floor_;
-  }
-  // The storage ends before the log's base.
-  [[nodiscard]] bool is_storage_lost() const { return is_storage_lost_; }
-  // See ServiceStatus.
-  [[nodiscard]] bool is_storage_damaged() const { return is_storage_damaged_; }
-  [[nodiscard]] bool is_replacing_storage() const { return is_replacing_storage_; }
+  // Nothing is applied while it has a checkpoint floor.
+  [[nodiscard]] StorageReplacement& get_replacement() { return replacement_; }
+  [[nodiscard]] const StorageReplacement& get_replacement() const { return replacement_; }
   // See Replica. Thread-safe.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
@@ -124,10 +114,7 @@ class Applier {
   AbsenceTracker absences_{view_, parts_.thread.current_time};
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
   bool is_busy_ = false;
-  bool is_storage_damaged_ = parts_.storage.get_statistics().is_damaged;
-  bool is_storage_lost_ = false;
-  bool is_replacing_storage_ = false;
-  std::optional<SequenceNumber> checkpoint_floor_;
+  StorageReplacement replacement_{parts_.storage.get_statistics().is_damaged};
   std::optional<Installation> installation_;
 };
 

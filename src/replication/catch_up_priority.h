@@ -4,42 +4,39 @@
 #include <cstdint>
 #include <optional>
 
-#include "common/identifiers.h"
 #include "common/time.h"
 
 namespace quorate {
 
-// Decides whether the replies to one joiner's fetches yield to other traffic. A long catch-up does,
-// but not so far that it stops gaining on the log. A short one does not: it ends within seconds,
-// and its clients wait for it. See journal/catch-up-under-load.md.
+// Decides whether the replies to one joiner's fetches yield to other traffic between sites. They
+// do, but not so far that the catch-up stops gaining on the log. See
+// journal/catch-up-under-load.md.
 class CatchUpPriority {
  public:
-  // Without a fetch for this long, the next one begins a new catch-up.
+  // Without a reply for this long, the next one begins a new catch-up.
   static constexpr Duration idle_timeout = std::chrono::seconds(2);
   // The rate of a catch-up is judged over this period.
   static constexpr Duration measurement_period = std::chrono::seconds(2);
-  // A catch-up must fetch this many entries for each one that is appended meanwhile.
+  // A catch-up must fetch this many bytes for each one that is appended meanwhile.
   static constexpr std::uint64_t min_rate_ratio = 2;
-  // About 15 s of writes at 60,000 a second.
-  static constexpr std::uint64_t max_short_entry_count = 1'000'000;
+  // A link that is too slow for less in a period carries more on the yielding channel.
+  static constexpr std::uint64_t min_appended_byte_count = std::uint64_t{2} << 20U;
 
-  // `last_sequence_number` ends the donor's log. Precondition: it is at least
-  // `first_sequence_number`.
-  void record_fetch(SequenceNumber first_sequence_number, SequenceNumber last_sequence_number,
+  // appended_byte_count is what the donor's process has logged.
+  void record_reply(std::uint64_t reply_size, std::uint64_t appended_byte_count,
                     MonotonicTime current_time) {
-    const Sample sample{first_sequence_number, last_sequence_number, current_time};
-    if (!period_start_ || current_time - last_fetch_time_ > idle_timeout) {
-      period_start_ = sample;
+    const Period new_period{.start_time = current_time, .start_byte_count = appended_byte_count};
+    if (!period_ || current_time - last_reply_time_ > idle_timeout) {
+      period_ = new_period;
       is_urgent_ = false;
     }
-    last_fetch_time_ = current_time;
-    is_urgent_ |= last_sequence_number - first_sequence_number <= max_short_entry_count;
-    if (current_time - period_start_->time >= measurement_period) {
-      // Written without subtraction, because a truncation can move either position back.
-      is_urgent_ |=
-          first_sequence_number.value + min_rate_ratio * period_start_->last_sequence_number.value <
-          period_start_->first_sequence_number.value + min_rate_ratio * last_sequence_number.value;
-      period_start_ = sample;
+    last_reply_time_ = current_time;
+    period_->sent_byte_count += reply_size;
+    if (current_time - period_->start_time >= measurement_period) {
+      const std::uint64_t log_growth = appended_byte_count - period_->start_byte_count;
+      is_urgent_ |= log_growth >= min_appended_byte_count &&
+                    period_->sent_byte_count < min_rate_ratio * log_growth;
+      period_ = new_period;
     }
   }
 
@@ -47,14 +44,14 @@ class CatchUpPriority {
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
 
  private:
-  struct Sample {
-    SequenceNumber first_sequence_number;
-    SequenceNumber last_sequence_number;
-    MonotonicTime time;
+  struct Period {
+    MonotonicTime start_time;
+    std::uint64_t start_byte_count = 0;
+    std::uint64_t sent_byte_count = 0;
   };
 
-  std::optional<Sample> period_start_;
-  MonotonicTime last_fetch_time_;
+  std::optional<Period> period_;
+  MonotonicTime last_reply_time_;
   bool is_urgent_ = false;
 };
 

@@ -44,7 +44,10 @@ std::optional<CommitTracer::Gap> CommitTracer::record_progress(const Progress& p
   auto blocking_stage =
       progress.has_pending_submissions ? std::optional(CommitStage::ordering) : std::nullopt;
   const bool has_applied = positions.back() > unapplied_.completed;
-  unapplied_.advance(positions.front(), positions.back(), current_time, [](auto...) {});
+  unapplied_.advance(positions.front(), positions.back(), current_time,
+                     [&](MonotonicTime time, std::uint64_t) {
+                       observe_latency_(std::min(current_time, progress.apply_time) - time);
+                     });
   for (std::size_t index = 0; index < queues_.size(); ++index) {
     const auto stage =
         static_cast<CommitStage>(static_cast<std::size_t>(CommitStage::log_write) + index);
@@ -101,6 +104,7 @@ std::optional<StageDurations> CommitTracer::record_commit(SequenceNumber sequenc
   if (arrival == unapplied_.arrivals.end()) {
     return std::nullopt;
   }
+  observe_latency_(apply_time - times.submit_time);
   add_samples(CommitStage::ordering, arrival->time - times.send_time, 1);
   const auto [durable_time, stable_time] = arrival->end_times;
   if (stable_time == MonotonicTime() || stable_time > apply_time) {

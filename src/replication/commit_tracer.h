@@ -4,6 +4,8 @@
 #include <optional>
 #include <string>
 
+#include <absl/functional/any_invocable.h>
+
 #include "common/identifiers.h"
 #include "replication/commit_stages.h"
 
@@ -38,6 +40,11 @@ class CommitTracer {
   // `histograms` must outlive the tracer.
   explicit CommitTracer(StageHistograms& histograms) : histograms_(histograms) {}
 
+  // The observer receives each batch's time from its arrival until it is applied, and the whole
+  // latency of some of this node's commits.
+  void set_latency_observer(absl::AnyInvocable<void(Duration)> observer) {
+    observe_latency_ = std::move(observer);
+  }
   // Returns a gap that has just ended, if it lasted over min_gap_duration.
   std::optional<Gap> record_progress(const Progress& progress, MonotonicTime current_time);
   void record_submission_wait(Duration duration) {
@@ -70,6 +77,7 @@ class CommitTracer {
   std::optional<Gap> update_gap(bool has_ended, Epoch epoch, MonotonicTime current_time);
 
   StageHistograms& histograms_;
+  absl::AnyInvocable<void(Duration)> observe_latency_ = [](Duration) {};
   // For log_write, quorum and apply.
   std::array<StageQueue, 3> queues_;
   // For the three together.

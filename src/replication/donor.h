@@ -9,6 +9,7 @@
 #include "log/log.h"
 #include "replication/batch_cache.h"
 #include "replication/catch_up_priority.h"
+#include "replication/checkpoint_leases.h"
 #include "replication/fetch_size_limiter.h"
 #include "replication/message_sender.h"
 #include "replication/options.h"
@@ -19,8 +20,9 @@
 
 namespace quorate {
 
-// Serves log ranges and checkpoints to peers. The joiner drives the transfer, so the only state
-// here is what must not be evicted. All disk work runs on the background executor.
+// Answers peers' requests for log ranges and checkpoints, within the TransferBudget. The joiner
+// drives the transfer, so the only state here is what must not be evicted. All disk work runs on
+// the background executor.
 class Donor {
  public:
   struct Dependencies {
@@ -32,7 +34,10 @@ class Donor {
     Log& log;
     Storage& storage;
     Executor& background_executor;
+    Executor& compression_executor;
     const BatchCache& cache;
+    TransferBudget& budget;
+    CheckpointLeases& leases;
     ReplicaCounters& counters;
   };
 
@@ -47,27 +52,20 @@ class Donor {
 
  private:
   struct Pin {
-    SequenceNumber first_sequence_number;
     // The starts of the latest fetches. The reply to any of them may still be lost.
     std::deque<SequenceNumber> fetch_sequence_numbers;
     CatchUpPriority priority;
     FetchSizeLimiter fetch_size;
     MonotonicTime last_request_time;
-    std::shared_ptr<Checkpoint> checkpoint;
-    // Until then, the joiner may need more of the checkpoint although it also fetches entries.
-    MonotonicTime checkpoint_deadline;
-    bool is_creating_checkpoint = false;
-    // The checkpoint is not offered again, because the joiner may need bytes that it lacks.
-    bool has_failed_read = false;
   };
 
   [[nodiscard]] bool is_verified_in(Epoch epoch) const;
   // Within a site, bandwidth costs less than the processor time to save it.
   [[nodiscard]] bool should_compress_for(NodeId joiner) const;
   void send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches);
-  [[nodiscard]] Pin* find_pin(NodeId joiner, std::uint64_t checkpoint_id);
-  void record_checkpoint_request(Pin& pin) const;
-  void release_checkpoint(Pin& pin);
+  // Thread-safe. Replies leave in the order of the calls.
+  void send_reply(NodeId joiner, Channel channel, bool should_compress, PeerMessage reply,
+                  std::size_t donated_size);
 
   Dependencies parts_;
   std::map<NodeId, Pin> pins_;

@@ -58,7 +58,7 @@ NodeState NodeStateTracker::compute_state() {
   const bool is_supported = view.cluster_version >= min_member_cluster_version;
   const bool is_synced = is_member && is_supported && !is_lagging() &&
                          !parts_.joiner.is_receiving_snapshot() &&
-                         !parts_.applier.get_checkpoint_floor() && !is_draining_;
+                         !parts_.applier.get_replacement().get_checkpoint_floor() && !is_draining_;
   return is_synced ? NodeState::synced : NodeState::catching_up;
 }
 
@@ -91,13 +91,14 @@ void NodeStateTracker::update_state() {
       abandon_waits_) {
     abandon_waits_();
   }
-  parts_.group.set_service_status({.applied_sequence_number = parts_.applier.get_sequence_number(),
-                                   .is_synced = state == NodeState::synced,
-                                   .is_lagging = is_lagging(),
-                                   .is_leaving = is_leaving_,
-                                   .load = parts_.load,
-                                   .is_storage_damaged = parts_.applier.is_storage_damaged(),
-                                   .is_replacing_storage = parts_.applier.is_replacing_storage()});
+  parts_.group.set_service_status(
+      {.applied_sequence_number = parts_.applier.get_sequence_number(),
+       .is_synced = state == NodeState::synced,
+       .is_lagging = is_lagging(),
+       .is_leaving = is_leaving_,
+       .load = parts_.load,
+       .is_storage_damaged = parts_.applier.get_replacement().is_damaged(),
+       .is_replacing_storage = parts_.applier.get_replacement().is_in_progress()});
   if (parts_.status_publisher.is_outdated()) {
     parts_.status_publisher.publish_status(state);
   }

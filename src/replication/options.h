@@ -56,11 +56,14 @@ struct ReplicaOptions {
   Duration maintenance_interval = std::chrono::milliseconds(25);
 
   std::size_t transfer_chunk_size = std::size_t{2} << 20U;
-  // Per joiner. Lifted while the quorum needs the joiner.
+  // Of all that a node donates, and of all that it receives. Lifted while the quorum needs the
+  // joiner.
   std::uint64_t transfer_bytes_per_second = std::uint64_t{200} << 20U;
   Duration transfer_timeout = std::chrono::seconds(2);
-  // A donor keeps a joiner's log range and checkpoint for this long after its last request.
+  // A donor keeps a joiner's log range for this long after its last request.
   Duration pin_timeout = std::chrono::seconds(30);
+  // The same for a checkpoint and the log after it.
+  Duration lease_timeout = std::chrono::minutes(15);
 };
 
 }  // namespace quorate

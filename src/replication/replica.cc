@@ -48,6 +48,8 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
                   [this](TimedTask task) { post_deferrable_event(std::move(task)); }},
       runtime_record_(std::move(recovered.runtime_record)),
       group_(make_group(options, environment, recovered, random_)) {
+  tracer_.set_latency_observer(
+      [this](Duration latency) { transfer_budget_.record_commit_latency(latency); });
   if (!recovered.confirmation_reason.empty()) {
     group_.confirm_process(recovered.confirmation_reason);
   }
@@ -101,13 +103,23 @@ void Replica::Implementation::handle_tick() {
   }
   log_writer_.report_write_progress();
   group_.handle_tick();
-  std::optional<SequenceNumber> pin = donor_.update_pins();
-  if (archive_pin_) {
-    pin = std::min(pin.value_or(archive_pin_), archive_pin_);
-  }
-  disk_maintenance_.start_pass_if_due(pin);
+  start_disk_maintenance();
   environment_.protocol_executor.post_after(options_.tick_interval,
                                             [this] { run_event([this] { handle_tick(); }); });
+}
+
+void Replica::Implementation::start_disk_maintenance() {
+  CheckpointLeases::LogPins pins = leases_.update_leases();
+  for (const SequenceNumber pin : {archive_pin_, donor_.update_pins().value_or(SequenceNumber{})}) {
+    if (pin) {
+      lower_pin(pins.of_nodes, pin);
+    }
+  }
+  if (yielding_pin_) {
+    lower_pin(pins.of_backups, yielding_pin_);
+  }
+  disk_maintenance_.set_yielding_pin(pins.of_backups.value_or(SequenceNumber{}));
+  disk_maintenance_.start_pass_if_due(pins.of_nodes);
 }
 
 void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
@@ -218,6 +230,7 @@ void Replica::Implementation::run_step() {
   send_submissions();
   const MonotonicTime order_time = order_submissions();
   joiner_.send_due_requests();
+  transfer_budget_.run_due_donations();
   perform_group_effects();
   administration_.poll_operations();
   trace_commits();
@@ -501,11 +514,33 @@ void Replica::leave_group(StatusCallback callback) {
   });
 }
 
+void Replica::begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest) {
+  implementation_->thread_.post_event(
+      [this, connection = std::move(connection), handler = std::move(handle_manifest)]() mutable {
+        implementation_->leases_.open_lease({.connection = connection}, {}, std::move(handler));
+      });
+}
+
+void Replica::read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
+                          ChunkHandler handle_chunk) {
+  implementation_->thread_.post_event([this, connection = std::move(connection), read,
+                                       handler = std::move(handle_chunk)]() mutable {
+    implementation_->leases_.read_chunk({.connection = connection}, read, std::move(handler));
+  });
+}
+
+void Replica::update_backup(std::uint64_t checkpoint_id, bool is_complete,
+                            ManifestHandler handle_manifest) {
+  implementation_->thread_.post_event([=, this, handler = std::move(handle_manifest)]() mutable {
+    implementation_->leases_.update_backup(checkpoint_id, is_complete, std::move(handler));
+  });
+}
+
 void Replica::pin_log(SequenceNumber first_sequence_number,
                       SequenceNumber yielding_sequence_number) {
   implementation_->thread_.post_event([this, first_sequence_number, yielding_sequence_number] {
     implementation_->archive_pin_ = first_sequence_number;
-    implementation_->disk_maintenance_.set_yielding_pin(yielding_sequence_number);
+    implementation_->yielding_pin_ = yielding_sequence_number;
   });
 }
 

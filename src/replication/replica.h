@@ -9,6 +9,7 @@
 #include <absl/status/statusor.h>
 
 #include "common/executor.h"
+#include "replication/checkpoint_read.h"
 #include "replication/cluster_load.h"
 #include "replication/options.h"
 #include "replication/status.h"
@@ -34,6 +35,8 @@ struct ReplicaEnvironment {
   Executor& apply_executor;
   // Donors' reads, checkpoints and staging.
   Executor& background_executor;
+  // Encodes and compresses what is donated. Never waits for the disk.
+  Executor& compression_executor;
   // Log eviction, and measuring the disk's free space and the storage's debt.
   Executor& maintenance_executor;
   // For the RuntimeRecord. Without it, every start is unconfirmed.
@@ -130,6 +133,12 @@ class Replica {
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves
   // the view. Gives up after quorum_loss_timeout. The callback always receives OK.
   void leave_group(StatusCallback callback);
+  // For these three, see CheckpointLeases. `connection` expires when the client's has closed.
+  void begin_backup(std::weak_ptr<const void> connection, ManifestHandler handle_manifest);
+  void read_backup(std::weak_ptr<const void> connection, const CheckpointRead& read,
+                   ChunkHandler handle_chunk);
+  void update_backup(std::uint64_t checkpoint_id, bool is_complete,
+                     ManifestHandler handle_manifest);
   // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
   // The second pin is for an archiver that may never start, and yields before any query suffers.
   void pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number);

@@ -38,6 +38,7 @@ class Replica::Implementation {
   void run_event(absl::FunctionRef<void()> handle_event);
   void read_clock();
   void handle_tick();
+  void start_disk_maintenance();
   void handle_message(NodeId sender, const SharedBytes& bytes);
   void handle_relayed_batch(const RelayedBatch& batch);
   void run_step();
@@ -83,8 +84,12 @@ class Replica::Implementation {
       {options_, thread_, group_, environment_.log, environment_.storage,
        environment_.maintenance_executor, counters_, load_},
       log_writer_};
+  TransferBudget transfer_budget_{{options_, thread_, group_, counters_}};
+  CheckpointLeases leases_{{options_, thread_, group_, environment_.storage,
+                            environment_.background_executor, transfer_budget_}};
   Donor donor_{{options_, thread_, group_, sender_, environment_.network, environment_.log,
-                environment_.storage, environment_.background_executor, cache_, counters_}};
+                environment_.storage, environment_.background_executor,
+                environment_.compression_executor, cache_, transfer_budget_, leases_, counters_}};
   TransferProgress transfer_progress_{{options_, thread_, group_}};
   Joiner joiner_{
       {options_, thread_, group_, sender_, environment_.storage, environment_.background_executor},
@@ -112,6 +117,7 @@ class Replica::Implementation {
   MonotonicTime next_delay_time_;
   bool has_failed_ = false;
   SequenceNumber archive_pin_;
+  SequenceNumber yielding_pin_;
 
   SubmissionInbox inbox_;
   // When the oldest submission in inbox_ arrived.

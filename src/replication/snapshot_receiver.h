@@ -15,6 +15,18 @@
 
 namespace quorate {
 
+// What a snapshot has staged, and how fast this process has received its part of that.
+struct SnapshotEffort {
+  std::uint64_t staged_size = 0;
+  std::uint64_t received_size = 0;
+  Duration receiving_duration{0};
+};
+
+// How long to wait for an absent donor before starting again with another: as long as it would take
+// to receive the staged bytes again, which at most doubles the cost of the better choice.
+[[nodiscard]] Duration compute_donor_timeout(const ReplicaOptions& options,
+                                             const SnapshotEffort& effort);
+
 // Receives one checkpoint from one donor, stages it beside the current data, and installs it.
 // Held by shared_ptr, because its disk tasks may outlive an abandoned transfer.
 class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
@@ -28,13 +40,18 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
     Executor& background_executor;
   };
 
-  // The checkpoint must be later than after_sequence_number.
+  // The checkpoint must be later than after_sequence_number. staged_size is what an earlier process
+  // received from `donor`.
   SnapshotReceiver(const Dependencies& dependencies, Applier& applier, TransferProgress& progress,
-                   NodeId donor, SequenceNumber after_sequence_number);
+                   NodeId donor, SequenceNumber after_sequence_number, std::uint64_t staged_size);
 
   void send_due_requests();
   void handle_reply(const ManifestReply& reply);
   void handle_reply(const ChunkReply& reply);
+
+  // True if the donor has not answered for a few seconds.
+  [[nodiscard]] bool is_donor_silent() const;
+  void abandon_donor() { finish_transfer(absl::UnavailableError("the donor stopped answering")); }
 
   [[nodiscard]] NodeId get_donor() const { return donor_; }
   // Set once the transfer has ended.
@@ -47,6 +64,8 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
  private:
   enum class Phase : std::uint8_t { awaiting_manifest, preparing, receiving, installing };
 
+  void record_reply();
+  void check_donor();
   void request_chunks();
   void stage_received_chunks();
   void finish_transfer(absl::Status status);
@@ -68,7 +87,11 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   std::map<std::uint64_t, SharedBytes> early_chunks_;
   // Of the latest probe, until it is answered. No chunk is requested meanwhile.
   std::optional<std::uint64_t> probe_offset_;
-  MonotonicTime donor_loss_time_;
+  SnapshotEffort effort_;
+  // The part of the time since the last reply in which another donor could have served.
+  Duration waited_duration_{0};
+  MonotonicTime last_check_time_ = parts_.thread.current_time;
+  MonotonicTime last_chunk_time_ = parts_.thread.current_time;
   MonotonicTime last_reply_time_;
   MonotonicTime resend_time_;
   std::optional<absl::Status> result_;

@@ -61,6 +61,8 @@ struct ReplicaCounters {
   Duration log_sync_duration{0};
   std::uint64_t view_change_count = 0;
   std::uint64_t donated_byte_count = 0;
+  // The present value of the TransferRate.
+  std::uint64_t donation_bytes_per_second = 0;
   StageHistograms stage_histograms;
   SlowCommitStatistics slow_commits;
 };

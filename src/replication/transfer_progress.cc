@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replication/transfer_budget.h"
+
 namespace quorate {
 
 void TransferProgress::set_synced(bool is_synced) {
@@ -56,30 +58,18 @@ void TransferProgress::record_received(TransferKind kind, NodeId donor,
 }
 
 void TransferProgress::charge_rate_limit(std::uint64_t byte_count) {
-  // Requests start on ticks, so up to two ticks of unused time carry over.
-  next_request_time_ =
-      std::max(next_request_time_, parts_.thread.current_time - 2 * parts_.options.tick_interval) +
-      Duration(byte_count * Duration::period::den / parts_.options.transfer_bytes_per_second);
-  if (is_synced_ || is_needed_for_quorum()) {
-    next_request_time_ = parts_.thread.current_time;
+  if (!is_synced_ && !is_needed_for_quorum()) {
+    limiter_.charge_bytes(byte_count, static_cast<double>(parts_.options.transfer_bytes_per_second),
+                          parts_.thread.current_time);
   }
 }
 
 bool TransferProgress::is_rate_limited() const {
-  return parts_.thread.current_time < next_request_time_ && !is_needed_for_quorum();
+  return limiter_.is_exhausted(parts_.thread.current_time) && !is_needed_for_quorum();
 }
 
 bool TransferProgress::is_needed_for_quorum() const {
-  const GroupMember& group = parts_.group;
-  const View& view = group.get_log().get_latest_view();
-  const auto is_synced_peer = [&](const ViewNode& node) {
-    const auto peer = group.get_peers().find(node.id);
-    return peer != group.get_peers().end() && peer->second.is_reachable() &&
-           peer->second.get_status().service.is_synced &&
-           !peer->second.get_status().is_disk_stalled;
-  };
-  return view.nodes.empty() ? !group.has_quorum()
-                            : !Quorum::from_selection(view, is_synced_peer).is_complete();
+  return quorate::is_needed_for_quorum(parts_.group, parts_.group.get_identity().node);
 }
 
 }  // namespace quorate

@@ -5,6 +5,7 @@
 #include "group/group_member.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
+#include "replication/rate_limiter.h"
 #include "replication/status.h"
 
 namespace quorate {
@@ -36,7 +37,7 @@ class TransferProgress {
   bool is_synced_ = false;
   std::optional<TransferStatus> status_;
   MonotonicTime start_time_;
-  MonotonicTime next_request_time_;
+  RateLimiter limiter_;
   // A phase counts bytes of a snapshot or entries of the log.
   TransferKind phase_ = TransferKind::incremental;
   MonotonicTime phase_start_time_;

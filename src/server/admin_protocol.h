@@ -96,12 +96,29 @@ struct BeginBackupRequest : EmptyMessage {
   using Response = BackupDescription;
 };
 
-// The response is the next bytes of the checkpoint. Reading the last releases the checkpoint.
+// The response is the next bytes of the checkpoint. NotFound if they have been released.
 struct ReadBackupRequest {
-  using Response = std::string;
+  using Response = SharedBytes;
   std::uint64_t checkpoint_id = 0;
   std::uint64_t offset = 0;
-  void serialize(auto& archive) { archive(checkpoint_id, offset); }
+  // See CheckpointRead. Zero omits both fields, which releases before cluster version 4 refuse. The
+  // node then chooses the size, and reading the last bytes completes the backup.
+  std::uint64_t size = 0;
+  std::uint64_t stored_size = 0;
+  void serialize(auto& archive) {
+    archive(checkpoint_id, offset);
+    if (archive.has_trailing_fields(size > 0)) {
+      archive(size, stored_size);
+    }
+  }
+};
+
+// Keeps the checkpoint from expiring, or with is_complete releases it.
+struct UpdateBackupRequest {
+  using Response = EmptyMessage;
+  std::uint64_t checkpoint_id = 0;
+  bool is_complete = false;
+  void serialize(auto& archive) { archive(checkpoint_id, is_complete); }
 };
 
 // An archive_id has these bits of its backup's checkpoint_id. The others tell its copies apart.
@@ -141,6 +158,6 @@ using AdminRequest =
     std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
                  ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
                  ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest,
-                 ResumeExpiryRequest, ConfirmNodeRequest>;
+                 ResumeExpiryRequest, ConfirmNodeRequest, UpdateBackupRequest>;
 
 }  // namespace quorate

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration cleanup_interval = std::chrono::seconds(10);
 // Less than the command waits for a response.
 constexpr Duration password_reset_timeout = std::chrono::seconds(25);
+constexpr std::uint64_t sequential_chunk_size = std::uint64_t{4} << 20U;
 
 template <typename T>
 void send_response(AdminResponder& responder, const absl::StatusOr<T>& result) {
@@ -128,7 +129,8 @@ void AdminService::handle_request(const std::string& bytes, const AdminConnectio
   }
   std::visit(
       [&]<typename Request>(const Request& alternative) {
-        if constexpr (std::is_same_v<Request, BeginBackupRequest>) {
+        if constexpr (std::is_same_v<Request, BeginBackupRequest> ||
+                      std::is_same_v<Request, ReadBackupRequest>) {
           serve_request(alternative, connection, std::move(responder));
         } else {
           serve_request(alternative, std::move(responder));
@@ -221,14 +223,61 @@ void AdminService::serve_request(const BeginBackupRequest& /*request*/,
           responder(make_not_synced_error(node_.replica));
           return;
         }
-        run_blocking(std::move(responder),
-                     [this, connection] { return backup_source_.begin_backup(connection); });
+        node_.replica.begin_backup(
+            connection, [this, responder = std::move(responder)](
+                            const absl::StatusOr<const CheckpointManifest*>& manifest) mutable {
+              if (!manifest.ok()) {
+                responder(manifest.status());
+                return;
+              }
+              run_blocking(std::move(responder), [this, manifest = **manifest] {
+                backup_source_.record_backup_start(manifest.checkpoint_id);
+                return absl::StatusOr<BackupDescription>(
+                    BackupDescription{node_.replica.get_status().view.cluster_id, manifest});
+              });
+            });
       });
 }
 
-void AdminService::serve_request(const ReadBackupRequest& request, AdminResponder responder) {
-  run_blocking(std::move(responder),
-               [this, request] { return backup_source_.read_backup(request); });
+void AdminService::serve_request(const ReadBackupRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  const bool is_sequential = request.size == 0;
+  const CheckpointRead read{request.checkpoint_id, request.offset,
+                            is_sequential ? sequential_chunk_size : request.size,
+                            is_sequential ? request.offset : request.stored_size};
+  node_.replica.read_backup(
+      connection, read,
+      [this, read, is_sequential,
+       responder = std::move(responder)](absl::StatusOr<CheckpointChunk> chunk) mutable {
+        if (!chunk.ok()) {
+          responder(chunk.status());
+        } else if (is_sequential && chunk->is_last) {
+          serve_request(
+              UpdateBackupRequest{read.checkpoint_id, /*is_complete=*/true},
+              [responder = std::move(responder), response = encode(chunk->bytes)](
+                  const absl::StatusOr<std::string>&) mutable { responder(std::move(response)); });
+        } else {
+          responder(encode(chunk->bytes));
+        }
+      });
+}
+
+void AdminService::serve_request(const UpdateBackupRequest& request, AdminResponder responder) {
+  node_.replica.update_backup(
+      request.checkpoint_id, request.is_complete,
+      [this, request, responder = std::move(responder)](
+          const absl::StatusOr<const CheckpointManifest*>& manifest) mutable {
+        if (!manifest.ok()) {
+          responder(manifest.status());
+          return;
+        }
+        run_blocking(std::move(responder), [this, request, state = (*manifest)->state] {
+          if (request.is_complete) {
+            backup_source_.record_complete_backup(request.checkpoint_id, state);
+          }
+          return absl::StatusOr<EmptyMessage>(EmptyMessage{});
+        });
+      });
 }
 
 void AdminService::serve_request(const ReadLogRequest& request, AdminResponder responder) {

@@ -49,7 +49,9 @@ class AdminService {
   void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
   void serve_request(const BeginBackupRequest& request, const AdminConnectionToken& connection,
                      AdminResponder responder);
-  void serve_request(const ReadBackupRequest& request, AdminResponder responder);
+  void serve_request(const ReadBackupRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
+  void serve_request(const UpdateBackupRequest& request, AdminResponder responder);
   void serve_request(const ReadLogRequest& request, AdminResponder responder);
 
   // Responds with the absl::StatusOr that `operation` returns on the service's thread.

@@ -8,10 +8,7 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t chunk_size = std::size_t{4} << 20U;
-constexpr std::size_t max_checkpoint_count = 4;
-constexpr Duration checkpoint_timeout = std::chrono::minutes(2);
 constexpr Duration log_pin_timeout = std::chrono::hours(1);
-constexpr std::uint64_t pending_checkpoint_id = checkpoint_id_mask;
 
 }  // namespace
 
@@ -46,54 +43,11 @@ absl::Status check_same_history(const LogState& log, LogPosition applied, LogPos
              : absl::OkStatus();
 }
 
-absl::StatusOr<BackupDescription> BackupSource::begin_backup(
-    const AdminConnectionToken& connection) {
-  release_abandoned_resources();
-  if (checkpoints_.size() >= max_checkpoint_count) {
-    return absl::ResourceExhaustedError(
-        fmt::format("{} backups are already running", checkpoints_.size()));
-  }
-  // The checkpoint's flush would let the log be evicted before its position is known.
-  pin_log_for_backup(
-      {.checkpoint_id = pending_checkpoint_id, .state = storage_.get_applied_state()},
-      checkpoint_timeout);
-  const auto checkpoint = storage_.create_checkpoint();
-  log_pins_.erase(pending_checkpoint_id);
-  if (!checkpoint.ok()) {
-    return checkpoint.status();
-  }
-  const CheckpointManifest& manifest = (*checkpoint)->get_manifest();
-  pin_log_for_backup(manifest, checkpoint_timeout);
-  checkpoints_.emplace(
-      manifest.checkpoint_id,
-      OpenCheckpoint{*checkpoint, clock_.get_monotonic_time(), clock_.get_wall_time(), connection});
-  return BackupDescription{replica_.get_status().view.cluster_id, manifest};
-}
-
-absl::StatusOr<std::string> BackupSource::read_backup(const ReadBackupRequest& request) {
-  const auto iterator = checkpoints_.find(request.checkpoint_id);
-  if (iterator == checkpoints_.end()) {
-    return absl::NotFoundError(fmt::format("checkpoint {} was released", request.checkpoint_id));
-  }
-  OpenCheckpoint& open = iterator->second;
-  const std::uint64_t total_size = open.checkpoint->get_manifest().get_total_size();
-  if (request.offset >= total_size) {
-    return absl::OutOfRangeError(
-        fmt::format("offset={} is not below total_size={}", request.offset, total_size));
-  }
-  open.last_use_time = clock_.get_monotonic_time();
-  open.checkpoint->release_prefix(request.offset);
-  absl::StatusOr<std::string> chunk = open.checkpoint->read_chunk(request.offset, chunk_size);
-  const bool is_complete = chunk.ok() && request.offset + chunk->size() == total_size;
-  pin_log_for_backup(open.checkpoint->get_manifest(),
-                     is_complete ? log_pin_timeout : checkpoint_timeout);
-  if (is_complete) {
-    backup_time_ = open.creation_time;
-  }
-  if (is_complete || !chunk.ok()) {
-    checkpoints_.erase(iterator);
-  }
-  return chunk;
+void BackupSource::record_complete_backup(std::uint64_t checkpoint_id, const StorageState& state) {
+  log_pins_[checkpoint_id & checkpoint_id_mask] = {state.position.sequence_number + 1,
+                                                   clock_.get_monotonic_time() + log_pin_timeout};
+  update_log_pin();
+  backup_time_ = latest_start_.first == checkpoint_id ? latest_start_.second : state.timestamp;
 }
 
 absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request) {
@@ -139,18 +93,8 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
 
 void BackupSource::release_abandoned_resources() {
   const MonotonicTime current_time = clock_.get_monotonic_time();
-  std::erase_if(checkpoints_, [&](const auto& entry) {
-    return entry.second.connection.expired() ||
-           current_time - entry.second.last_use_time > checkpoint_timeout;
-  });
   std::erase_if(log_pins_,
                 [&](const auto& entry) { return current_time > entry.second.expiry_time; });
-  update_log_pin();
-}
-
-void BackupSource::pin_log_for_backup(const CheckpointManifest& manifest, Duration timeout) {
-  log_pins_[manifest.checkpoint_id & checkpoint_id_mask] = {
-      manifest.state.position.sequence_number + 1, clock_.get_monotonic_time() + timeout};
   update_log_pin();
 }
 

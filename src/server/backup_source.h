@@ -7,7 +7,6 @@
 #include "log/log.h"
 #include "replication/replica.h"
 #include "server/admin_protocol.h"
-#include "transport/admin.h"
 
 namespace quorate {
 
@@ -30,45 +29,38 @@ struct BackupStatistics {
   WallTime archive_time;
 };
 
-// Serves checkpoints and applied log entries to `quorate backup` and `quorate archive`. Methods
-// block on the disk. Not thread-safe.
+// Serves applied log entries to `quorate archive`, and keeps them from the end of each backup on.
+// Methods block on the disk. Not thread-safe.
 class BackupSource {
  public:
   BackupSource(Replica& replica, Log& log, Storage& storage)
       : replica_(replica), log_(log), storage_(storage) {}
 
-  // The backup ends when `connection` closes.
-  absl::StatusOr<BackupDescription> begin_backup(const AdminConnectionToken& connection);
-  absl::StatusOr<std::string> read_backup(const ReadBackupRequest& request);
+  void record_backup_start(std::uint64_t checkpoint_id) {
+    latest_start_ = {checkpoint_id, clock_.get_wall_time()};
+  }
+  void record_complete_backup(std::uint64_t checkpoint_id, const StorageState& state);
   absl::StatusOr<SharedBytes> read_log(const ReadLogRequest& request);
-  // Releases the checkpoints and the log pins of clients that have gone. Call it periodically.
+  // Releases the log pins of clients that have gone. Call it periodically.
   void release_abandoned_resources();
   // Thread-safe.
   [[nodiscard]] BackupStatistics get_statistics() const { return {backup_time_, archive_time_}; }
 
  private:
-  struct OpenCheckpoint {
-    std::shared_ptr<Checkpoint> checkpoint;
-    MonotonicTime last_use_time;
-    WallTime creation_time;
-    AdminConnectionToken connection;
-  };
-
   struct LogPin {
     SequenceNumber first_sequence_number;
     MonotonicTime expiry_time;
     bool has_archiver = false;
   };
 
-  void pin_log_for_backup(const CheckpointManifest& manifest, Duration timeout);
   void update_log_pin();
 
   Replica& replica_;
   Log& log_;
   Storage& storage_;
   SystemClock clock_;
-  // By checkpoint_id. Concurrent backups of an idle node may share an identifier.
-  std::multimap<std::uint64_t, OpenCheckpoint> checkpoints_;
+  // A checkpoint_id and its time. The log's timestamp stands still during an upgrade.
+  std::pair<std::uint64_t, WallTime> latest_start_;
   // By archive_id, or until a backup has an archiver, by its masked checkpoint_id.
   std::map<std::uint64_t, LogPin> log_pins_;
   std::atomic<WallTime> backup_time_;

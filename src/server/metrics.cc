@@ -130,6 +130,9 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
   metrics.add_value("quorate_view_changes_total", "View changes", counters.view_change_count);
   metrics.add_value("quorate_donated_bytes_total", "Bytes sent to nodes that catch up",
                     counters.donated_byte_count);
+  metrics.add_value("quorate_transfer_budget_bytes_per_second",
+                    "The rate that this node may now send to joiners and backups",
+                    counters.donation_bytes_per_second);
 }
 
 void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {

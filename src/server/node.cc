@@ -198,6 +198,7 @@ void Node::open_replica() {
                                           .log_executor = log_thread_,
                                           .apply_executor = apply_thread_,
                                           .background_executor = background_thread_,
+                                          .compression_executor = compression_thread_,
                                           .maintenance_executor = maintenance_thread_,
                                           .runtime_directory = runtime_directory_.get(),
                                           .kernel_boot_id = read_kernel_boot_id()},
@@ -300,6 +301,7 @@ void Node::stop_threads() {
   log_thread_.stop();
   apply_thread_.stop();
   background_thread_.stop();
+  compression_thread_.stop();
   maintenance_thread_.stop();
 }
 

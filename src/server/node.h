@@ -64,6 +64,7 @@ class Node {
   WorkerThread log_thread_{"log"};
   WorkerThread apply_thread_{"apply"};
   WorkerThread background_thread_{"background"};
+  WorkerThread compression_thread_{"compression"};
   WorkerThread maintenance_thread_{"maintenance"};
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<Replica> replica_;

@@ -35,14 +35,17 @@ fs::path DatabaseDirectory::get_database_path() const {
 
 absl::StatusOr<std::vector<fs::path>> DatabaseDirectory::list_databases() {
   std::vector<fs::path> paths;
+  leased_paths_.clear();
   try {
     for (const fs::directory_entry& entry :
          fs::exists(path_) ? fs::directory_iterator(path_) : fs::directory_iterator()) {
       const std::string name = entry.path().filename();
       std::uint64_t number = 0;
-      if (name.starts_with(temporary_prefix) ||
-          (name.starts_with(database_prefix) &&
-           absl::SimpleAtoi(name.substr(database_prefix.size()), &number))) {
+      if (name.starts_with(temporary_prefix) && DirectoryCheckpoint::has_lease(entry.path())) {
+        leased_paths_.push_back(entry.path());
+      } else if (name.starts_with(temporary_prefix) ||
+                 (name.starts_with(database_prefix) &&
+                  absl::SimpleAtoi(name.substr(database_prefix.size()), &number))) {
         database_number_ = std::max(database_number_, number);
         paths.push_back(entry.path());
       }
@@ -156,27 +159,49 @@ absl::StatusOr<std::shared_ptr<Database>> DatabaseDirectory::replace_with(const 
 
 absl::StatusOr<std::shared_ptr<Checkpoint>> DatabaseDirectory::create_checkpoint(
     Database& database) {
-  fs::path path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
+  fs::path path;
+  for (std::error_code ignored; path.empty() || fs::exists(path, ignored);) {
+    path = path_ / fmt::format("{}checkpoint-{}", temporary_prefix, ++checkpoint_count_);
+  }
   const absl::StatusOr<std::vector<std::string>> names = database.write_checkpoint(path);
   if (!names.ok()) {
     return names.status();
   }
-  const auto verify_file = [engine = engine_,
-                            source = database.weak_from_this()](const fs::path& file_path) {
+  QUORATE_DECLARE_OR_RETURN(
+      checkpoint, DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_,
+                                            make_file_verifier(database)));
+  register_checkpoint(checkpoint);
+  return checkpoint;
+}
+
+std::vector<LeasedCheckpoint> DatabaseDirectory::take_leased_checkpoints(Database& database) {
+  std::vector<LeasedCheckpoint> checkpoints;
+  for (const fs::path& path : std::exchange(leased_paths_, {})) {
+    if (auto [recipient, checkpoint] =
+            DirectoryCheckpoint::reopen(path, io_, make_file_verifier(database));
+        checkpoint) {
+      register_checkpoint(checkpoint);
+      checkpoints.push_back({recipient, std::move(checkpoint)});
+    }
+  }
+  return checkpoints;
+}
+
+DirectoryCheckpoint::FileVerifier DatabaseDirectory::make_file_verifier(Database& database) const {
+  return [engine = engine_, source = database.weak_from_this()](const fs::path& file_path) {
     absl::Status status = engine->verify_file(file_path);
     if (const std::shared_ptr<Database> owner = status.ok() ? nullptr : source.lock()) {
       owner->report_damage(status);
     }
     return status;
   };
-  auto checkpoint =
-      DirectoryCheckpoint::open(std::move(path), database.get_state(), *names, io_, verify_file);
-  if (checkpoint.ok()) {
-    const std::scoped_lock lock(checkpoints_mutex_);
-    std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });
-    checkpoints_.push_back(*checkpoint);
-  }
-  return checkpoint;
+}
+
+void DatabaseDirectory::register_checkpoint(
+    const std::shared_ptr<DirectoryCheckpoint>& checkpoint) {
+  const std::scoped_lock lock(checkpoints_mutex_);
+  std::erase_if(checkpoints_, [](const auto& entry) { return entry.expired(); });
+  checkpoints_.push_back(checkpoint);
 }
 
 void DatabaseDirectory::release_outdated_checkpoints(const Database& database) {

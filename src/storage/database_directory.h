@@ -7,8 +7,9 @@
 #include <mutex>
 #include <vector>
 
-#include "storage/checkpoint_files.h"
 #include "storage/database.h"
+#include "storage/directory_checkpoint.h"
+#include "storage/staging_directory.h"
 
 namespace quorate {
 
@@ -30,17 +31,23 @@ class DatabaseDirectory {
 
   // Precondition: `database` ingests nothing during the call.
   absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint(Database& database);
+  // Returns the leased checkpoints that open_current() found, once.
+  std::vector<LeasedCheckpoint> take_leased_checkpoints(Database& database);
   // Releases every checkpoint that retains a table file which `database` has replaced. Thread-safe.
   void release_outdated_checkpoints(const Database& database);
+  [[nodiscard]] const StagingDirectory& get_staging() const { return staging_; }
   [[nodiscard]] StagingDirectory& get_staging() { return staging_; }
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
  private:
   [[nodiscard]] std::filesystem::path get_database_path() const;
-  // Returns the databases and the temporary directories, and sets database_number_.
+  // Returns the databases and the temporary directories without a lease. Sets database_number_ and
+  // leased_paths_.
   absl::StatusOr<std::vector<std::filesystem::path>> list_databases();
   absl::Status check_recorded_damage();
   absl::Status verify_staged();
+  [[nodiscard]] DirectoryCheckpoint::FileVerifier make_file_verifier(Database& database) const;
+  void register_checkpoint(const std::shared_ptr<DirectoryCheckpoint>& checkpoint);
   absl::StatusOr<std::shared_ptr<Database>> replace_with(const std::filesystem::path& source);
 
   std::filesystem::path path_;
@@ -49,6 +56,7 @@ class DatabaseDirectory {
   std::shared_ptr<BackgroundIo> io_;
   StagingDirectory staging_;
   std::uint64_t database_number_ = 0;
+  std::vector<std::filesystem::path> leased_paths_;
   std::atomic<std::uint64_t> checkpoint_count_ = 0;
   std::mutex checkpoints_mutex_;
   std::vector<std::weak_ptr<DirectoryCheckpoint>> checkpoints_;

@@ -68,6 +68,15 @@ class DiskStorage final : public Storage {
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
     return directory_.get_staging().begin(manifest);
   }
+  std::vector<LeasedCheckpoint> take_leased_checkpoints() override {
+    return directory_.take_leased_checkpoints(*flusher_.get_database());
+  }
+  absl::Status record_staging_donor(NodeId donor) override {
+    return directory_.get_staging().record_donor(donor);
+  }
+  [[nodiscard]] std::optional<StagedCheckpoint> read_staged_checkpoint() const override {
+    return directory_.get_staging().read_staged_checkpoint();
+  }
   absl::Status stage_chunk(std::uint64_t offset, std::string_view chunk) override;
   absl::Status install_staged_checkpoint() override {
     return switch_database(directory_.replace_with_staged());

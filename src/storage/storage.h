@@ -73,6 +73,23 @@ class Checkpoint {
                                                                std::size_t max_size) const = 0;
   // Releases the files that lie entirely within the first `size` bytes of the stream.
   virtual void release_prefix(std::uint64_t size) = 0;
+  [[nodiscard]] virtual std::uint64_t get_released_size() const = 0;
+  // Makes the checkpoint outlive a crash. `recipient` is zero for a backup.
+  virtual absl::Status store_lease(NodeId recipient) = 0;
+  // After store_lease(), makes it outlive its destructor too.
+  virtual void keep_for_restart() = 0;
+};
+
+struct LeasedCheckpoint {
+  NodeId recipient;
+  std::shared_ptr<Checkpoint> checkpoint;
+};
+
+struct StagedCheckpoint {
+  NodeId donor;
+  SequenceNumber sequence_number;
+  // Of the bytes that have arrived.
+  std::uint64_t size = 0;
 };
 
 struct StorageStatistics {
@@ -145,10 +162,19 @@ class Storage {
 
   // The checkpoint is at or after the position applied before the call. Blocks for a flush.
   virtual absl::StatusOr<std::shared_ptr<Checkpoint>> create_checkpoint() = 0;
+  // Returns the checkpoints that the previous process has left, once.
+  virtual std::vector<LeasedCheckpoint> take_leased_checkpoints() { return {}; }
   // Prepares to receive the stream of `manifest` and returns the offset to continue from: what was
-  // already staged for an equal manifest, or else 0. Does not affect the current data. The staged
-  // bytes may be removed once the applied position has reached the manifest's.
+  // already staged for an equal manifest, or else 0. After a restart, only complete files count.
+  // Does not affect the current data. The staged bytes may be removed once the applied position has
+  // reached the manifest's.
   virtual absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) = 0;
+  // After begin_staging(), durably notes which node has the checkpoint.
+  virtual absl::Status record_staging_donor(NodeId /*donor*/) { return absl::OkStatus(); }
+  // Nullopt unless a donor is recorded.
+  [[nodiscard]] virtual std::optional<StagedCheckpoint> read_staged_checkpoint() const {
+    return std::nullopt;
+  }
   // Appends to the staged stream, and syncs each file that this completes. Fails unless `offset`
   // equals the staged size. ResourceExhausted: the rest fits the disk only after discard_all().
   // Internal: the disk has failed a write or a sync, and the node must stop.

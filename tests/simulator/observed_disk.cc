@@ -243,6 +243,15 @@ class ObservedStorage final : public Storage {
     return draw_transfer_error_() ? storage_.stage_chunk(offset, std::string(chunk.size(), '?'))
                                   : make_transfer_error();
   }
+  std::vector<LeasedCheckpoint> take_leased_checkpoints() override {
+    return storage_.take_leased_checkpoints();
+  }
+  absl::Status record_staging_donor(NodeId donor) override {
+    return storage_.record_staging_donor(donor);
+  }
+  [[nodiscard]] std::optional<StagedCheckpoint> read_staged_checkpoint() const override {
+    return storage_.read_staged_checkpoint();
+  }
   absl::Status discard_all() override { return storage_.discard_all(); }
 
  private:

@@ -58,6 +58,7 @@ ReplicaOptions draw_replica_options(Random& random) {
   options.transfer_bytes_per_second = draw_one_of<std::uint64_t>(random, {100'000, 1 << 27});
   options.transfer_timeout = draw_one_of<Duration>(random, {600ms, 2s});
   options.pin_timeout = draw_one_of<Duration>(random, {1500ms, 30s});
+  options.lease_timeout = 30 * options.pin_timeout;
   return options;
 }
 
@@ -206,6 +207,7 @@ Parameters draw_parameters(const Scenario& scenario, Random& random) {
     parameters.replica_options.transfer_timeout = 300ms;
     parameters.replica_options.transfer_chunk_size = 500;
     parameters.replica_options.pin_timeout = 1500ms;
+    parameters.replica_options.lease_timeout /= 20;
     parameters.log_options.segment_size = 1200;
     parameters.mean_request_interval = 40ms;
     parameters.key_count = max_key_count;

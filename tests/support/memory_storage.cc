@@ -171,10 +171,13 @@ std::uint64_t compute_checkpoint_id(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-class MemoryCheckpoint final : public Checkpoint {
+class MemoryCheckpoint final : public Checkpoint,
+                               public std::enable_shared_from_this<MemoryCheckpoint> {
  public:
-  explicit MemoryCheckpoint(const MemorySnapshot& snapshot)
-      : bytes_(encode(snapshot.make_image())),
+  // keep_for_restart() adds the checkpoint to kept_checkpoints.
+  MemoryCheckpoint(const MemorySnapshot& snapshot, std::vector<LeasedCheckpoint>& kept_checkpoints)
+      : kept_checkpoints_(kept_checkpoints),
+        bytes_(encode(snapshot.make_image())),
         manifest_{compute_checkpoint_id(bytes_), snapshot.get_state(), {{"image", bytes_.size()}}} {
   }
 
@@ -194,8 +197,18 @@ class MemoryCheckpoint final : public Checkpoint {
   void release_prefix(std::uint64_t size) override {
     released_size_ = std::max(released_size_.load(), size);
   }
+  [[nodiscard]] std::uint64_t get_released_size() const override { return released_size_; }
+  absl::Status store_lease(NodeId recipient) override {
+    recipient_ = recipient;
+    return absl::OkStatus();
+  }
+  void keep_for_restart() override {
+    kept_checkpoints_.push_back({recipient_, shared_from_this()});
+  }
 
  private:
+  std::vector<LeasedCheckpoint>& kept_checkpoints_;
+  NodeId recipient_;
   std::string bytes_;
   CheckpointManifest manifest_;
   std::atomic<std::uint64_t> released_size_ = 0;
@@ -291,7 +304,21 @@ class MemoryStorageImplementation final : public MemoryStorage {
     // A single-threaded caller cannot wait for the flush limit, so that flush may complete later.
     flush().IgnoreError();
     const std::scoped_lock lock(mutex_);
-    return std::make_shared<MemoryCheckpoint>(*applied_);
+    return std::make_shared<MemoryCheckpoint>(*applied_, kept_checkpoints_);
+  }
+  std::vector<LeasedCheckpoint> take_leased_checkpoints() override {
+    return std::exchange(kept_checkpoints_, {});
+  }
+  absl::Status record_staging_donor(NodeId donor) override {
+    staging_donor_ = donor;
+    return absl::OkStatus();
+  }
+  [[nodiscard]] std::optional<StagedCheckpoint> read_staged_checkpoint() const override {
+    if (staged_bytes_.empty()) {
+      return std::nullopt;
+    }
+    return StagedCheckpoint{staging_donor_, staged_manifest_.state.position.sequence_number,
+                            staged_bytes_.size()};
   }
   absl::StatusOr<std::uint64_t> begin_staging(const CheckpointManifest& manifest) override {
     if (manifest != staged_manifest_) {
@@ -363,6 +390,8 @@ class MemoryStorageImplementation final : public MemoryStorage {
   std::optional<SequenceNumber> flush_limit_;
   CheckpointManifest staged_manifest_;
   std::string staged_bytes_;
+  NodeId staging_donor_;
+  std::vector<LeasedCheckpoint> kept_checkpoints_;
 };
 
 }  // namespace

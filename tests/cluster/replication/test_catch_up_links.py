@@ -82,9 +82,6 @@ def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_
     pytest.fail(f"lag in entries, every 10 s: {lags}, {get_transfer(cluster, 2)=}")
 
 
-@pytest.mark.known_bug(
-    "the transport uses under half of a slow link", cases=["5_mbit"], strict=False
-)
 @pytest.mark.parametrize("rate_mbit", [5, 100], ids=["5_mbit", "control"])
 def test_incremental_catch_up_uses_a_slow_link_efficiently(start_cluster, rate_mbit):
     """Node 2 lacks 20 MB. The catch-up may take twice the time that rate_mbit implies, plus 5 s."""

@@ -7,28 +7,25 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The log grows by 60,000 entries a second.
+// Entries have 250 bytes.
 class CatchUpPriorityTest : public testing::Test {
  protected:
-  void run_fetches(Duration duration, std::uint64_t entries_per_second) {
+  void run_fetches(Duration duration, std::uint64_t entries_per_second,
+                   std::uint64_t new_entries_per_second = 60'000) {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += 100ms) {
-      priority_.record_fetch(first_sequence_number_, last_sequence_number_, now_);
-      first_sequence_number_ = first_sequence_number_ + entries_per_second / 10;
-      last_sequence_number_ = last_sequence_number_ + 6000;
+      priority_.record_reply(25 * entries_per_second, appended_byte_count_, now_);
+      appended_byte_count_ += 25 * new_entries_per_second;
     }
   }
 
   CatchUpPriority priority_;
   MonotonicTime now_;
-  SequenceNumber first_sequence_number_{1};
-  SequenceNumber last_sequence_number_{45'000'000};
+  std::uint64_t appended_byte_count_ = 0;
 };
 
-TEST_F(CatchUpPriorityTest, LongCatchUpYieldsUntilItsLastMillionEntries) {
-  run_fetches(100s, 460'000);
+TEST_F(CatchUpPriorityTest, CatchUpOnASlowLinkKeepsYielding) {
+  run_fetches(10s, 2000, 1500);
   EXPECT_FALSE(priority_.is_urgent());
-  run_fetches(11s, 460'000);
-  EXPECT_TRUE(priority_.is_urgent());
 }
 
 TEST_F(CatchUpPriorityTest, CatchUpThatFallsBehindStopsYielding) {

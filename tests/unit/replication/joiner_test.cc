@@ -101,5 +101,15 @@ TEST_F(JoinerTest, RepliesToAbandonedFetchesRepeatNoOutstandingRange) {
   EXPECT_EQ(group.get_log().get_last_position().sequence_number, first_sequence_number + 29);
 }
 
+TEST_F(JoinerTest, AReplyThatOvertakesAnEarlierOneIsKept) {
+  ASSERT_EQ(take_requests(), Offsets{0});
+  send_notice(0, 9);
+  ASSERT_EQ(take_requests(), Offsets{10});
+  send_reply(10, 19);
+  EXPECT_EQ(take_requests(), Offsets{});
+  send_reply(0, 9);
+  EXPECT_EQ(take_requests(), Offsets{20});
+}
+
 }  // namespace
 }  // namespace quorate::simulation

@@ -99,16 +99,17 @@ class Node {
                  TlsCredentials::load(get_node_credential_files(directory, node.name)).value()},
                 protocol_thread_)
                 .value()),
-        replica_(Replica::open({.node_name = node.name,
-                                .nodes = nodes,
-                                .random_seed = std::random_device()(),
-                                .log_retention_byte_count = std::uint64_t{256} << 20U},
-                               {clock_, *network_, *log_, storage_, protocol_thread_, log_thread_,
-                                apply_thread_, background_thread_, background_thread_},
-                               {.handle_fatal_error =
-                                    [](const absl::Status& status) {
-                                      QUORATE_ASSERT(false, "{}", status.ToString());
-                                    }})
+        replica_(Replica::open(
+                     {.node_name = node.name,
+                      .nodes = nodes,
+                      .random_seed = std::random_device()(),
+                      .log_retention_byte_count = std::uint64_t{256} << 20U},
+                     {clock_, *network_, *log_, storage_, protocol_thread_, log_thread_,
+                      apply_thread_, background_thread_, background_thread_, background_thread_},
+                     {.handle_fatal_error =
+                          [](const absl::Status& status) {
+                            QUORATE_ASSERT(false, "{}", status.ToString());
+                          }})
                      .value()) {
     replica_->start();
   }

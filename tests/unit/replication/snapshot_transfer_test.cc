@@ -52,6 +52,7 @@ class SnapshotTransferTest : public testing::Test {
     EXPECT_EQ(donor_node.storage->apply({{{checkpoint_position.sequence_number, mutations}}},
                                         {.position = checkpoint_position}),
               absl::OkStatus());
+    restart_donor();
     restart_receiver();
   }
 
@@ -60,21 +61,35 @@ class SnapshotTransferTest : public testing::Test {
         SnapshotReceiver::Dependencies{joiner_node.options, joiner_node.thread, joiner_node.group,
                                        joiner_node.sender, *joiner_node.storage,
                                        joiner_node.executor},
-        applier, progress, donor_node.id, SequenceNumber{});
+        applier, progress, donor_node.id, SequenceNumber{}, 0);
+  }
+  void restart_donor() {
+    donor.reset();
+    leases.reset();
+    leases.emplace(CheckpointLeases::Dependencies{donor_node.options, donor_node.thread,
+                                                  donor_node.group, *donor_node.storage,
+                                                  donor_node.executor, budget});
+    donor.emplace(Donor::Dependencies{donor_node.options, donor_node.thread, donor_node.group,
+                                      donor_node.sender, donor_node.network, *donor_node.log,
+                                      *donor_node.storage, donor_node.executor, donor_node.executor,
+                                      donor_node.cache, budget, *leases, donor_node.counters});
   }
   // Each round is one exchange of messages, and takes 100 ms.
   void run_rounds(std::int64_t round_count) {
     for (; round_count > 0; --round_count) {
       joiner_node.thread.current_time = donor_node.thread.current_time += round_duration;
       receiver->send_due_requests();
+      if (is_link_down) {
+        joiner_node.network.messages.clear();
+      }
       for (const PeerMessage& message : std::exchange(joiner_node.network.messages, {})) {
         if (const auto* request = std::get_if<ManifestRequest>(&message)) {
-          donor.handle_request(joiner_node.id, *request, checkpoint_position.sequence_number);
+          donor->handle_request(joiner_node.id, *request, checkpoint_position.sequence_number);
         } else {
-          donor.handle_request(joiner_node.id, std::get<ChunkRequest>(message));
+          donor->handle_request(joiner_node.id, std::get<ChunkRequest>(message));
         }
       }
-      pinned_sequence_number = donor.update_pins();
+      pinned_sequence_number = leases->update_leases().of_nodes;
       donor_node.executor.run_tasks();
       for (const PeerMessage& message : std::exchange(donor_node.network.messages, {})) {
         if (const auto* reply = std::get_if<ManifestReply>(&message)) {
@@ -98,9 +113,11 @@ class SnapshotTransferTest : public testing::Test {
 
   TestNode donor_node{"donor", "joiner"};
   TestNode joiner_node{"joiner", "donor"};
-  Donor donor{{donor_node.options, donor_node.thread, donor_node.group, donor_node.sender,
-               donor_node.network, *donor_node.log, *donor_node.storage, donor_node.executor,
-               donor_node.cache, donor_node.counters}};
+  bool is_link_down = false;
+  TransferBudget budget{
+      {donor_node.options, donor_node.thread, donor_node.group, donor_node.counters}};
+  std::optional<CheckpointLeases> leases;
+  std::optional<Donor> donor;
   Origin origin{joiner_node.options, joiner_node.group, {}};
   CommitTracer tracer{joiner_node.counters.stage_histograms};
   Applier applier{{joiner_node.options, joiner_node.thread, joiner_node.group, *joiner_node.log,
@@ -115,8 +132,8 @@ class SnapshotTransferTest : public testing::Test {
   std::optional<SequenceNumber> pinned_sequence_number;
 };
 
-TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanThePinTimeout) {
-  run_rounds(3 * donor_node.options.pin_timeout / round_duration);
+TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanTheLease) {
+  run_rounds(3 * donor_node.options.lease_timeout / round_duration);
   EXPECT_EQ(get_missing_size(), 0U);
   EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
 }
@@ -141,6 +158,36 @@ TEST_F(SnapshotTransferTest, ARestartedJoinerResumesAfterTheReleasedBytes) {
   run_rounds(30);
   EXPECT_EQ(get_missing_size(), 0U);
   EXPECT_EQ(donor_node.counters.donated_byte_count, donated_size + missing_size);
+}
+
+TEST_F(SnapshotTransferTest, ATransferResumesAfterTenMinutesAndARestartOfTheDonor) {
+  run_rounds(8);
+  ASSERT_GT(get_missing_size(), 0U);
+  is_link_down = true;
+  run_rounds(std::chrono::minutes(10) / round_duration);
+  EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
+  restart_donor();
+  is_link_down = false;
+  run_rounds(50);
+  EXPECT_EQ(get_missing_size(), 0U);
+  // One probe.
+  EXPECT_EQ(donor_node.counters.donated_byte_count, manifest.get_total_size() + 1);
+}
+
+TEST_F(SnapshotTransferTest, TheLeaseOfAnAbsentJoinerExpires) {
+  run_rounds(8);
+  is_link_down = true;
+  run_rounds(donor_node.options.lease_timeout / round_duration + 1);
+  EXPECT_EQ(pinned_sequence_number, std::nullopt);
+  EXPECT_TRUE(absl::IsUnavailable(get_error()));
+}
+
+TEST(DonorTimeoutTest, EqualsTheTimeToReceiveTheStagedBytesAgain) {
+  using namespace std::chrono_literals;
+  const ReplicaOptions options;
+  EXPECT_EQ(compute_donor_timeout(options, {3000, 1000, 20s}), 60s);
+  EXPECT_EQ(compute_donor_timeout(options, {3000, 3000, 1s}), 10s);
+  EXPECT_EQ(compute_donor_timeout(options, {3000, 3000, 3h}), options.lease_timeout);
 }
 
 TEST_F(SnapshotTransferTest, AJoinerThatLostReleasedBytesGetsANewCheckpoint) {

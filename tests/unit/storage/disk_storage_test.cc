@@ -20,8 +20,8 @@
 #include <unistd.h>
 
 #include "common/file_descriptor.h"
-#include "storage/checkpoint_files.h"
 #include "storage/nonblocking_scope.h"
+#include "storage/staging_directory.h"
 #include "storage/tables/table_engine.h"
 #include "support/memory_storage.h"
 #include "support/wait_until.h"
@@ -536,9 +536,12 @@ TEST_F(DiskStorageTest, CheckpointTransferResumesAfterARestartAndKeepsOldSnapsho
   apply_random_batches(300);
 
   const std::uint64_t total_size = checkpoint->get_manifest().get_total_size();
-  stage_until(*checkpoint, *open_storage("joiner"), total_size / 2);
+  stage_until(*checkpoint, *open_storage("joiner"), total_size);
+  // As after a power loss before the last file's sync.
+  const CheckpointFile& last_file = checkpoint->get_manifest().files.back();
+  std::fstream(root / "joiner/staging" / last_file.name).write("damage", 6);
   auto joiner = open_storage("joiner");
-  EXPECT_GE(joiner->begin_staging(checkpoint->get_manifest()).value(), total_size / 2);
+  EXPECT_EQ(joiner->begin_staging(checkpoint->get_manifest()).value(), total_size - last_file.size);
   EXPECT_FALSE(joiner->stage_chunk(0, "x").ok());
   stage_until(*checkpoint, *joiner, total_size);
   ASSERT_OK(joiner->install_staged_checkpoint());
@@ -600,6 +603,31 @@ TEST_F(DiskStorageTest, CheckpointReleasesWholeFilesOfAPrefix) {
   ASSERT_OK(joiner->install_staged_checkpoint());
   expect_equal_snapshots(*joiner->get_snapshot(), *model->get_snapshot());
   expect_equal_snapshots(*storage->get_snapshot(), *model->get_snapshot());
+}
+
+TEST_F(DiskStorageTest, OnlyALeasedCheckpointOutlivesARestart) {
+  apply_random_batches(300);
+  auto checkpoint = storage->create_checkpoint().value();
+  const CheckpointManifest manifest = checkpoint->get_manifest();
+  const auto joiner = open_storage("joiner");
+  stage_until(*checkpoint, *joiner, manifest.files[0].size);
+  ASSERT_OK(checkpoint->store_lease({7}));
+  checkpoint->release_prefix(manifest.files[0].size);
+  std::exchange(checkpoint, nullptr)->keep_for_restart();
+  storage->create_checkpoint().value()->keep_for_restart();
+  storage.reset();
+  storage = open_storage("node");
+
+  std::vector<LeasedCheckpoint> leases = storage->take_leased_checkpoints();
+  ASSERT_EQ(leases.size(), 1U);
+  EXPECT_EQ(leases[0].recipient, NodeId{7});
+  EXPECT_EQ(leases[0].checkpoint->get_released_size(), manifest.files[0].size);
+  EXPECT_FALSE(fs::exists(root / "node/temporary-checkpoint-2"));
+  ASSERT_OK(storage->create_checkpoint().status());
+  stage_until(*leases[0].checkpoint, *joiner, manifest.get_total_size());
+  ASSERT_OK(joiner->install_staged_checkpoint());
+  leases.clear();
+  EXPECT_FALSE(fs::exists(root / "node/temporary-checkpoint-1"));
 }
 
 TEST_F(DiskStorageTest, CheckpointStartsWithTheNewestTableFile) {

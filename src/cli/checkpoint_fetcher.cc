@@ -1,0 +1,57 @@
+#include "cli/checkpoint_fetcher.h"
+
+#include "replication/batch_replay.h"
+
+namespace quorate {
+namespace {
+
+constexpr std::size_t connection_count = 8;
+constexpr std::uint64_t chunk_size = std::uint64_t{1} << 20U;
+// A chunk may wait for those of four backups, at a low transfer_rate_limit.
+constexpr Duration chunk_timeout = std::chrono::minutes(2);
+
+}  // namespace
+
+CheckpointFetcher::CheckpointFetcher(const Configuration& configuration, std::string node_name,
+                                     const CheckpointManifest& manifest, std::uint64_t start_offset)
+    : node_name_(std::move(node_name)),
+      checkpoint_id_(manifest.checkpoint_id),
+      total_size_(manifest.get_total_size()),
+      is_parallel_(decode_applied_view(manifest.state).cluster_version >= ClusterVersion::v4),
+      requested_offset_(start_offset) {
+  while (clients_.size() < connection_count) {
+    clients_.emplace_back(configuration);
+  }
+}
+
+absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_size) {
+  if (!is_parallel_) {
+    auto chunk = clients_.front().call_node(
+        node_name_, ReadBackupRequest{checkpoint_id_, requested_offset_}, chunk_timeout);
+    requested_offset_ += chunk.ok() ? chunk->size() : 0;
+    return chunk;
+  }
+  for (; chunks_.size() < connection_count && requested_offset_ < total_size_;
+       requested_offset_ += chunk_size) {
+    chunks_.push_back(std::async(
+        std::launch::async,
+        [this, &client = clients_[request_count_++ % connection_count],
+         request = ReadBackupRequest{checkpoint_id_, requested_offset_, chunk_size, stored_size}] {
+          return client.call_node(node_name_, request, chunk_timeout);
+        }));
+  }
+  absl::StatusOr<SharedBytes> chunk = chunks_.front().get();
+  chunks_.pop_front();
+  return chunk;
+}
+
+absl::Status CheckpointFetcher::report_stored_size(std::uint64_t stored_size) {
+  if (!is_parallel_) {
+    return absl::OkStatus();
+  }
+  return clients_.front()
+      .call_node(node_name_, UpdateBackupRequest{checkpoint_id_, stored_size == total_size_})
+      .status();
+}
+
+}  // namespace quorate
