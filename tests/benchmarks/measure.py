@@ -136,8 +136,8 @@ def start_load(options, directory, *flags, workload="evening-sort", **values):
     return Benchmark(list(map(str, [*command, *flags, *options.flags])), directory / "load.log")
 
 
-def start_quorate_load(options, cluster, *flags, **values):
-    """Returns when the measured seconds begin."""
+def start_quorate_load(options, cluster, *flags, lead_seconds=0, **values):
+    """Returns lead_seconds before the measured seconds begin."""
     flags += ("--skip-load",) * (cluster.directory / "load.log").exists()
     values = {"warmup": 3, "retention_mode": "expiry", "threads": len(CLIENT_PROCESSORS)} | values
     os.sched_setaffinity(0, CLIENT_PROCESSORS)
@@ -146,7 +146,7 @@ def start_quorate_load(options, cluster, *flags, **values):
     wait_until(
         lambda: (
             load.process.poll() is not None
-            or load.log_path.read_text().count("writes/s") >= values["warmup"]
+            or load.log_path.read_text().count("writes/s") >= values["warmup"] - lead_seconds
         ),
         "the warm-up ends",
         timeout=3600,
@@ -378,6 +378,11 @@ def measure_failures(options):
         time.sleep(4)
         node.send_signal(signal.SIGCONT)
 
+    def cut_site(site):
+        cluster.run_emulator("set", "--site", site, "--cut")
+        time.sleep(4)
+        cluster.run_emulator("set", "--heal")
+
     def restart_node(node):
         node.stop_process()
         cluster.start_nodes([node])
@@ -390,6 +395,7 @@ def measure_failures(options):
             "sequencer killed": lambda: crash_nodes([cluster.find_sequencer()]),
             "sequencer paused": lambda: pause_node(cluster.find_sequencer()),
             "sequencer stopped": lambda: restart_node(cluster.find_sequencer()),
+            "sequencer's site cut": lambda: cut_site(cluster.find_sequencer().site),
             "all killed": lambda: crash_nodes(cluster.nodes),
         }
         for label, inject_fault in faults.items():
@@ -431,39 +437,6 @@ def measure_flapping(options):
             )
 
 
-def measure_transfer(options):
-    """T7 or T8: a node misses --backlog entries and returns under --rate."""
-    is_incremental = options.scenario == "incremental"
-    with create_cluster(options, ["east-2"] * is_incremental) as cluster:
-        joiner, donor = cluster.nodes[:2]
-        collect_report(start_quorate_load(options, cluster, "--skip-check", duration=1))
-        first_sequence_number = joiner.get_status()["durable_sequence_number"]
-        joiner.kill_process()
-        endpoints_path = cluster.directory / "endpoints.json"
-        endpoints = json.loads(endpoints_path.read_text())
-        endpoints_path.write_text(json.dumps(endpoints | {"nodes": endpoints["nodes"][1:]}))
-        load = start_quorate_load(options, cluster, "--closed-loop", "--skip-check", duration=3000)
-        wait_until(
-            lambda: (
-                donor.get_status()["applied_sequence_number"] - first_sequence_number
-                >= options.backlog
-            ),
-            "the backlog is complete",
-            timeout=3000,
-        )
-        load.process.kill()
-        report = collect_report(start_quorate_load(options, cluster, "--skip-check", duration=20))
-        record_result(options, "before the transfer", report)
-        load = start_quorate_load(options, cluster)
-        start_time = time.monotonic()
-        joiner.start_process()
-        joiner.wait_for_state("synced", timeout=3000)
-        seconds = round(time.monotonic() - start_time, 1)
-        transfer = joiner.get_status()["last_transfer"]
-        record_result(options, "transfer", collect_report(load), seconds=seconds, transfer=transfer)
-        cluster.verify_data()
-
-
 SCENARIOS = {
     "peak": measure_peak,
     "soak": measure_soak,
@@ -475,8 +448,6 @@ SCENARIOS = {
     "hot-row": measure_hot_row,
     "failures": measure_failures,
     "flapping": measure_flapping,
-    "incremental": measure_transfer,
-    "snapshot": measure_transfer,
 }
 
 
@@ -507,6 +478,7 @@ def make_argument_parser(description):
     parser.add_argument("--memory-budget", help="per node; by default a tenth of this machine's")
     # The default for five nodes on one host. The emulator's addresses hide that they share it.
     parser.add_argument("--sql-threads", type=int, default=max(len(PROCESSORS) // 5 // 2, 1))
+    parser.add_argument("--filler-mib", type=int, default=2500, help="for snapshots")
     parser.add_argument("--backlog", type=int, default=45_000_000)
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]

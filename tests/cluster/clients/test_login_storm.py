@@ -1,21 +1,17 @@
 """Logins complete while more clients connect than the sockets or the TLS thread can serve."""
 
 import asyncio
-import base64
 import collections
 import contextlib
 import ctypes
-import functools
-import hashlib
-import hmac
 import itertools
-import os
 import random
 import ssl
 import struct
 import time
 
 import pytest
+from async_client import log_in
 from outcomes import poll_until
 from preload_libraries import compile_library
 
@@ -34,42 +30,6 @@ def enter_network_namespace(pid):
             yield
         finally:
             set_namespace(original.fileno(), 0)
-
-
-@functools.cache
-def derive_client_key(password, salt, iteration_count):
-    salted = hashlib.pbkdf2_hmac(
-        "sha256", password.encode(), base64.b64decode(salt), iteration_count
-    )
-    return hmac.digest(salted, b"Client Key", "sha256")
-
-
-async def log_in(reader, writer, password):
-    def send_message(message_type, body):
-        writer.write(message_type + struct.pack("!i", len(body) + 4) + body)
-
-    async def read_message():
-        message_type, size = struct.unpack("!ci", await reader.readexactly(5))
-        body = await reader.readexactly(size - 4)
-        if message_type == b"E":
-            raise ConnectionError(next(field for field in body.split(b"\0") if field[:1] == b"C"))
-        return message_type, body
-
-    send_message(b"", struct.pack("!i", 196608) + b"user\0admin\0database\0quorate\0\0")
-    await read_message()
-    first = b"n=,r=" + base64.b64encode(os.urandom(18))
-    send_message(b"p", b"SCRAM-SHA-256\0" + struct.pack("!i", len(first) + 3) + b"n,," + first)
-    challenge = (await read_message())[1][4:]
-    fields = {field[:1]: field[2:] for field in challenge.split(b",")}
-    key = derive_client_key(password, fields[b"s"], int(fields[b"i"]))
-    final = b"c=biws,r=" + fields[b"r"]
-    signature = hmac.digest(
-        hashlib.sha256(key).digest(), b",".join([first, challenge, final]), "sha256"
-    )
-    proof = bytes(left ^ right for left, right in zip(key, signature, strict=True))
-    send_message(b"p", final + b",p=" + base64.b64encode(proof))
-    while (await read_message())[0] != b"Z":
-        pass
 
 
 @pytest.mark.parametrize("client_count", [1500, pytest.param(200, id="control_200")])

@@ -3,23 +3,7 @@
 import pytest
 from node_operations import restart_node, stop_node, wait_until_synced
 from outcomes import SUCCESS, try_execute
-from preload_libraries import compile_library
-
-# While the file TRIGGER_PATH exists, every sync lasts DURATION_MS.
-SLOW_SYNC_LIBRARY_SOURCE = r"""
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-static int run_sync(long number, int descriptor) {
-  if (access(TRIGGER_PATH, F_OK) != 0) return syscall(number, descriptor);
-  usleep(1000 * atoi(DURATION_MS));
-  return 0;
-}
-int fsync(int descriptor) { return run_sync(SYS_fsync, descriptor); }
-int fdatasync(int descriptor) { return run_sync(SYS_fdatasync, descriptor); }
-"""
+from preload_libraries import SLOW_SYNC_LIBRARY_SOURCE, compile_library
 
 
 @pytest.mark.exclusive
