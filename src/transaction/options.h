@@ -14,7 +14,9 @@
 
 namespace quorate {
 
+class LocalReplayer;
 class SessionLocks;
+class Transaction;
 
 enum class IsolationLevel : std::uint8_t { serializable, snapshot, read_committed };
 
@@ -133,6 +135,9 @@ struct TransactionOptions {
   AttemptKind attempt_kind = AttemptKind::first;
   // Records which command uses which row, for CommitOptions::replay_policy.
   bool is_replayable = false;
+  // If set, a refresh replays the commands whose rows have changed. It must outlive the
+  // transaction.
+  LocalReplayer* local_replayer = nullptr;
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
   bool is_replay = false;
@@ -149,6 +154,15 @@ class CommandEncoder {
   virtual ~CommandEncoder() = default;
   // Returns what ReplayExecutor needs to run the ascending `commands`, or nullopt if it cannot.
   virtual std::optional<std::string> encode_commands(const CommandList& commands) = 0;
+};
+
+// The same layer, as a refresh of the snapshot sees it.
+class LocalReplayer {
+ public:
+  virtual ~LocalReplayer() = default;
+  // Runs `command` in `replay`, and returns whether its result equals the first one. Throws only
+  // the client's interruption.
+  [[nodiscard]] virtual bool replay_command(Transaction& replay, CommandId command) = 0;
 };
 
 // When a commit has the sequencer run the transaction's contended commands again.

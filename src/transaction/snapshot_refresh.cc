@@ -38,7 +38,11 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   if (is_snapshot_pinned()) {
     return false;
   }
-  is_read_committed() ? leave_snapshot(*latest) : compare_with_snapshot(*latest);
+  if (is_read_committed()) {
+    leave_snapshot(*latest);
+  } else if (!replay_changed_commands(latest)) {
+    compare_with_snapshot(*latest);
+  }
   ++services.counters.refresh_count;
   empty_ranges.clear();
   snapshot = std::move(latest);

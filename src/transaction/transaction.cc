@@ -142,7 +142,8 @@ Transaction::State::State(TransactionServices& node_services,
                           const TransactionOptions& options)
     : RunningTransaction(node_services, std::move(initial_snapshot), options),
       locks(*this, options.session_locks),
-      confirmation_scope(options.confirmation_scope) {
+      confirmation_scope(options.confirmation_scope),
+      local_replayer(options.local_replayer) {
   if (is_read_committed()) {
     set_isolation_level(isolation_level);
   }

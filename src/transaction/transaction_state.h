@@ -122,6 +122,10 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_snapshot_pinned() const;
   // Throws ConflictError if anything that the transaction has read or written differs in `later`.
   void compare_with_snapshot(const Snapshot& later);
+  // Makes the writes those that the transaction would have made on `later`. Returns false, without
+  // an effect, if no replayable command is affected, or if one has another result or uses other
+  // keys there. Throws ConflictError if another command is affected too.
+  [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
   bool refresh_snapshot() override { return move_to_snapshot(get_latest_snapshot()); }
@@ -133,6 +137,7 @@ struct Transaction::State final : RunningTransaction {
   absl::InlinedVector<ReadView*, 2> views;
   TransactionLocks locks;
   ConfirmationScope confirmation_scope;
+  LocalReplayer* local_replayer;
   WriteMemoryCharge write_memory{services.write_memory};
   // Ranges in which `snapshot` has no row.
   std::vector<KeyInterval> empty_ranges;

@@ -263,8 +263,7 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
     if (attempt->is_read_committed() && !attempt->is_in_statement()) {
       run_with_snapshot(session, request.is_for_write, action);
     } else {
-      session.transaction.attach_attempt(request);
-      action();
+      session.transaction.run_with_attempt_catalog(request, action);
     }
     return;
   }

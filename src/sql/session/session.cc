@@ -68,7 +68,7 @@ Session::State::State(Engine::State& engine, ClientChannel& client_channel)
     : channel(client_channel),
       environment(engine),
       monitor(environment),
-      transaction(environment, monitor),
+      transaction(environment, monitor, replayer),
       prepared_statements(engine.memory) {
   monitor.set_disk_wait_handler([this](auto wait) { prefetch_statement_reads(*this, wait); });
   environment.get_evaluation().set_service(this);

@@ -16,6 +16,7 @@
 #include "sql/session/prepared/described_catalog.h"
 #include "sql/session/prepared/prepared_statements.h"
 #include "sql/session/replay/replay_log.h"
+#include "sql/session/replay/session_replayer.h"
 #include "sql/session/restart_point.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
@@ -52,6 +53,7 @@ struct Session::State {
   ClientChannel& channel;
   StatementEnvironment environment;
   StatementMonitor monitor;
+  SessionReplayer replayer{*this};
   SessionTransaction transaction;
   SavepointStack savepoints{*this};
   PortalSet portals;

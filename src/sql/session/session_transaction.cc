@@ -62,6 +62,7 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
        .attempt_kind = attempt_kind.value_or(AttemptKind::first),
        .is_replayable =
            is_in_block() ? settings.replays_transactions : settings.retries_implicit_transactions,
+       .local_replayer = settings.replays_transactions ? &replayer_ : nullptr,
        .confirmation_scope = is_in_block() && settings.replays_transactions
                                  ? ConfirmationScope::last_command
                                  : ConfirmationScope::transaction});
@@ -174,6 +175,7 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
     environment_.detach_transaction();
   }
   attempt_.emplace(std::move(attempt));
+  deferred_conflict_ = nullptr;
   is_snapshot_linearizable_ = request.is_linearizable;
   is_refresh_due_ = false;
   if (!searches_.empty()) {
@@ -182,7 +184,35 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
   has_write_statement_ = environment_.get_context().needs_read_validation = false;
 }
 
+void SessionTransaction::run_with_attempt_catalog(SnapshotRequest request,
+                                                  absl::FunctionRef<void()> action) {
+  try {
+    attach_attempt(request);
+  } catch (const ConflictError&) {
+    if (!is_in_block()) {
+      throw;
+    }
+    deferred_conflict_ = std::current_exception();
+    environment_.attach_transaction(*attempt_);
+  }
+  try {
+    action();
+  } catch (const SqlError&) {
+    throw_deferred_conflict();
+    throw;
+  }
+}
+
+void SessionTransaction::throw_deferred_conflict() {
+  if (deferred_conflict_) [[unlikely]] {
+    std::rethrow_exception(std::exchange(deferred_conflict_, nullptr));
+  }
+}
+
 void SessionTransaction::attach_attempt(SnapshotRequest request) {
+  if (!request.has_view) {
+    throw_deferred_conflict();
+  }
   has_write_statement_ |= request.is_for_write;
   is_error_confirmed_ = false;
   if (std::exchange(is_refresh_due_, false) && !request.has_view && attempt_->is_read_committed()) {

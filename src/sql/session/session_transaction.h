@@ -32,8 +32,9 @@ struct SnapshotRequest {
 // Not thread-safe.
 class SessionTransaction {
  public:
-  SessionTransaction(StatementEnvironment& environment, TransactionClient& client)
-      : environment_(environment), client_(client) {}
+  SessionTransaction(StatementEnvironment& environment, TransactionClient& client,
+                     LocalReplayer& replayer)
+      : environment_(environment), client_(client), replayer_(replayer) {}
 
   // Begins an implicit transaction at `current_time`, unless one is active.
   void ensure_active(WallTime current_time) {
@@ -59,6 +60,9 @@ class SessionTransaction {
   void open_attempt(SnapshotRequest request);
   // Refreshes the existing attempt's snapshot if that is due, and loads its catalog.
   void attach_attempt(SnapshotRequest request);
+  // As attach_attempt(), and then runs `action`, which reads no row. Drivers expect no 40001 from a
+  // Parse or Describe, so a failed refresh is left to the next statement, unless `action` fails.
+  void run_with_attempt_catalog(SnapshotRequest request, absl::FunctionRef<void()> action);
   // Returns a snapshot that is not the transaction's, for catalog look-ups.
   [[nodiscard]] Transaction take_snapshot(SnapshotRequest request,
                                           std::optional<AttemptKind> attempt_kind = std::nullopt);
@@ -134,10 +138,12 @@ class SessionTransaction {
   // have begun the attempt. Returns false if the attempt must be replaced instead.
   [[nodiscard]] bool refresh_for_first_query(SnapshotRequest request);
   void begin_attempt(SnapshotRequest request);
+  void throw_deferred_conflict();
   void check_login(Transaction& snapshot);
 
   StatementEnvironment& environment_;
   TransactionClient& client_;
+  LocalReplayer& replayer_;
   TransactionStatus status_ = TransactionStatus::idle;
   bool is_active_ = false;
   bool is_snapshot_linearizable_ = false;
@@ -152,6 +158,8 @@ class SessionTransaction {
   SessionLocks locks_;
   std::optional<Transaction> attempt_;
   std::exception_ptr attempt_error_;
+  // Of run_with_attempt_catalog().
+  std::exception_ptr deferred_conflict_;
   TransactionSettings settings_{environment_};
   // Those before the error, in a failed block without savepoints.
   std::shared_ptr<const Settings> failed_settings_;

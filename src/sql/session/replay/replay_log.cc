@@ -94,7 +94,8 @@ void ReplayLog::prefetch_entries() const {
                         std::min(entries_.size(), initial_entry_capacity) * sizeof(Entry));
 }
 
-std::optional<std::string> ReplayLog::encode_commands(const CommandList& commands) {
+std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands,
+                                                     bool keeps_results) {
   std::string encoded;
   encoded.reserve(initial_request_capacity);
   Encoder encoder(encoded);
@@ -107,7 +108,7 @@ std::optional<std::string> ReplayLog::encode_commands(const CommandList& command
   const Settings* settings = nullptr;
   for (Entry& entry : entries_) {
     const bool is_selected = std::ranges::binary_search(commands, entry.command);
-    const bool is_received = entry.output_begin < channel_.get_flushed_position();
+    const bool is_received = keeps_results || entry.output_begin < channel_.get_flushed_position();
     entry.awaits_result = is_selected && !is_received;
     if (!is_selected) {
       continue;

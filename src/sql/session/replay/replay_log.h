@@ -41,7 +41,13 @@ class ReplayLog final : public CommandEncoder {
   // See add_fiber_working_set().
   void prefetch_entries() const;
 
-  std::optional<std::string> encode_commands(const CommandList& commands) override;
+  std::optional<std::string> encode_commands(const CommandList& commands) override {
+    return encode_entries(commands, /*keeps_results=*/false);
+  }
+  // Its result must come out the same, even if the client has not received it.
+  std::optional<std::string> encode_with_result(CommandId command) {
+    return encode_entries({command}, /*keeps_results=*/true);
+  }
   // Replaces the buffered results of the commands that were encoded last. Throws ConflictError if
   // the replay has written nothing after all.
   void replace_output(std::string_view replay_result);
@@ -66,6 +72,7 @@ class ReplayLog final : public CommandEncoder {
     bool awaits_result = false;
   };
 
+  std::optional<std::string> encode_entries(const CommandList& commands, bool keeps_results);
   void send_result(const Entry& entry, const ReplayedResult& result);
 
   StatementEnvironment& environment_;

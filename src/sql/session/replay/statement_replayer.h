@@ -12,8 +12,8 @@
 
 namespace quorate::sql {
 
-// Runs the statements of a ReplayLog on the sequencer. It declines those that fail, that need the
-// origin's session, or whose received result or volatile calls come out differently.
+// Runs the statements of a ReplayLog without their session. It declines those that fail, that need
+// the origin's session, or whose received result or volatile calls come out differently.
 class StatementReplayer final : public ReplayExecutor {
  public:
   explicit StatementReplayer(Engine::State& engine) : engine_(engine) {}

@@ -1,0 +1,32 @@
+#include "sql/session/replay/session_replayer.h"
+
+#include "runtime/fiber.h"
+#include "sql/session/replay/statement_replayer.h"
+#include "sql/session/session_state.h"
+
+namespace quorate::sql {
+
+bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
+  if (choose_replay_policy(session_.get_retry_state()) == ReplayPolicy::never) {
+    return false;
+  }
+  const std::optional<std::string> encoded = session_.replay_log.encode_with_result(command);
+  bool is_interrupted = false;
+  const auto check_budget = [&] {
+    check_time_slice();
+    is_interrupted = true;
+    session_.monitor.throw_if_interrupted();
+    is_interrupted = false;
+  };
+  try {
+    return encoded && StatementReplayer(session_.environment.get_engine())
+                          .execute_commands(replay, *encoded, check_budget);
+  } catch (const std::exception&) {
+    if (is_interrupted) {
+      throw;
+    }
+    return false;
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,79 @@
+"""A block locks a row that has changed since its snapshot, as have rows that it used before."""
+
+from collections.abc import Iterator
+
+import psycopg
+import pytest
+from cluster import Cluster, Node
+from psycopg.errors import SerializationFailure
+from wire_client import SYNC, WireClient, make_bind, make_execute, make_parse, make_query
+
+INCREMENT = "UPDATE counters SET n = n + 1 WHERE id = 1"
+READ_COUNTER = "SELECT n FROM counters WHERE id = 1"
+LOCK_ACCOUNT = "SELECT balance FROM accounts WHERE id = 1 FOR UPDATE"
+
+
+@pytest.fixture
+def node(shared_cluster: Cluster) -> Node:
+    shared_cluster.nodes[0].execute_sql("""
+        DROP TABLE IF EXISTS counters, accounts, later_table;
+        CREATE TABLE counters (id int PRIMARY KEY, n int CHECK (n < 1000), label text);
+        CREATE TABLE accounts (id int PRIMARY KEY, balance int);
+        INSERT INTO counters VALUES (1, 0, 'a');
+        INSERT INTO accounts VALUES (1, 0)""")
+    return shared_cluster.nodes[0]
+
+
+@pytest.fixture(params=["SERIALIZABLE", "REPEATABLE READ"])
+def block(node: Node, request: pytest.FixtureRequest) -> Iterator[psycopg.Connection]:
+    with node.open_connection(options="-c quorate.replay_transactions=on") as connection:
+        connection.execute(f"BEGIN ISOLATION LEVEL {request.param}")
+        yield connection
+        connection.execute("ROLLBACK")
+
+
+def change_rows(node: Node) -> None:
+    node.execute_sql("UPDATE counters SET n = n + 10; UPDATE accounts SET balance = 5 WHERE id = 1")
+
+
+def test_query_with_the_same_result_survives(node: Node, block: psycopg.Connection) -> None:
+    block.execute("SELECT label FROM counters")
+    change_rows(node)
+    assert block.execute(LOCK_ACCOUNT).fetchall() == [(5,)]
+    assert block.execute(READ_COUNTER).fetchall() == [(10,)]
+    block.execute("UPDATE accounts SET balance = 6; COMMIT")
+    assert node.execute_sql("TABLE accounts") == [(1, 6)]
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        READ_COUNTER,
+        f"{INCREMENT} RETURNING n",
+        f"{INCREMENT}; {READ_COUNTER}",
+        f"{INCREMENT} AND n < 5",
+        "UPDATE counters SET n = n + 995 WHERE id = 1",
+        "INSERT INTO accounts SELECT 100 + n, 0 FROM counters",
+        f"{INCREMENT}; SAVEPOINT s; {INCREMENT}; ROLLBACK TO s",
+        f"SET LOCAL quorate.replay_transactions = off; {INCREMENT}",
+    ],
+)
+def test_other_result_or_keys_abort(node: Node, block: psycopg.Connection, statements) -> None:
+    block.execute(statements)
+    change_rows(node)
+    with pytest.raises(SerializationFailure):
+        block.execute(LOCK_ACCOUNT)
+
+
+@pytest.mark.parametrize("table", ["accounts", "later_table"])
+def test_parse_leaves_the_conflict_to_its_statement(node: Node, table: str) -> None:
+    with WireClient.open_authenticated(node.get_connection_string()) as client:
+        client.exchange(make_query(f"BEGIN; {INCREMENT}; SELECT pg_advisory_xact_lock(1)"))
+        change_rows(node)
+        node.execute_sql("CREATE TABLE later_table (id int)")
+        replies = client.exchange(make_parse(f"SELECT 1 FROM {table}", "query") + SYNC)
+        # Without the refresh, later_table would be reported as missing.
+        if table == "accounts":
+            assert replies == ["1 b''", "Z b'T'"]
+            replies = client.exchange(make_bind(statement="query") + make_execute() + SYNC)
+        assert replies == ["E ERROR 40001", "Z b'E'"]
