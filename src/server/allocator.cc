@@ -103,7 +103,9 @@ void configure_allocator(std::uint64_t memory_budget) {
     prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   }
   // Freed pages are kept this long, because faulting them in again is slow in a virtual machine.
-  const ssize_t retention_milliseconds = is_large ? 60'000 : 1000;
+  // Bulk writes leave about 80 MB of them a second, which a small budget cannot hold.
+  const auto retention_milliseconds =
+      static_cast<ssize_t>(is_large ? 60'000 : 1000 * memory_budget / min_huge_page_budget);
   set_option("arenas.dirty_decay_ms", retention_milliseconds);
   set_option("arena.0.dirty_decay_ms", retention_milliseconds);
   // Otherwise whichever thread allocates next returns them, and an idle thread never does.

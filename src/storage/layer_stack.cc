@@ -182,6 +182,13 @@ std::shared_ptr<const Snapshot> LayerStack::take_snapshot_without_staged_rows() 
 absl::Status LayerStack::apply_staged_mutations(StagedMutations staged, const StorageState& state) {
   const SequenceNumber sequence_number = state.position.sequence_number;
   const std::string discards = staged.encode_all_discards();
+  // The flush and the merges each hold a whole wide row, and smaller tables make up for that
+  // memory.
+  for (std::uint64_t offset = 0; const StagedMutations::Block& block : staged.blocks) {
+    if (block.end_offset - std::exchange(offset, block.end_offset) > table_size_ / 2) {
+      retired_.set_fill_size(table_size_ / 4);
+    }
+  }
   auto rows = std::make_shared<StagedRows>(std::move(staged), take_snapshot_without_staged_rows(),
                                            sequence_number);
   if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8) ||

@@ -105,6 +105,7 @@ absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const
       return absl::DataLossError(fmt::format("stage_id={:016x} lacks the fragment at offset={}",
                                              staged_.stage_id, fragment_offset));
     }
+    bytes.reserve(staged_.blocks[index].end_offset - offset);
   }
   return absl::OkStatus();
 }

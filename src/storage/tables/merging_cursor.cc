@@ -1,6 +1,8 @@
 #include "storage/tables/merging_cursor.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace quorate::tables {
 
@@ -13,8 +15,10 @@ MergingCursor::MergingCursor(std::span<const Run> runs, KeyRange range, ScanDire
   const auto start_cursors = [&] {
     read_chunks(reads);
     reads.clear();
-    for (; started_count < cursors_.size(); ++started_count) {
-      RunCursor& cursor = cursors_[started_count];
+    // The last cursor frees its wide block before another one can move on to such a block.
+    const auto new_cursors =
+        std::span(cursors_).subspan(std::exchange(started_count, cursors_.size()));
+    for (RunCursor& cursor : std::views::reverse(new_cursors)) {
       if (cursor.advance()) {
         order_.insert(order_.begin(), &cursor);
         restore_order(0);
@@ -77,6 +81,7 @@ void MergingCursor::advance_cursor(std::size_t position) {
 const StoredRow* MergingCursor::read_next() {
   if (is_started_ && !order_.empty()) {
     while (!is_first_key_unique_ && order_.size() > 1 && !is_before(order_[0], order_[1])) {
+      order_[0]->release_wide_block();
       advance_cursor(1);
     }
     advance_cursor(0);

@@ -225,6 +225,10 @@ MergeStep* TableStore::begin_merge_step() {
 }
 
 std::vector<Extent> TableStore::write_merged_run(const MergeStep& step) {
+  std::unique_lock lock(wide_rows_mutex_, std::defer_lock);
+  if (step.plan.has_wide_rows) {
+    lock.lock();
+  }
   const Region& region = step.plan.region;
   const bool keeps_removals = step.layout->has_older_rows(region);
   // Equal files, with a margin so that the last rows do not get one more.
@@ -324,6 +328,7 @@ void TableStore::run_maintenance() {
 }
 
 void TableStore::find_hidden_rows() {
+  const std::scoped_lock lock(wide_rows_mutex_);
   const std::shared_ptr<const Layout> layout = get_layout();
   report_error(catch_error([&] {
     hidden_row_sampler_.sample_layout(*layout, options_.max_file_size / 64, [&](Region region) {

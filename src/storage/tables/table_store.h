@@ -133,6 +133,9 @@ class TableStore final : public SnapshotSource {
   // Belongs to ingest().
   RunNumber last_run_ = 0;
 
+  // Lets only one of the merges and the sampling hold a wide row.
+  std::mutex wide_rows_mutex_;
+
   // Held during I/O, and locked before state_mutex_.
   std::mutex commit_mutex_;
   ManifestFiles manifest_files_{context_.file_system};

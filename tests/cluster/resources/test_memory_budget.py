@@ -58,16 +58,8 @@ def test_open_snapshots_stay_within_memory_budget(start_cluster, keeps_snapshots
     assert idle_rss_mib <= cluster.memory_budget_mib, f"{idle_rss_mib=:.0f}"
 
 
-@pytest.mark.known_bug("copies of a committed wide row are not counted", cases=["24"], strict=False)
-@pytest.mark.parametrize(
-    ("value_size_mib", "max_ratio"),
-    [
-        pytest.param(24, 1, id="24"),
-        pytest.param(24, 1.25, id="24_with_margin"),
-        pytest.param(1, 1, id="control_1"),
-    ],
-)
-def test_merges_stay_within_memory_budget(start_cluster, value_size_mib, max_ratio):
+@pytest.mark.parametrize("value_size_mib", [24, pytest.param(1, id="control_1")])
+def test_merges_stay_within_memory_budget(start_cluster, value_size_mib):
     """One connection commits a wide row and a narrow row at a time, and never reads them."""
     cluster = start_cluster(node_count=1, **SETTINGS)
     connection = cluster.execute_setup("CREATE TABLE documents (id int PRIMARY KEY, body text)")
@@ -78,7 +70,7 @@ def test_merges_stay_within_memory_budget(start_cluster, value_size_mib, max_rat
         )
         assert outcome.sqlstate in {SUCCESS, "53200"}, outcome
     time.sleep(15)
-    cluster.assert_memory_within_budget(max_ratio)
+    cluster.assert_memory_within_budget()
 
 
 @pytest.mark.parametrize(
