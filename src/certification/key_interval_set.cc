@@ -54,7 +54,15 @@ void KeyIntervalSet::append_interval(KeyInterval interval) {
 }
 
 void KeyIntervalSet::append_key(std::string_view key, std::size_t max_size) {
-  append_interval(KeyInterval::from_keys(key, key));
+  if (should_merge(key) && intervals_.back().end <= key) {
+    // Unlike append_interval(), this allocates nothing.
+    KeyInterval& last = intervals_.back();
+    size_ -= get_read_size(last);
+    last.end.assign(key).push_back('\0');
+    size_ += get_read_size(last);
+  } else {
+    append_interval(KeyInterval::from_keys(key, key));
+  }
   widen_intervals(max_size);
 }
 

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* pairing_file_name = "log-location";
 constexpr const char* id_file_name = "id";
+constexpr const char* id_format = "%Y-%m-%dT%H:%M:%E9SZ";
 
 bool has_files(const fs::path& directory) {
   return fs::exists(directory) && !fs::is_empty(directory);
@@ -21,6 +22,13 @@ bool has_files(const fs::path& directory) {
 // The UTC time at which the log was first paired.
 std::string read_log_id(const fs::path& directory) {
   return read_line(*require_value(open_posix_file_system(directory)), id_file_name);
+}
+
+// Such a log may be this node's, and recovery checks it like any disk that may be outdated.
+bool has_damaged_log_id(const fs::path& directory) {
+  absl::Time time;
+  return fs::exists(directory / id_file_name) &&
+         !absl::ParseTime(id_format, read_log_id(directory), &time, nullptr);
 }
 
 }  // namespace
@@ -52,7 +60,8 @@ void LogLocation::check_pairing() const {
         "mv --no-target-directory {0} {1} && sync",
         previous_path.string(), path_.string());
   }
-  if (pairing && has_log() && fs::exists(data_directory_ / "storage") && !is_paired()) {
+  if (pairing && has_log() && fs::exists(data_directory_ / "storage") && !is_paired() &&
+      !has_damaged_log_id(path_)) {
     const std::string log_id = read_log_id(path_);
     throw OperationError(
         "{}, from {:.32?}, is not the log that data_directory={} last used, from {:.32?}. Check "
@@ -76,10 +85,10 @@ void LogLocation::record_pairing() {
   }
   const auto log_files = require_value(open_posix_file_system(path_));
   std::string log_id = read_line(*log_files, id_file_name);
-  if (log_id.empty()) {
+  if (log_id.empty() || has_damaged_log_id(path_)) {
     // Otherwise an interruption would leave two different identifiers.
     remove_pairing();
-    log_id = absl::FormatTime("%FT%H:%M:%E9SZ", absl::Now(), absl::UTCTimeZone());
+    log_id = absl::FormatTime(id_format, absl::Now(), absl::UTCTimeZone());
     write_file_atomically(*log_files, id_file_name, log_id + "\n");
   }
   if (const auto pairing = read_pairing();

@@ -192,6 +192,9 @@ void LoadStorage::attach_to_table() {
   SchemaSession::from_context(context_).refresh_catalog();
   transaction.record_effect(Effect::schema_change);
   CatalogEditor editor(context_);
+  // A header that this transaction wrote earlier lacks the reservation.
+  while (editor.allocate_storage_id() < first_storage_id_ + old_storage_ids_.size()) {
+  }
   editor.edit_relation(table_.oid, [&](Relation& edited) {
     for (Index& index : edited.indexes) {
       index.storage_id =

@@ -31,6 +31,10 @@ WriteIndexEntry SegmentRun::get_entry(std::size_t index) const {
   }
   const RowSegment& segment = segments_[segment_index];
   index -= first_indexes_[segment_index];
+  // Entries are usually read in ascending order, and the processor does not prefetch across pages.
+  constexpr std::size_t prefetch_distance = 8;
+  __builtin_prefetch(
+      segment.get_encoded_put(std::min(index + prefetch_distance, segment.get_count() - 1)).data());
   return {segment.get_key(index), &shared_write_, segment.get_encoded_put(index),
           /*is_from_run=*/true};
 }

@@ -1,12 +1,10 @@
 """Linearizable reads, negative answers and logins are current without a log entry of their own."""
 
-import select
 import time
 
 import psycopg
 import pytest
 from cluster import wait_until
-from psycopg import pq
 
 LINEARIZABLE = "-c quorate.read_consistency=linearizable"
 REPETITION_COUNT = 20
@@ -81,28 +79,3 @@ def test_barrier_on_idle_cluster_expires_overdue_row(cluster, kind):
                 assert other.execute("TABLE leases").fetchall() == []
             else:
                 assert other.execute("INSERT INTO leases VALUES (%s)", [number]).rowcount == 1
-
-
-@pytest.mark.parametrize("change", ["PASSWORD 'new'", "NOLOGIN", "INHERIT"])
-def test_login_sees_change_that_precedes_its_proof(shared_cluster, change):
-    role_name = f"clerk_{change.split()[0].lower()}"
-    shared_cluster.nodes[0].execute_sql(f"CREATE ROLE {role_name} LOGIN PASSWORD 'old'")
-    connection = pq.PGconn.connect_start(
-        shared_cluster.nodes[1]
-        .get_connection_string(user=role_name, password="old", sslmode="disable")
-        .encode()
-    )
-    status = pq.PollingStatus.WRITING
-    has_changed = False
-    while status not in (pq.PollingStatus.OK, pq.PollingStatus.FAILED):
-        poller = select.poll()
-        is_reading = status == pq.PollingStatus.READING
-        poller.register(connection.socket, select.POLLIN if is_reading else select.POLLOUT)
-        assert poller.poll(60_000)
-        if connection.status == pq.ConnStatus.AWAITING_RESPONSE and not has_changed:
-            shared_cluster.nodes[0].execute_sql(f"ALTER ROLE {role_name} {change}")
-            has_changed = True
-        status = connection.connect_poll()
-    connection.finish()
-    assert has_changed
-    assert (status == pq.PollingStatus.OK) == (change == "INHERIT")

@@ -1,11 +1,13 @@
 """A login is checked against all acknowledged changes of its role."""
 
+import select
 import time
 
 import psycopg
 import pytest
 from node_operations import delay_lagging_node
 from outcomes import SUCCESS, poll_until, try_execute
+from psycopg import pq
 from sql_workloads import LAGGING_NODE
 
 
@@ -85,3 +87,27 @@ def test_login_without_quorum_is_checked_again(start_cluster, change):
         assert try_execute(connection, statement).sqlstate == ("28000" if is_revoked else SUCCESS)
         while is_revoked and not connection.closed:
             assert try_execute(connection, statement).sqlstate != SUCCESS
+
+
+@pytest.mark.parametrize("change", ["PASSWORD 'new'", pytest.param("CREATEROLE", id="control")])
+def test_login_on_lagging_node_sees_change_before_its_proof(start_cluster, change):
+    cluster = start_cluster(emulate_network=True)
+    admin = cluster.execute_setup("CREATE ROLE clerk LOGIN PASSWORD 'old'")
+    with try_connect(cluster, LAGGING_NODE, "clerk", "old", "") as first_connection:
+        parameters = first_connection.info.dsn + " password=old"
+    delay_lagging_node(cluster)
+    connection = pq.PGconn.connect_start(parameters.encode())
+    status = pq.PollingStatus.WRITING
+    has_changed = False
+    while status not in (pq.PollingStatus.OK, pq.PollingStatus.FAILED):
+        poller = select.poll()
+        is_reading = status == pq.PollingStatus.READING
+        poller.register(connection.socket, select.POLLIN if is_reading else select.POLLOUT)
+        assert poller.poll(60_000)
+        if connection.status == pq.ConnStatus.AWAITING_RESPONSE and not has_changed:
+            admin.execute(f"ALTER ROLE clerk {change}")
+            has_changed = True
+        status = connection.connect_poll()
+    connection.finish()
+    assert has_changed
+    assert (status == pq.PollingStatus.OK) == (change == "CREATEROLE")

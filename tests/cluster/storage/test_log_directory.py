@@ -111,7 +111,6 @@ def test_damaged_identity_of_log_directory_is_rewritten(start_cluster):
     assert select_ids(cluster, 0) == [1]
 
 
-@pytest.mark.known_bug("a damaged id is taken for that of another log")
 def test_node_with_damaged_log_id_rejoins(start_cluster):
     cluster = start_with_log_directory(start_cluster, 3)
     signal_until_exit(cluster, 0)

@@ -1,0 +1,128 @@
+"""One COPY into an empty table that exceeds the limit on a transaction's writes."""
+
+import select
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from cluster import wait_until
+
+ROW_COUNT = 600_000
+CREATE_TABLE = """
+CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, body text);
+"""
+
+
+def write_rows(copy):
+    body = "x" * 2000
+    for start in range(0, ROW_COUNT, 100):
+        copy.write(
+            "".join(
+                f"{index}\t{index * 7919 % 1_000_003}\t{body}\n"
+                for index in range(start, start + 100)
+            )
+        )
+        while copy.connection.pgconn.flush():
+            select.select([], [copy.connection], [])
+
+
+def copy_rows(connection, last_line=""):
+    with connection.cursor().copy("COPY t FROM STDIN") as copy:
+        write_rows(copy)
+        copy.write(last_line)
+
+
+def count_rows(node):
+    return node.execute_sql("SELECT count(*) FROM t")[0][0]
+
+
+def count_stored_keys(cluster):
+    """Includes those of storage that no table has."""
+    return int(cluster.run_command("verify").stdout.splitlines()[1].split()[2])
+
+
+def wait_for_first_batch(node):
+    def has_logged_rows():
+        return node.get_status()["applied_sequence_number"] > 1000
+
+    wait_until(has_logged_rows, "the load has committed batches")
+
+
+def wait_for_reclamation(cluster):
+    wait_until(lambda: count_stored_keys(cluster) < 100, "the load's storage is discarded")
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    cluster = create_cluster(node_count=1).initialize_cluster()
+    cluster.nodes[0].execute_sql(CREATE_TABLE)
+    return cluster
+
+
+@pytest.mark.parametrize(
+    "first_statement", ["SELECT 1", f"DROP TABLE t; {CREATE_TABLE}"], ids=["existing", "new"]
+)
+def test_rows_appear_at_the_commit(cluster, first_statement):
+    node = cluster.nodes[0]
+    with node.open_connection(autocommit=False) as connection, ThreadPoolExecutor() as pool:
+        connection.execute(first_statement)
+        with connection.cursor().copy("COPY t FROM STDIN") as copy:
+            write_rows(copy)
+            if first_statement == "SELECT 1":
+                wait_for_first_batch(node)
+                node.execute_sql("CREATE TABLE during_load (id int)")
+        assert connection.execute("UPDATE t SET body = 'y' WHERE code = 7919").rowcount == 1
+        assert count_rows(node) == 0
+        schema_change = pool.submit(node.execute_sql, "CREATE TABLE before_commit (id int)")
+        wait_until(
+            lambda: (
+                node.execute_sql("SELECT 1 FROM pg_locks WHERE NOT granted") or schema_change.done()
+            ),
+            "the schema change waits",
+        )
+        connection.commit()
+        schema_change.result()
+    node.kill_process()
+    cluster.start_nodes()
+    assert node.execute_sql("SELECT count(*), sum(length(body)) FROM t") == [
+        (ROW_COUNT, 2000 * (ROW_COUNT - 1) + 1)
+    ]
+    assert node.execute_sql("TABLE before_commit") == []
+    assert 0 < count_stored_keys(cluster) - 2 * ROW_COUNT < 100
+
+
+def test_duplicate_of_an_earlier_batch_undoes_the_load(cluster):
+    node = cluster.nodes[0]
+    with node.open_connection() as connection:
+        with pytest.raises(
+            psycopg.errors.UniqueViolation, match=rf"(?s)\(code\)=\(7919\).*line {ROW_COUNT + 1}"
+        ):
+            copy_rows(connection, "-1\t7919\tx\n")
+        connection.execute("INSERT INTO t VALUES (1, 1)")
+    assert count_rows(node) == 1
+    wait_for_reclamation(cluster)
+
+
+def test_crash_leaves_no_rows(cluster):
+    node = cluster.nodes[0]
+    with (
+        pytest.raises(psycopg.OperationalError),
+        node.open_connection() as connection,
+        connection.cursor().copy("COPY t FROM STDIN") as copy,
+    ):
+        write_rows(copy)
+        wait_for_first_batch(node)
+        assert count_stored_keys(cluster) > 10_000
+        node.kill_process()
+    cluster.start_nodes()
+    assert count_rows(node) == 0
+    wait_for_reclamation(cluster)
+
+
+def test_table_with_rows_keeps_the_limit(cluster):
+    node = cluster.nodes[0]
+    with node.open_connection() as connection:
+        connection.execute("INSERT INTO t VALUES (-1, -1)")
+        with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="only into an empty table"):
+            copy_rows(connection)
+    assert count_rows(node) == 1
