@@ -68,7 +68,8 @@ bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Sna
     replay.end_traced_command(/*is_replayable=*/true);
   }
   const State& replayed = *replay.state_;
-  if (!have_equal_accesses(trace, commands, replayed.trace) || !replayed.writes.is_empty()) {
+  if (!have_equal_accesses(trace, commands, replayed.trace) ||
+      !writes.replace_values(replayed.writes)) {
     return false;
   }
   // For the deadlines of the rows' new versions.

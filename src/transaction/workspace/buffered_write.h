@@ -25,7 +25,7 @@ inline void check_write_limits(std::string_view key, std::size_t encoded_size) {
   return {__builtin_bswap64(head[0]), __builtin_bswap64(head[1])};
 }
 
-// One uncommitted write. It and its bytes are immutable, and live as long as their WriteBuffer.
+// One uncommitted write. It and its bytes live as long as their WriteBuffer.
 struct BufferedWrite {
   Mutation mutation;
   // Positions are not reused after a rollback.

@@ -214,6 +214,38 @@ void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
   }
 }
 
+bool WriteBuffer::replace_values(const WriteBuffer& source) {
+  // Spilled writes are read-only, and the index has copies of them.
+  constexpr std::size_t max_memory_size = std::size_t{1} << 20U;
+  if (get_memory_size() + source.get_memory_size() > max_memory_size ||
+      index_.get_spill_count() + source.index_.get_spill_count() > 0) {
+    return false;
+  }
+  std::vector<std::pair<BufferedWrite*, std::string_view>> replacements;
+  for (auto reader = source.index_.read_entries(); const auto entry = reader.read_next();) {
+    const BufferedWrite* write = find(entry->key, get_position());
+    for (const BufferedWrite* other = entry->latest_write; write != nullptr || other != nullptr;
+         write = write->previous_version, other = other->previous_version) {
+      if (write == nullptr || other == nullptr || write->mutation.kind != other->mutation.kind ||
+          write->mutation.expiry != other->mutation.expiry) {
+        return false;
+      }
+      replacements.emplace_back(const_cast<BufferedWrite*>(write), other->mutation.value);
+    }
+  }
+  for (const auto& [write, value] : replacements) {
+    count_write(*write, -1);
+  }
+  for (const auto& [write, value] : replacements) {
+    write->mutation.value = arena_.copy_bytes(value);
+    allocated_size_ += value.size();
+  }
+  for (const auto& [write, value] : replacements) {
+    count_write(*write, 1);
+  }
+  return true;
+}
+
 std::string WriteBuffer::encode_mutations() const {
   std::string mutations;
   mutations.reserve(encoded_size_);

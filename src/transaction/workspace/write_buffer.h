@@ -34,6 +34,9 @@ class WriteBuffer {
   void add_segments(std::vector<RowSegment> segments, const std::filesystem::path& directory);
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
+  // Gives each version of the keys of `source` the value that it has there, and keeps its position.
+  // Returns false, without an effect, if the versions differ otherwise or the buffers are large.
+  [[nodiscard]] bool replace_values(const WriteBuffer& source);
 
   // Both see the writes before `position`. A found write is valid until the next call. The iterator
   // includes removals, as absent rows, and may be null if there are no writes in `range`.
@@ -82,7 +85,7 @@ class WriteBuffer {
   void count_write(const BufferedWrite& write, int sign);
 
   WriteIndex index_;
-  // Holds the writes and their bytes, and never changes them.
+  // Holds the writes and their bytes, which only replace_values() changes.
   WriteArena arena_;
   const BufferedWrite* last_write_ = nullptr;
   // Holds the last result of find() if that is a put of add_segments().

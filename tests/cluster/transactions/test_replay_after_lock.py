@@ -77,3 +77,36 @@ def test_parse_leaves_the_conflict_to_its_statement(node: Node, table: str) -> N
             assert replies == ["1 b''", "Z b'T'"]
             replies = client.exchange(make_bind(statement="query") + make_execute() + SYNC)
         assert replies == ["E ERROR 40001", "Z b'E'"]
+
+
+@pytest.mark.parametrize("changes_again", [False, True])
+def test_increments_move_to_the_new_snapshot(node: Node, block, changes_again: bool) -> None:
+    block.execute(f"{INCREMENT}; UPDATE counters SET label = repeat('b', n)")
+    change_rows(node)
+    assert block.execute(LOCK_ACCOUNT).fetchall() == [(5,)]
+    if changes_again:
+        node.execute_sql(INCREMENT)
+    else:
+        assert block.execute(READ_COUNTER).fetchall() == [(11,)]
+    block.execute("COMMIT")
+    expected_count = 11 + changes_again
+    assert node.execute_sql("TABLE counters") == [(1, expected_count, "b" * expected_count)]
+
+
+def test_savepoint_returns_to_the_replayed_value(node: Node, block: psycopg.Connection) -> None:
+    block.execute(f"{INCREMENT}; SAVEPOINT s; {INCREMENT}")
+    change_rows(node)
+    block.execute(f"{LOCK_ACCOUNT}; ROLLBACK TO s; COMMIT")
+    assert node.execute_sql(READ_COUNTER) == [(11,)]
+
+
+@pytest.mark.parametrize("returns_count", [False, True])
+def test_buffered_result_must_stay_the_same(node: Node, block, returns_count: bool) -> None:
+    block.execute("SELECT label FROM counters")
+    change_rows(node)
+    if returns_count:
+        with pytest.raises(SerializationFailure):
+            block.execute(f"{INCREMENT} RETURNING n; {LOCK_ACCOUNT}")
+    else:
+        block.execute(f"{INCREMENT}; {LOCK_ACCOUNT}; COMMIT")
+        assert node.execute_sql(READ_COUNTER) == [(11,)]
