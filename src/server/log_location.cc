@@ -83,9 +83,10 @@ void LogLocation::record_pairing() {
     remove_pairing();
     return;
   }
+  const bool is_id_damaged = has_damaged_log_id(path_);
   const auto log_files = require_value(open_posix_file_system(path_));
   std::string log_id = read_line(*log_files, id_file_name);
-  if (log_id.empty() || has_damaged_log_id(path_)) {
+  if (log_id.empty() || is_id_damaged) {
     // Otherwise an interruption would leave two different identifiers.
     remove_pairing();
     log_id = absl::FormatTime(id_format, absl::Now(), absl::UTCTimeZone());

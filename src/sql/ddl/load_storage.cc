@@ -92,16 +92,16 @@ void LoadStorage::require_empty_table() const {
 void LoadStorage::reserve_storage() {
   Transaction& transaction = *context_.transaction;
   const std::string header_key = make_descriptor_key(catalog_header_oid);
-  // Its commit then overwrites the header, and must not take back the reservation.
-  const bool has_changed_catalog = !transaction.get_catalog_version();
-  require_condition(!has_changed_catalog || !context_.has_savepoints,
-                    "in a transaction that has no savepoint or has not changed the schema");
+  // Its commit may then overwrite the header, and no rollback may restore one without the
+  // reservation.
+  const bool has_used_header = transaction.has_used_range({header_key, header_key + '\0'});
+  require_condition(!has_used_header || !context_.has_savepoints,
+                    "in a transaction that has no savepoint or has run no schema change");
   while (true) {
     Transaction separate = transaction_manager_.begin({.client = transaction.get_client()});
     CatalogHeader header = read_catalog_header(separate).value();
     const SequenceNumber header_entry = separate.read_commit_sequence_number(header_key);
-    if (has_changed_catalog &&
-        header_entry != transaction.read_commit_sequence_number(header_key)) {
+    if (has_used_header && header_entry != transaction.read_commit_sequence_number(header_key)) {
       throw ConflictError(header_key, header_entry, transaction.get_snapshot_sequence_number());
     }
     first_storage_id_ = std::max(header.next_storage_id, SchemaSession::from_context(context_)
@@ -118,7 +118,7 @@ void LoadStorage::reserve_storage() {
     write_catalog_change(separate, {old_version, header.version});
     separate.put(make_reservation_key(first_storage_id_), encode(old_storage_ids_.size()));
     try {
-      if (const SequenceNumber entry = separate.commit(); has_changed_catalog) {
+      if (const SequenceNumber entry = separate.commit(); has_used_header) {
         transaction.ignore_own_commit(entry);
       }
       return;
