@@ -64,6 +64,10 @@ std::optional<SubmissionBatch> Origin::take_batch(MonotonicTime current_time) {
       outstanding_byte_count_ += submission.get_size();
       ++unsent_counter_;
       times.send_time = current_time;
+      // Barriers share a submission that has not passed through the inbox.
+      if (submission.kind == SubmissionKind::barrier) {
+        times.submit_time = current_time;
+      }
     }
     byte_count += submission.get_size();
     batch.submissions.push_back(submission);
