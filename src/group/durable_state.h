@@ -42,9 +42,13 @@ struct DurableProgress {
   Incarnation incarnation;
   Epoch promised_epoch;
   LogPosition last_position;
+  // The last synced entry that is known to be stable, and so may be acknowledged to a client.
+  LogPosition stable_position;
 
   bool operator==(const DurableProgress&) const = default;
-  void serialize(auto& archive) { archive(cluster_id, incarnation, promised_epoch, last_position); }
+  void serialize(auto& archive) {
+    archive(cluster_id, incarnation, promised_epoch, last_position, stable_position);
+  }
 };
 
 // Disk work, to be done in the order of the fields and then synced.

@@ -53,11 +53,15 @@ std::optional<DurableProgress> GroupMember::get_confirmed_progress() const {
     return std::nullopt;
   }
   const SyncedState& synced = context_.disk.get_synced_state();
+  const SequenceNumber stable =
+      std::max(std::min(get_stable_sequence_number(), synced.last_sequence_number),
+               get_log().get_base_position().sequence_number);
   return DurableProgress{.cluster_id = context_.get_latest_view().cluster_id,
                          .incarnation = synced.incarnation,
                          .promised_epoch = synced.promised_epoch,
                          .last_position = {get_log().get_epoch_at(synced.last_sequence_number),
-                                           synced.last_sequence_number}};
+                                           synced.last_sequence_number},
+                         .stable_position = {get_log().get_epoch_at(stable), stable}};
 }
 
 void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) {

@@ -125,6 +125,7 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
 
   const DurableState stored_state = *state;
   state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
+  LogPosition recorded_stable_position;
   std::string_view confirmation_reason = "its incarnation is new";
   if (recovery.condition != LogCondition::intact || !damage.empty() || !state->incarnation) {
     state->incarnation = new_incarnation;
@@ -138,12 +139,14 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
     const DurableProgress found{index.get_latest_view().cluster_id, state->incarnation,
                                 state->promised_epoch,
                                 std::max(index.get_last_position(), log_state.last_position)};
-    switch (compare_with_record(found, runtime_record.read_progress())) {
+    const std::optional<DurableProgress> recorded = runtime_record.read_progress();
+    switch (compare_with_record(found, recorded)) {
       case DiskAge::unknown:
         confirmation_reason = {};
         break;
       case DiskAge::current:
         confirmation_reason = "its disk has reached the runtime record";
+        recorded_stable_position = recorded.value().stable_position;
         break;
       case DiskAge::rolled_back:
         state->is_restored = true;
@@ -154,7 +157,8 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   SequenceNumber stable_sequence_number = applied.position.sequence_number;
   if (is_log_usable) {
     state->stable_position = start_position;
-    for (const LogPosition position : {stored_state.stable_position, recovery.stable_position}) {
+    for (const LogPosition position :
+         {stored_state.stable_position, recovery.stable_position, recorded_stable_position}) {
       if (index.contains(position)) {
         state->stable_position = std::max(state->stable_position, position);
       }
@@ -173,7 +177,8 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   if (status.ok()) {
     const DurableProgress progress{index.get_latest_view().cluster_id, state->incarnation,
-                                   state->promised_epoch, index.get_last_position()};
+                                   state->promised_epoch, index.get_last_position(),
+                                   state->stable_position};
     status = runtime_record.store_progress(confirmation_reason.empty() ? std::nullopt
                                                                        : std::optional(progress));
   }
