@@ -25,9 +25,14 @@ struct AggregateInputLayout {
 };
 
 // Assigns the keys and the dependent slots.
-inline void evaluate_group(const AggregateNode& aggregate, Frame& frame, Value* output) {
+[[gnu::always_inline]] inline void evaluate_group(const AggregateNode& aggregate, Frame& frame,
+                                                  Value* output) {
   for (const Assignment& key : aggregate.keys) {
-    *output++ = evaluate_expression(*key.expression, frame);
+    if (key.expression->is_leaf()) {
+      *output++ = get_leaf_value(*key.expression, frame);
+    } else {
+      *output++ = evaluate_operation(*key.expression, frame);
+    }
   }
   for (const Slot slot : aggregate.dependent_slots) {
     *output++ = frame.slots[slot];

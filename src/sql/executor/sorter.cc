@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "common/codec.h"
 #include "sql/context/spill_file.h"
 #include "sql/executor/plan_instance.h"
@@ -19,7 +21,11 @@ constexpr std::size_t record_header_size = 2 * sizeof(std::uint32_t);
 
 std::uint64_t read_key_prefix(std::string_view key) {
   std::uint64_t prefix = 0;
-  key.copy(reinterpret_cast<char*>(&prefix), sizeof(prefix));
+  if (key.size() >= sizeof(prefix)) {
+    std::memcpy(&prefix, key.data(), sizeof(prefix));
+  } else {
+    key.copy(reinterpret_cast<char*>(&prefix), key.size());
+  }
   return __builtin_bswap64(prefix);
 }
 
@@ -121,7 +127,7 @@ void Sorter::add_row(std::string_view key, std::span<const Value> row) {
   if (size > UINT32_MAX) {
     throw_sql_error(SqlState::program_limit_exceeded, "cannot sort a row of {} bytes", size);
   }
-  entries_.push_back({read_key_prefix(key), offset, static_cast<std::uint32_t>(key.size()),
+  entries_.push_back({0, offset, static_cast<std::uint32_t>(key.size()),
                       static_cast<std::uint32_t>(size - key.size())});
   charge_.add_bytes(size + sizeof(Entry));
   if (entries_.size() / 2 >= bound_ && entries_.size() >= min_bounded_entry_count) {
@@ -131,22 +137,54 @@ void Sorter::add_row(std::string_view key, std::span<const Value> row) {
   }
 }
 
-void Sorter::sort_entries() {
+// Sorting eight bytes at a time reads each key once per level, not once per comparison.
+void Sorter::sort_by_key_suffix(std::span<Entry> entries, std::size_t key_offset) {
+  constexpr std::size_t min_refined_entry_count = 8;
+  constexpr std::size_t max_key_offset = 256;
   StatementContext& context = instance_.get_context();
-  const auto is_less = [this](const Entry& left, const Entry& right) {
-    if (left.key_prefix != right.key_prefix) {
-      return left.key_prefix < right.key_prefix;
-    }
-    const int order = get_entry_key(left).compare(get_entry_key(right));
-    return order != 0 ? order < 0 : left.offset < right.offset;
-  };
   std::uint32_t comparison_count = 0;
-  std::ranges::sort(entries_, [&](const Entry& left, const Entry& right) {
-    if (++comparison_count % 64 == 0) [[unlikely]] {
-      context.check_interrupts();
-    }
-    return is_less(left, right);
+  const auto sort_with_interrupts = [&](std::span<Entry> range, const auto& is_less) {
+    const auto counting_is_less = [&](const Entry& left, const Entry& right) {
+      if (++comparison_count % 64 == 0) [[unlikely]] {
+        context.check_interrupts();
+      }
+      return is_less(left, right);
+    };
+    boost::sort::pdqsort_branchless(range.begin(), range.end(), counting_is_less);
+  };
+  for (Entry& entry : entries) {
+    context.check_interrupts();
+    const std::string_view key = get_entry_key(entry);
+    entry.key_prefix = read_key_prefix(key.substr(std::min(key_offset, key.size())));
+  }
+  sort_with_interrupts(entries, [](const Entry& left, const Entry& right) {
+    return left.key_prefix < right.key_prefix;
   });
+  key_offset += sizeof(Entry::key_prefix);
+  while (!entries.empty()) {
+    std::size_t count = 0;
+    bool are_keys_equal = entries[0].key_size <= key_offset;
+    for (; count < entries.size() && entries[count].key_prefix == entries[0].key_prefix; ++count) {
+      are_keys_equal &= entries[count].key_size == entries[0].key_size;
+    }
+    context.check_interrupts();
+    const std::span<Entry> tied = entries.first(count);
+    entries = entries.subspan(count);
+    if (count == 1) {
+      continue;
+    }
+    if (are_keys_equal) {
+      sort_with_interrupts(
+          tied, [](const Entry& left, const Entry& right) { return left.offset < right.offset; });
+    } else if (count >= min_refined_entry_count && key_offset < max_key_offset) {
+      sort_by_key_suffix(tied, key_offset);
+    } else {
+      sort_with_interrupts(tied, [this](const Entry& left, const Entry& right) {
+        const int order = get_entry_key(left).compare(get_entry_key(right));
+        return order != 0 ? order < 0 : left.offset < right.offset;
+      });
+    }
+  }
 }
 
 void Sorter::drop_rows_past_bound() {

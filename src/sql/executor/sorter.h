@@ -41,7 +41,7 @@ class Sorter {
 
  private:
   struct Entry {
-    // The key's first bytes as a big-endian number, which decides most comparisons.
+    // During a sort, eight bytes of the key as a big-endian number.
     std::uint64_t key_prefix;
     std::uint64_t offset;
     std::uint32_t key_size;
@@ -52,7 +52,9 @@ class Sorter {
   [[nodiscard]] std::string_view get_entry_key(const Entry& entry) const {
     return {bytes_.data() + entry.offset, entry.key_size};
   }
-  void sort_entries();
+  void sort_entries() { sort_by_key_suffix(entries_, 0); }
+  // Precondition: the keys are equal before key_offset, if padded with zeros.
+  void sort_by_key_suffix(std::span<Entry> entries, std::size_t key_offset);
   void drop_rows_past_bound();
   void write_run();
   // Replaces every `fan_in` consecutive runs by one, in a new file.

@@ -130,7 +130,18 @@ Value average_float(const Value& sum, std::int64_t row_count) {
 }
 
 void add_numeric(Value& sum, const FunctionCall& call) {
-  sum = add_numerics(sum, call[0]);
+  const auto term = call[0].get_inline<InlineNumeric>();
+  auto total = sum.get_inline<InlineNumeric>();
+  const auto is_small = [](const Value& value, const InlineNumeric& number) {
+    return value.is_inline() && number.numeric_class == NumericClass::finite &&
+           number.coefficient == static_cast<std::int64_t>(number.coefficient);
+  };
+  if (term.scale == total.scale && is_small(call[0], term) && is_small(sum, total)) {
+    total.coefficient += term.coefficient;
+    sum = Value::from_inline(ValueKind::numeric, total);
+  } else {
+    sum = add_numerics(sum, call[0]);
+  }
 }
 
 Value average_numeric(const Value& sum, std::int64_t row_count) {

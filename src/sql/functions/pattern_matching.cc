@@ -17,6 +17,14 @@ constexpr std::size_t interrupt_check_interval = 1U << 14U;
 }
 
 // Only the latest % is retried: whatever an earlier one could match, the latest can match too.
+// Skips the positions of `text` at which a literal first byte of `pattern` cannot match.
+std::string_view skip_to_candidate(std::string_view text, std::string_view pattern) {
+  const char first = pattern[0];
+  return first == '%' || first == '_' || first == '\\'
+             ? text
+             : text.substr(std::min(text.find(first), text.size()));
+}
+
 bool match_like(std::string_view text, std::string_view pattern, const FunctionCall& call) {
   const bool is_binary = call.function.argument_types[0].is(types::bytea);
   const auto skip_character = [is_binary](std::string_view& input) {
@@ -33,7 +41,7 @@ bool match_like(std::string_view text, std::string_view pattern, const FunctionC
         return true;
       }
       retry_pattern = pattern;
-      retry_text = text;
+      retry_text = text = skip_to_candidate(text, pattern);
     } else if (consume_character(pattern, '_')) {
       skip_character(text);
     } else if (consume_character(pattern, '\\') && pattern.empty()) {
@@ -42,8 +50,8 @@ bool match_like(std::string_view text, std::string_view pattern, const FunctionC
       text.remove_prefix(1);
     } else if (retry_pattern) {
       skip_character(retry_text);
-      text = retry_text;
       pattern = *retry_pattern;
+      retry_text = text = skip_to_candidate(retry_text, pattern);
     } else {
       return false;
     }

@@ -79,9 +79,9 @@ PlanNodePtr make_hash_join(JoinNode join, const PlanNodePtr& left, const PlanNod
 class JoinPlanner {
  public:
   JoinPlanner(Optimizer& optimizer, const Request& request)
-      : optimizer_(optimizer), request_(request) {
-    request_.bound_slot.reset();
-  }
+      : optimizer_(optimizer),
+        request_(request),
+        bound_slot_(std::exchange(request_.bound_slot, {})) {}
 
   PlannedNode plan(const PlanNodePtr& original_node, ExpressionList conditions) {
     const PlanNodePtr node = simplify_outer_join(original_node, conditions);
@@ -156,8 +156,16 @@ class JoinPlanner {
         extract_conditions(conditions, [&](const Expression& condition) {
           return !condition.slots.intersects(right->produced_slots);
         });
-    const PlannedNode planned_left = optimizer_.optimize(
-        left, std::move(left_conditions), make_first_request(*left, node.produced_slots));
+    Request left_request = make_first_request(*left, node.produced_slots);
+    // Every left row yields a row, so the join's first rows need only the first left rows.
+    if (conditions.empty() && !left_request.ordering.empty() && !node.is_volatile &&
+        std::ranges::none_of(get_key_expressions(request_.ordering), &Expression::is_volatile)) {
+      left_request.bound_slot = bound_slot_;
+    }
+    const PlannedNode planned_left =
+        left_request.bound_slot
+            ? PlannedNode{optimizer_.plan_sorted_input(left, left_conditions, left_request), true}
+            : optimizer_.optimize(left, std::move(left_conditions), left_request);
     read_fraction_ = conditions.empty()
                          ? request_.get_read_fraction(planned_left.node->estimate.row_count,
                                                       planned_left.is_ordered)
@@ -384,6 +392,7 @@ class JoinPlanner {
 
   Optimizer& optimizer_;
   Request request_;
+  std::optional<Slot> bound_slot_;
   std::vector<PlanNodePtr> inputs_;
   ExpressionList conditions_;
   SlotSet region_slots_;

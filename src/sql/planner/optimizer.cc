@@ -59,6 +59,26 @@ std::size_t move_sorted_keys_first(LookupNode& lookup, const PlanNode& input) {
   return key_count;
 }
 
+// For a WindowNode that only numbers all its rows: a count of rows after which `conditions` reject
+// all, or null.
+ExpressionPtr find_row_number_bound(const PlanNode& node, const ExpressionList& conditions) {
+  const auto& window = std::get<WindowNode>(node.details);
+  if (!window.partition_keys.empty() || window.calls.size() != 1 || node.is_volatile ||
+      window.calls[0].function.definition->name != "row_number") {
+    return nullptr;
+  }
+  const ExpressionPtr number = make_slot_reference(window.calls[0].slot, types::int8);
+  for (const ExpressionPtr& condition : conditions) {
+    const auto bound = match_restriction(*condition, *number, node.produced_slots);
+    if (bound && !test_comparison(bound->comparison, 1) && bound->operand->is_leaf() &&
+        bound->operand->is_invariant) {
+      return make_expression(ExpressionKind::greatest, types::int8,
+                             {bound->operand, make_constant(Value::from_integer(0), types::int8)});
+    }
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 double scale_row_count(double row_count, double factor) {
@@ -67,8 +87,10 @@ double scale_row_count(double row_count, double factor) {
 
 double estimate_hash_cost(double row_count) {
   // Larger tables miss the processor's caches, and then spill.
-  constexpr double max_cheap_row_count = 1e6;
-  return row_count * hash_row_cost + std::max(row_count - max_cheap_row_count, 0.0) * seek_cost;
+  constexpr double max_cached_row_count = 1e5;
+  constexpr double max_resident_row_count = 1e6;
+  return (row_count + std::max(row_count - max_cached_row_count, 0.0)) * hash_row_cost +
+         std::max(row_count - max_resident_row_count, 0.0) * seek_cost;
 }
 
 double Request::get_read_fraction(double row_count, bool is_ordered) const {
@@ -397,7 +419,7 @@ PlannedNode Optimizer::optimize_common_table_scan(const PlanNodePtr& node,
 // Nodes with one child that keep its order.
 PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList conditions,
                                            const Request& request) {
-  const PlanNodePtr& child = node.children[0];
+  PlanNodePtr child = node.children[0];
   // The slots that a condition may read and still be applied first.
   SlotSet passing_slots;
   Request child_request = request;
@@ -411,6 +433,10 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
             passing_slots = collect_plain_slots(window.partition_keys);
             if (window.order_keys.empty()) {
               child_request.row_limit.reset();
+            }
+            if (ExpressionPtr count = find_row_number_bound(node, conditions)) {
+              child = make_node(LimitNode{.count = std::move(count), .bound_slot = allocate_slot()},
+                                {child});
             }
           },
           [&](const SetFunctionNode& functions) {
@@ -521,10 +547,14 @@ PlanNodePtr Optimizer::add_filter(PlanNodePtr input, ExpressionList conditions,
   return make_node(FilterNode{std::move(conditions)}, {std::move(input)}, estimate);
 }
 
-PlanNodePtr Optimizer::make_limit_of_one(PlanNodePtr input) {
+Slot Optimizer::allocate_slot() {
   body_.slot_names.emplace_back();
+  return static_cast<Slot>(body_.slot_names.size() - 1);
+}
+
+PlanNodePtr Optimizer::make_limit_of_one(PlanNodePtr input) {
   return make_node(LimitNode{.count = make_constant(Value::from_integer(1), types::int8),
-                             .bound_slot = static_cast<Slot>(body_.slot_names.size() - 1)},
+                             .bound_slot = allocate_slot()},
                    {std::move(input)}, {1, seek_cost});
 }
 

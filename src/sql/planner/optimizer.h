@@ -92,6 +92,7 @@ class Optimizer {
   ExpressionList simplify_conditions(const ExpressionList& conditions);
   // The parent stops after `read_fraction` of the rows.
   PlanNodePtr add_filter(PlanNodePtr input, ExpressionList conditions, double read_fraction = 1);
+  Slot allocate_slot();
   PlanNodePtr make_limit_of_one(PlanNodePtr input);
   [[nodiscard]] bool has_search_budget() const;
   [[nodiscard]] bool is_writing() const { return body_.assumptions.is_writing; }

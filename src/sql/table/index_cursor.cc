@@ -151,7 +151,7 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   key = strip_storage_prefix(key);
   for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
     if (const std::optional<ColumnIndex> destination = layout_->key_destinations_[key_index]) {
-      row[*destination] = read_key(key, index.keys[key_index].order);
+      assign_key(row[*destination], key, index.keys[key_index].order);
     } else {
       skip_key(key, index.keys[key_index].order);
     }

@@ -145,7 +145,7 @@ RowDecoder::RowDecoder(const Relation& table, std::span<const ColumnIndex> neede
 void RowDecoder::decode_key(std::string_view clustered_key, std::span<Value> row) const {
   for (const std::optional<ColumnIndex> destination : key_destinations_) {
     if (destination) {
-      row[*destination] = read_key(clustered_key);
+      assign_key(row[*destination], clustered_key);
     } else {
       skip_key(clustered_key);
     }

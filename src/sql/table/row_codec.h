@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/types/key_encoding.h"
 #include "sql/types/storage_encoding.h"
 
 namespace quorate::sql {
@@ -25,6 +26,13 @@ StorageId read_storage_prefix(std::string_view& key);
 // such start. Stored filters depend on the result: rename first_column_rule_name if it changes.
 [[nodiscard]] std::size_t get_first_column_prefix_size(std::string_view key);
 inline constexpr const char* first_column_rule_name = "quorate.first_column_filter.1";
+
+// As `output = read_key(...)`, whose copy of a Value just written in parts would stall the
+// processor.
+inline void assign_key(Value& output, std::string_view& input, KeyOrder order = {}) {
+  output = Value();
+  new (&output) Value(read_key(input, order));
+}
 
 // Assigns the complete key of `row`.
 void encode_row_key(std::string& key, const Relation& table, std::span<const Value> row);

@@ -5,6 +5,8 @@
 #include <functional>
 #include <iterator>
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "sql/types/datetime.h"
@@ -82,31 +84,31 @@ Interval scale_interval(const Interval& interval, const std::function<double(dou
 std::optional<TimeUnit> find_time_unit(std::string_view name) {
   using enum TimeUnit;
   static constexpr std::pair<std::string_view, TimeUnit> spellings[] = {
-      {" day days d ", day},
-      {" hour hours h hr hrs ", hour},
-      {" minute minutes m min mins ", minute},
-      {" second seconds s sec secs ", second},
-      {" month months mon mons ", month},
-      {" year years y yr yrs ", year},
-      {" week weeks w ", week},
-      {" quarter qtr ", quarter},
-      {" millisecon ms msec msecs msecond mseconds ", millisecond},
-      {" microsecon us usec usecs usecond useconds ", microsecond},
-      {" decade decades dec decs ", decade},
-      {" century centuries c cent ", century},
-      {" millennium millennia mil mils ", millennium}};
-  // PostgreSQL compares only the first ten letters.
-  name = name.substr(0, 10);
-  if (name.find(' ') != std::string_view::npos) {
-    return std::nullopt;
-  }
-  const std::string delimited_name = std::string(" ").append(name).append(" ");
-  for (const auto& [names, unit] : spellings) {
-    if (names.find(delimited_name) != std::string_view::npos) {
-      return unit;
+      {"day days d", day},
+      {"hour hours h hr hrs", hour},
+      {"minute minutes m min mins", minute},
+      {"second seconds s sec secs", second},
+      {"month months mon mons", month},
+      {"year years y yr yrs", year},
+      {"week weeks w", week},
+      {"quarter qtr", quarter},
+      {"millisecon ms msec msecs msecond mseconds", millisecond},
+      {"microsecon us usec usecs usecond useconds", microsecond},
+      {"decade decades dec decs", decade},
+      {"century centuries c cent", century},
+      {"millennium millennia mil mils", millennium}};
+  static const auto units = [] {
+    absl::flat_hash_map<std::string, TimeUnit> result;
+    for (const auto& [names, unit] : spellings) {
+      for (const auto spelling : absl::StrSplit(std::string(names), ' ')) {
+        result.emplace(spelling, unit);
+      }
     }
-  }
-  return std::nullopt;
+    return result;
+  }();
+  // PostgreSQL compares only the first ten letters.
+  const auto entry = units.find(std::string(name.substr(0, 10)));
+  return entry != units.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 std::int32_t make_interval_typmod(std::int32_t field_mask, std::int32_t precision) {

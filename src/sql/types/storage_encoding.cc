@@ -175,7 +175,8 @@ Value decode_multidimensional_array(std::string_view body, int depth) {
   return Value::from_array(std::move(elements), dimensions);
 }
 
-Value decode_sized_value(unsigned tag, std::string_view body, int depth) {
+[[gnu::always_inline]] inline Value decode_sized_value(unsigned tag, std::string_view body,
+                                                       int depth) {
   Decoder decoder(body);
   switch (tag) {
     case string_tag:
@@ -274,7 +275,8 @@ constexpr std::array<std::uint8_t, 256> fixed_value_sizes = [] {
     std::destroy_at(&output);
     new (&output) Value(Value::from_string(body));
   } else {
-    output = read_nested_value(encoding, 0);
+    output = Value();
+    new (&output) Value(read_nested_value(encoding, 0));
   }
 }
 

@@ -140,7 +140,10 @@ std::string_view truncate_name(std::string_view name) {
 
 std::string convert_to_lower_case(std::string_view text) {
   std::string result(text);
-  absl::AsciiStrToLower(&result);
+  // The compiler vectorizes this, unlike a look-up table.
+  for (char& byte : result) {
+    byte = static_cast<char>(byte | (byte >= 'A' && byte <= 'Z' ? 'a' - 'A' : 0));
+  }
   return result;
 }
 
