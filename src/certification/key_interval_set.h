@@ -17,6 +17,7 @@ struct KeyInterval {
   [[nodiscard]] static KeyInterval from_read(const CertifiedRead& read);
   // Includes `last_key`.
   [[nodiscard]] static KeyInterval from_keys(std::string_view first_key, std::string_view last_key);
+  [[nodiscard]] KeyRange get_range() const { return {begin, end}; }
   [[nodiscard]] bool is_single_key() const {
     return end.size() == begin.size() + 1 && end.starts_with(begin) && end.back() == '\0';
   }

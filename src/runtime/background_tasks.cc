@@ -168,21 +168,44 @@ void BackgroundTasks::wait_for_oldest_task(const std::function<void()>& check_in
 
 void BackgroundTasks::check_cancellation() const {
   check_time_slice();
-  if (state_->is_cancelled.load(std::memory_order_relaxed)) {
+  if (is_cancelled()) {
     throw TaskCancelledError();
   }
+}
+
+bool BackgroundTasks::is_cancelled() const {
+  return state_->is_cancelled;
+}
+
+void BackgroundTasks::cancel_tasks() {
+  state_->is_cancelled = true;
 }
 
 void run_background_tasks(
     std::size_t task_count, std::size_t lane_count,
     absl::FunctionRef<void(std::size_t task_index, const BackgroundTasks& tasks)> task,
     const std::function<void()>& check_interrupts) {
+  std::atomic<bool> has_failed = false;
+  std::exception_ptr first_exception;
   BackgroundTasks tasks(lane_count);
   for (std::size_t index = 0; index < task_count; ++index) {
-    tasks.submit_task([&tasks, task, index](std::size_t) { task(index, tasks); });
+    tasks.submit_task([&, index](std::size_t) {
+      try {
+        tasks.check_cancellation();
+        task(index, tasks);
+      } catch (...) {
+        if (!has_failed.exchange(true)) {
+          first_exception = std::current_exception();
+        }
+        tasks.cancel_tasks();
+      }
+    });
   }
   while (tasks.get_pending_count() > 0) {
     tasks.wait_for_oldest_task(check_interrupts);
+  }
+  if (first_exception) {
+    std::rethrow_exception(first_exception);
   }
 }
 

@@ -47,8 +47,11 @@ class BackgroundTasks {
   void wait_for_oldest_task(const std::function<void()>& check_interrupts);
 
   // For tasks to call every few microseconds; thread-safe. Lets other lanes of the thread run, and
-  // throws TaskCancelledError once the destructor has begun.
+  // throws TaskCancelledError if is_cancelled().
   void check_cancellation() const;
+  // Thread-safe. True once the destructor has begun, or after cancel_tasks().
+  [[nodiscard]] bool is_cancelled() const;
+  void cancel_tasks();
 
  private:
   struct State;
@@ -56,8 +59,8 @@ class BackgroundTasks {
   std::shared_ptr<State> state_;
 };
 
-// Calls `task` once for each index below task_count, on `lane_count` lanes, and waits. Rethrows the
-// exception of the lowest index, and cancels the later tasks.
+// Calls `task` once for each index below task_count, on `lane_count` lanes, and waits. The first
+// exception cancels the other tasks, and is rethrown.
 void run_background_tasks(
     std::size_t task_count, std::size_t lane_count,
     absl::FunctionRef<void(std::size_t task_index, const BackgroundTasks& tasks)> task,

@@ -57,6 +57,7 @@ class DataDirectory {
   // Applies the log through state.position, and opens both stores for writing. A damaged log moves
   // to quarantine. Sets recovery_incomplete.
   void replay_stores(const NodeResources& resources, const RecoverableState& state);
+  [[nodiscard]] FileSystem& get_root_files() const { return *root_files_; }
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
 

@@ -225,12 +225,12 @@ void Node::start_services() {
       .temporary_directory = temporary_directory,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
-  verifier_ = std::make_unique<Verifier>(*replica_, data_directory_.get_storage(),
-                                         engine_->get_schema_service(), node_.name,
-                                         settings.verify_interval, [this] {
-                                           has_diverged_ = true;
-                                           request_restart_();
-                                         });
+  verifier_ = std::make_unique<Verifier>(
+      *replica_, data_directory_.get_storage(), engine_->get_schema_service(),
+      data_directory_.get_root_files(), node_.name, settings.verify_interval, [this] {
+        has_diverged_ = true;
+        request_restart_();
+      });
   admin_service_ = std::make_unique<AdminService>(AdminService::Dependencies{
       .replica = *replica_,
       .log = data_directory_.get_log(),

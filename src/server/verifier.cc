@@ -1,12 +1,15 @@
 #include "server/verifier.h"
 
 #include <algorithm>
-#include <thread>
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "group/quorum.h"
+#include "runtime/background_tasks.h"
+#include "server/data_check.h"
 #include "server/errors.h"
+#include "server/small_files.h"
 #include "sql/ddl/node_schema_service.h"
 
 namespace quorate {
@@ -14,58 +17,9 @@ namespace {
 
 constexpr std::size_t max_comparison_count = 8;
 constexpr int max_pending_count = 4;
-constexpr Duration pacing_interval = std::chrono::milliseconds(2);
+constexpr Duration max_timer_period = std::chrono::minutes(1);
 constexpr std::uint32_t marker_format_version = 1;
-
-// Makes scans call `should_continue` every few thousand rows, and end early if it returns false.
-class PacedSnapshot final : public Snapshot {
- public:
-  PacedSnapshot(const Snapshot& base, std::function<bool()> should_continue)
-      : base_(base), should_continue_(std::move(should_continue)) {}
-
-  [[nodiscard]] SequenceNumber get_sequence_number() const override {
-    return base_.get_sequence_number();
-  }
-  [[nodiscard]] WallTime get_timestamp() const override { return base_.get_timestamp(); }
-  [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
-    return base_.get_catalog_version();
-  }
-  [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,
-                                               std::string* value) const override {
-    return base_.get(key, value);
-  }
-  [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range,
-                                                  ScanDirection direction) const override {
-    return std::make_unique<Iterator>(base_.scan(range, direction), should_continue_);
-  }
-  [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const override {
-    return base_.estimate_size(range);
-  }
-
- private:
-  class Iterator final : public RowIterator {
-   public:
-    Iterator(std::unique_ptr<RowIterator> base, const std::function<bool()>& should_continue)
-        : base_(std::move(base)), should_continue_(should_continue) {}
-
-    const StoredRow* read_next() override {
-      is_cancelled_ = is_cancelled_ || (++row_count_ % 4096 == 0 && !should_continue_());
-      return is_cancelled_ ? nullptr : base_->read_next();
-    }
-    [[nodiscard]] absl::Status get_status() const override {
-      return is_cancelled_ ? absl::CancelledError("the node is stopping") : base_->get_status();
-    }
-
-   private:
-    std::unique_ptr<RowIterator> base_;
-    const std::function<bool()>& should_continue_;
-    std::uint64_t row_count_ = 0;
-    bool is_cancelled_ = false;
-  };
-
-  const Snapshot& base_;
-  std::function<bool()> should_continue_;
-};
+constexpr const char* timer_file_name = "last-verification";
 
 }  // namespace
 
@@ -83,17 +37,40 @@ struct Verifier::Marker {
 };
 
 Verifier::Verifier(Replica& replica, Storage& storage, sql::NodeSchemaService& schema_service,
-                   std::string node_name, Duration interval,
+                   FileSystem& root_files, std::string node_name, Duration interval,
                    std::function<void()> handle_divergence)
     : replica_(replica),
       storage_(storage),
       schema_service_(schema_service),
+      root_files_(root_files),
       node_name_(std::move(node_name)),
       interval_(interval),
       handle_divergence_(std::move(handle_divergence)) {
   if (interval_ > Duration::zero()) {
+    thread_.post([this] { load_timer(); });
     schedule_periodic_comparison();
   }
+}
+
+void Verifier::load_timer() try {
+  std::int64_t microseconds = 0;
+  if (absl::SimpleAtoi(read_line(root_files_, timer_file_name), &microseconds) &&
+      microseconds >= 0 && WallTime(Duration(microseconds)) <= timer_start_.load()) {
+    timer_start_ = WallTime(Duration(microseconds));
+  } else {
+    store_timer(timer_start_);
+  }
+} catch (const OperationError& error) {
+  spdlog::warn("cannot read the time of the last comparison: error={:?}",
+               std::string_view(error.what()));
+}
+
+void Verifier::store_timer(WallTime start_time) try {
+  write_file_atomically(root_files_, timer_file_name,
+                        fmt::format("{}\n", start_time.time_since_epoch().count()));
+} catch (const OperationError& error) {
+  spdlog::warn("cannot store the time of the last comparison: error={:?}",
+               std::string_view(error.what()));
 }
 
 void Verifier::stop() {
@@ -102,9 +79,12 @@ void Verifier::stop() {
 }
 
 void Verifier::schedule_periodic_comparison() {
-  thread_.post_after(interval_, [this] {
-    if (replica_.get_status().is_sequencer && pending_count_ == 0) {
-      const std::uint64_t comparison_id = SystemClock().get_wall_time().time_since_epoch().count();
+  thread_.post_after(std::min(interval_ / 4, max_timer_period), [this] {
+    const WallTime current_time = SystemClock().get_wall_time();
+    // The clock may have been set back.
+    if (std::chrono::abs(current_time - timer_start_.load()) >= interval_ &&
+        replica_.get_status().is_sequencer && pending_count_ == 0) {
+      const std::uint64_t comparison_id = current_time.time_since_epoch().count();
       submit_marker(
           {.comparison_id = comparison_id, .is_periodic = true, .sender_name = node_name_},
           [](const Outcome&) {});
@@ -151,7 +131,9 @@ void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Sn
     }
   }
   ++pending_count_;
-  thread_.post([this, request, snapshot = std::move(snapshot)] {
+  const WallTime start_time = SystemClock().get_wall_time();
+  timer_start_ = start_time;
+  thread_.post([this, request, start_time, snapshot = std::move(snapshot)] {
     const ChecksumResult result = compute_result(request, *snapshot);
     --pending_count_;
     if (!is_stopping_) {
@@ -159,26 +141,25 @@ void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Sn
           {.comparison_id = request.comparison_id, .sender_name = node_name_, .result = result},
           [](const Outcome&) {});
       record_result(request.comparison_id, node_name_, result);
+      store_timer(start_time);
     }
   });
 }
 
 ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& snapshot) {
-  auto resume_time = std::chrono::steady_clock::now();
-  const auto should_continue = [&] {
-    // A periodic comparison takes a quarter of one processor, unless another one waits for it.
-    const auto running_time = std::chrono::steady_clock::now() - resume_time;
-    if (request.is_periodic && pending_count_ == 1 && running_time > pacing_interval) {
-      std::this_thread::sleep_for(3 * running_time);
-      resume_time = std::chrono::steady_clock::now();
+  const std::size_t thread_count =
+      std::max<std::size_t>(get_background_thread_count() / (request.is_periodic ? 4 : 1), 1);
+  const auto check_interrupts = [this] {
+    if (is_stopping_) {
+      throw OperationError("the node is stopping");
     }
-    return !is_stopping_;
   };
   absl::StatusOr<DataChecksum> checksum =
-      compute_checksum(PacedSnapshot(snapshot, should_continue));
+      compute_checksum_in_parallel(snapshot, thread_count, check_interrupts);
   // The scan skips footers, filters and replaced rows, and takes blocks from the caches.
   if (const absl::Status status =
-          checksum.ok() ? storage_.verify_files(should_continue) : absl::OkStatus();
+          checksum.ok() ? verify_files_in_parallel(storage_, thread_count, check_interrupts)
+                        : absl::OkStatus();
       !status.ok()) {
     checksum = status;
   }
@@ -187,11 +168,7 @@ ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& s
                         .error = get_message(checksum.status())};
   if (checksum.ok() && request.sender_name == node_name_) {
     try {
-      result.index_problems = schema_service_.check_all_indexes([&] {
-        if (!should_continue()) {
-          throw OperationError("the node is stopping");
-        }
-      });
+      result.index_problems = schema_service_.check_all_indexes(check_interrupts, thread_count);
       const std::lock_guard lock(mutex_);
       statistics_.mismatch_count += result.index_problems.size();
     } catch (const std::exception& error) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "common/file_system.h"
 #include "replication/replica.h"
 #include "runtime/worker_thread.h"
 #include "server/admin_protocol.h"
@@ -29,10 +30,12 @@ struct VerifierStatistics {
 // of the same snapshot, and each publishes its result by another marker. Thread-safe.
 class Verifier {
  public:
-  // The sequencer starts a comparison every `interval`, unless that is zero. `handle_divergence`
-  // is invoked if a quorum agrees on a checksum other than this node's.
+  // The sequencer starts a comparison every `interval`, unless that is zero. `root_files`
+  // keeps that timer across restarts. `handle_divergence` is invoked if a quorum agrees on a
+  // checksum other than this node's.
   Verifier(Replica& replica, Storage& storage, sql::NodeSchemaService& schema_service,
-           std::string node_name, Duration interval, std::function<void()> handle_divergence);
+           FileSystem& root_files, std::string node_name, Duration interval,
+           std::function<void()> handle_divergence);
   ~Verifier() { stop(); }
 
   void start_comparison(std::uint64_t comparison_id, OutcomeCallback callback);
@@ -54,6 +57,8 @@ class Verifier {
     std::map<std::string, ChecksumResult> results;
   };
 
+  void load_timer();
+  void store_timer(WallTime start_time);
   void schedule_periodic_comparison();
   void submit_marker(const Marker& marker, OutcomeCallback callback);
   void begin_computation(const Marker& request, std::shared_ptr<const Snapshot> snapshot);
@@ -64,9 +69,12 @@ class Verifier {
   Replica& replica_;
   Storage& storage_;
   sql::NodeSchemaService& schema_service_;
+  FileSystem& root_files_;
   const std::string node_name_;
   const Duration interval_;
   std::function<void()> handle_divergence_;
+  // When the latest comparison began.
+  std::atomic<WallTime> timer_start_ = SystemClock().get_wall_time();
   std::atomic<bool> is_stopping_ = false;
   // Computations that are queued or running.
   std::atomic<int> pending_count_ = 0;

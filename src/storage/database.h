@@ -39,7 +39,7 @@ class Database : public std::enable_shared_from_this<Database> {
       const std::filesystem::path& directory) = 0;
 
   // See Storage::verify_files().
-  virtual absl::Status verify_files(absl::FunctionRef<bool()> should_continue) = 0;
+  virtual absl::Status verify_files(FileSelector is_selected) = 0;
   // Records damage that was found in a file of a checkpoint, as a failed read does.
   virtual void report_damage(const absl::Status& status) = 0;
 

@@ -48,8 +48,8 @@ class DiskStorage final : public Storage {
     layers_.set_flush_limit(sequence_number);
   }
   void set_background_rate_factor(double factor) override { io_->rate_factor = factor; }
-  absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
-    return flusher_.get_database()->verify_files(should_continue);
+  absl::Status verify_files(FileSelector is_selected) override {
+    return flusher_.get_database()->verify_files(is_selected);
   }
   absl::Status check_path() const override {
     return flusher_.get_database()->get_file_system().check_path();

@@ -17,17 +17,20 @@ std::size_t count_rows_before(std::span<const StoredRow> rows, std::string_view 
              : static_cast<std::size_t>(std::ranges::find_if_not(rows, is_before) - rows.begin());
 }
 
+void DataChecksum::add_row(const StoredRow& row) {
+  const auto deadline = static_cast<std::uint64_t>(row.version.expiry.time_since_epoch().count());
+  std::uint64_t seed =
+      XXH3_64bits_withSeed(&deadline, sizeof(deadline), row.version.sequence_number.value);
+  seed = XXH3_64bits_withSeed(row.key.data(), row.key.size(), seed);
+  hash += XXH3_64bits_withSeed(row.value.data(), row.value.size(), seed);
+  ++row_count;
+}
+
 absl::StatusOr<DataChecksum> compute_checksum(const Snapshot& snapshot, KeyRange range) {
   DataChecksum checksum;
   const std::unique_ptr<RowIterator> rows = snapshot.scan(range, ScanDirection::forward);
   while (const StoredRow* row = rows->read_next()) {
-    const auto deadline =
-        static_cast<std::uint64_t>(row->version.expiry.time_since_epoch().count());
-    std::uint64_t hash =
-        XXH3_64bits_withSeed(&deadline, sizeof(deadline), row->version.sequence_number.value);
-    hash = XXH3_64bits_withSeed(row->key.data(), row->key.size(), hash);
-    checksum.hash += XXH3_64bits_withSeed(row->value.data(), row->value.size(), hash);
-    ++checksum.row_count;
+    checksum.add_row(*row);
   }
   if (absl::Status status = rows->get_status(); !status.ok()) {
     return status;

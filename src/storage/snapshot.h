@@ -103,6 +103,12 @@ struct DataChecksum {
   std::uint64_t hash = 0;
   std::uint64_t row_count = 0;
 
+  void add_row(const StoredRow& row);
+  DataChecksum& operator+=(const DataChecksum& other) {
+    hash += other.hash;
+    row_count += other.row_count;
+    return *this;
+  }
   friend bool operator==(const DataChecksum&, const DataChecksum&) = default;
   void serialize(auto& archive) { archive(hash, row_count); }
 };

@@ -110,6 +110,9 @@ struct StorageStatistics {
   bool is_damaged = false;
 };
 
+// Called right before each file would be read.
+using FileSelector = absl::FunctionRef<bool(std::uint64_t file_number, std::uint64_t file_size)>;
+
 // The replicated key-value state. Every method is synchronous.
 //
 // The apply methods, install_staged_checkpoint() and discard_all() belong to one thread at a time,
@@ -148,11 +151,8 @@ class Storage {
   // From now on, a flush that finds the disk full or exceeds the flush limit fails for good, and so
   // do the calls that wait for it. By default it is repeated until there is space.
   virtual void stop_waiting_for_disk_space() {}
-  // Reads every byte of the files from the disk, and reports damage as any read does. Calls
-  // `should_continue` between files, and false gives Cancelled.
-  virtual absl::Status verify_files(absl::FunctionRef<bool()> /*should_continue*/) {
-    return absl::OkStatus();
-  }
+  // Reads every byte of the selected files from the disk, and reports damage as any read does.
+  virtual absl::Status verify_files(FileSelector /*is_selected*/) { return absl::OkStatus(); }
   // FailedPrecondition if the directory of the files was deleted, moved or replaced.
   virtual absl::Status check_path() const { return absl::OkStatus(); }
   // Absent if unknown.

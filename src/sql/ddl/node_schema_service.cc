@@ -36,7 +36,7 @@ void NodeSchemaService::stop_change_supervisor() {
 }
 
 std::vector<std::string> NodeSchemaService::check_all_indexes(
-    std::function<void()> check_interrupts) {
+    std::function<void()> check_interrupts, std::size_t thread_count) {
   Transaction transaction = transaction_manager_.begin();
   StandaloneContext standalone(*this, std::move(check_interrupts));
   standalone.context.transaction = &transaction;
@@ -44,7 +44,8 @@ std::vector<std::string> NodeSchemaService::check_all_indexes(
   std::vector<std::string> problems;
   for (const auto& [oid, relation] : standalone.context.catalog->get_relations()) {
     if (relation->kind == RelationKind::table) {
-      std::ranges::move(check_indexes(*relation, standalone.context), std::back_inserter(problems));
+      std::ranges::move(check_indexes(*relation, standalone.context, thread_count),
+                        std::back_inserter(problems));
     }
   }
   return problems;

@@ -23,7 +23,7 @@ class NodeSchemaService final : public SchemaService {
   // Compares every index with its table's rows on the latest snapshot, and describes each one that
   // differs. Blocks for as long as reading them takes; `check_interrupts` may throw to stop it.
   [[nodiscard]] std::vector<std::string> check_all_indexes(
-      std::function<void()> check_interrupts = {});
+      std::function<void()> check_interrupts = {}, std::size_t thread_count = 1);
 
   // Pending changes then continue only through their sessions.
   void stop_change_supervisor();

@@ -298,7 +298,7 @@ class LookupOperator final : public HashingOperator {
   void open() override {
     if (shared_ != nullptr) {
       if (shared_->rows == nullptr) {
-        throw SessionRequiredError();
+        throw WorkerRefusalError();
       }
       uses_table_ = true;
       start_probe(lookup_.probe_keys);

@@ -6,6 +6,7 @@
 #include "runtime/background_tasks.h"
 #include "sql/executor/worker_setup.h"
 #include "sql/table/index_cursor.h"
+#include "sql/table/table_parts.h"
 #include "storage/range_splitter.h"
 
 namespace quorate::sql {
@@ -24,16 +25,12 @@ constexpr double bytes_per_work_unit = 256;
 constexpr std::uint64_t min_estimated_size = std::uint64_t{16} << 10U;
 constexpr std::size_t min_lane_memory = std::size_t{2} << 20U;
 constexpr std::size_t max_lane_memory = std::size_t{8} << 20U;
-// One computes while the other waits for the disk.
-constexpr std::size_t lanes_per_thread = 2;
 
 // The memory of one run's lanes and their results: at most half of what other runs have left.
 class LaneReservation {
  public:
   explicit LaneReservation(const StatementContext& context)
-      : pool_(context.memory_pool),
-        thread_count_(
-            std::min<std::size_t>(context.max_worker_count, get_background_thread_count())) {
+      : pool_(context.memory_pool), thread_count_(count_usable_threads(context)) {
     const std::size_t max_byte_count =
         std::min(context.memory_limit / 2, thread_count_ * lanes_per_thread * max_lane_memory);
     byte_count_ = max_byte_count;
@@ -68,6 +65,14 @@ class LaneReservation {
   std::size_t byte_count_ = 0;
 };
 
+// For EXPLAIN ANALYZE, which shows the nodes from `root` to the driving scan as started only once.
+void uncount_starts(PlanStatistics& statistics, const PlanNode& root) {
+  for (const PlanNode* node = &root; node != nullptr && !statistics.empty();
+       node = node->children.empty() ? nullptr : node->children[0].get()) {
+    statistics[node].start_count -= std::min<std::uint64_t>(statistics[node].start_count, 1);
+  }
+}
+
 }  // namespace
 
 // Keeps the workers a bounded number of ranges ahead, and returns their rows in key order.
@@ -80,9 +85,11 @@ class ParallelScan::WorkerRun {
         setup_(std::move(setup)),
         reservation_(std::move(reservation)),
         direction_(get_scan_direction(std::get<ScanNode>(setup_->driving_scan->details))),
-        splitter_(keys, std::bind_front(&Transaction::estimate_range_size, &setup_->reader),
-                  direction_),
+        splitter_(make_range_splitter(instance_.get_context(), keys, direction_)),
         range_size_(first_range_size),
+        progress_(describe_operation(
+            instance_.get_context(), "SELECT", "scanning table",
+            *std::get<ScanNode>(setup_->driving_scan->details).table->relation, keys)),
         workers_(reservation_.get_lane_count()),
         tasks_(workers_.size(), reservation_.get_thread_count()) {}
 
@@ -175,6 +182,7 @@ class ParallelScan::WorkerRun {
     width_ = current_.values.size() / std::max<std::size_t>(current_.row_count, 1);
     next_row_index_ = 0;
     ++taken_count_;
+    progress_.add_bytes(range.part.estimated_size);
     adapt_range_size(static_cast<double>(range.part.estimated_size));
     submit_ranges();
     context.transaction->add_reads(current_.reads, ReadIntent::plain);
@@ -197,15 +205,12 @@ class ParallelScan::WorkerRun {
              static_cast<double>(current_.memory_size + 1)});
   }
 
-  // For EXPLAIN ANALYZE. The nodes above the driving scan count as started once.
+  // For EXPLAIN ANALYZE.
   void add_statistics() {
     if (current_.statistics.empty()) {
       return;
     }
-    for (const PlanNode* node = setup_->root; node != nullptr;
-         node = node->children.empty() ? nullptr : node->children[0].get()) {
-      current_.statistics[node].start_count = 0;
-    }
+    uncount_starts(current_.statistics, *setup_->root);
     for (const auto& [node, statistics] : current_.statistics) {
       NodeStatistics& total = instance_.statistics[node];
       total.start_count += statistics.start_count;
@@ -230,6 +235,7 @@ class ParallelScan::WorkerRun {
   RangeResult current_;
   std::size_t width_ = 0;
   std::size_t next_row_index_ = 0;
+  Progress progress_;
   // By lane. Null before its first range.
   std::vector<std::unique_ptr<ScanWorker>> workers_;
   std::deque<PendingRange> pending_ranges_;
@@ -263,12 +269,7 @@ ParallelScan::ParallelScan(const PlanNode& node, const PlanNode& driving_scan,
       control_{.node = &driving_scan,
                .try_hand_over = std::bind_front(&ParallelScan::try_start_workers, this)},
       input_(plan_instance.create_controlled_operator(node, control_)),
-      reducer_([&node](PlanInstance& worker, Operator& input, RangeRows& rows) {
-        while (input.next()) {
-          input.complete_row();
-          rows.append_slots(node.output_slots, worker.frame);
-        }
-      }) {}
+      reducer_(std::bind_front(copy_all_rows, std::cref(node))) {}
 
 ParallelScan::~ParallelScan() = default;
 
@@ -342,10 +343,7 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
       remaining_size / static_cast<double>(entry_count * cursor.get_entry_size());
   const double remaining_work =
       remaining_ratio * static_cast<double>(session_work) + remaining_size / bytes_per_work_unit;
-  if (remaining_work < min_parallel_work || context.transaction->is_replay()) {
-    return false;
-  }
-  if (LaneReservation(context).get_lane_count() == 0) {
+  if (remaining_work < min_parallel_work || LaneReservation(context).get_lane_count() == 0) {
     return false;
   }
   control_.handover_work = ScanControl::never;
@@ -415,6 +413,7 @@ void ParallelScan::continue_in_session() {
     control_.keys = {remaining_keys_.begin, remaining_keys_.end};
   }
   open_input();
+  uncount_starts(instance.statistics, node_);
 }
 
 }  // namespace quorate::sql

@@ -10,16 +10,16 @@ namespace {
 // The session's catalog certifies each look-up, so it is not thread-safe.
 class UnavailableCatalog final : public TypeCatalog {
  public:
-  [[nodiscard]] std::optional<Type> find_type(Oid) const override { throw SessionRequiredError(); }
+  [[nodiscard]] std::optional<Type> find_type(Oid) const override { throw WorkerRefusalError(); }
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid) const override {
-    throw SessionRequiredError();
+    throw WorkerRefusalError();
   }
   [[nodiscard]] std::optional<std::string> find_object_name(Type, Oid) const override {
-    throw SessionRequiredError();
+    throw WorkerRefusalError();
   }
   [[nodiscard]] std::optional<Oid> find_object_oid(Type, std::string_view,
                                                    std::string_view) const override {
-    throw SessionRequiredError();
+    throw WorkerRefusalError();
   }
 };
 
@@ -27,9 +27,17 @@ const UnavailableCatalog unavailable_catalog;
 
 }  // namespace
 
+void copy_all_rows(const PlanNode& node, PlanInstance& instance, Operator& input, RangeRows& rows) {
+  while (input.next()) {
+    input.complete_row();
+    rows.append_slots(node.output_slots, instance.frame);
+  }
+}
+
 ScanWorker::ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks)
-    : setup_(setup),
-      transaction_(setup.reader.fork_reader(this)),
+    : client_(tasks),
+      setup_(setup),
+      transaction_(setup.reader.fork_reader(&client_)),
       evaluation_(setup.evaluation),
       context_(setup.context),
       control_{.node = setup.driving_scan},
@@ -42,7 +50,7 @@ ScanWorker::ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks)
   evaluation_.check_interrupts = [&tasks] { tasks.check_cancellation(); };
   evaluation_.check_memory = [this](std::size_t upcoming_size) {
     if (upcoming_size > context_.memory_limit / 4) {
-      throw SessionRequiredError();
+      throw WorkerRefusalError();
     }
   };
   context_.transaction = &transaction_;

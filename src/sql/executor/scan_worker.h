@@ -3,7 +3,6 @@
 // What a background thread needs to run part of a plan over part of its scan. See parallel_scan.h.
 
 #include <cstdint>
-#include <exception>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -12,15 +11,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/executor/batch_reader.h"
-
-namespace quorate {
-class BackgroundTasks;
-}
+#include "transaction/parallel_ranges.h"
 
 namespace quorate::sql {
-
-// A worker has met something that only the session can do.
-struct SessionRequiredError : std::exception {};
 
 // The rows that a worker returns for one key range.
 class RangeRows {
@@ -50,6 +43,9 @@ class RangeRows {
 // that the session needs.
 // Called on several threads at once.
 using RangeReducer = std::function<void(PlanInstance& instance, Operator& input, RangeRows& rows)>;
+
+// The RangeReducer that omits nothing. `input` is the operator of `node`.
+void copy_all_rows(const PlanNode& node, PlanInstance& instance, Operator& input, RangeRows& rows);
 
 // The state of the session that workers copy or borrow. Immutable while they run.
 struct WorkerSetup {
@@ -83,7 +79,7 @@ struct RangeResult {
 };
 
 // One lane's copy of the operators. Use it on one fiber at a time, and not after an exception.
-class ScanWorker final : private TransactionClient {
+class ScanWorker {
  public:
   // Both must outlive the worker's last range.
   ScanWorker(const WorkerSetup& setup, const BackgroundTasks& tasks);
@@ -91,11 +87,7 @@ class ScanWorker final : private TransactionClient {
   void scan_range(KeyRange keys, RangeResult& result);
 
  private:
-  [[nodiscard]] bool is_interrupted() const override { return false; }
-  [[noreturn]] void throw_interruption() override { throw SessionRequiredError(); }
-  // The session reads wide rows, one at a time.
-  void admit_wide_read() override { throw_interruption(); }
-
+  WorkerClient client_;
   const WorkerSetup& setup_;
   Transaction transaction_;
   EvaluationContext evaluation_;

@@ -66,6 +66,12 @@ class SortOperator final : public Operator {
   // Runs on the workers. Rows with equal keys keep their order.
   void keep_first_rows(const PlanNode& input_node, PlanInstance& worker, Operator& input,
                        RangeRows& rows) const {
+    // Few ranges have more rows than this, so sorting them would drop none.
+    constexpr std::uint64_t max_useful_bound = 8192;
+    if (bound_ > max_useful_bound) {
+      copy_all_rows(input_node, worker, input, rows);
+      return;
+    }
     Sorter sorter(worker);
     sorter.set_bound(bound_);
     std::string key;

@@ -103,7 +103,7 @@ void SubqueryRunner::drop_results() {
 bool SubqueryRunner::refresh_correlation() {
   if (is_borrowing_) {
     if (!value_ && !has_stored_rows_) {
-      throw SessionRequiredError();
+      throw WorkerRefusalError();
     }
     return true;
   }

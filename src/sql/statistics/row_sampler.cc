@@ -1,10 +1,11 @@
 #include "sql/statistics/row_sampler.h"
 
 #include <algorithm>
-#include <cmath>
+#include <map>
 #include <random>
 
 #include "sql/table/row_codec.h"
+#include "sql/table/table_parts.h"
 
 namespace quorate::sql {
 namespace {
@@ -14,176 +15,156 @@ constexpr double min_stratum_size = 256 << 10;
 constexpr double min_seek_distance = 16 << 10;
 // With wider rows, counting stops earlier.
 constexpr std::size_t counted_bytes_per_row = 512;
-constexpr std::size_t max_bisected_bit_count = 256;
+// The sampled rows of a stratum that a worker may hold.
+constexpr std::size_t max_buffered_size = std::size_t{512} << 10U;
 // Neighbouring rows are often alike, so a seek passes up to this many rows for each that it takes.
 constexpr double max_row_spacing = 12;
 
-class RowSampler {
- public:
-  RowSampler(const std::string& prefix, const SamplingEffort& effort, StatementContext& context)
-      : prefix_(prefix),
-        effort_(effort),
-        context_(context),
-        prefix_end_(get_prefix_end(prefix)),
-        table_size_(estimate_size(prefix, prefix_end_)) {}
+using Part = RangeSplitter::Part;
 
-  RowCountEstimate sample_rows(absl::FunctionRef<void(const Cursor&)> visitor) {
-    const std::vector<std::string> bounds = divide_range(
-        prefix_, prefix_end_,
-        std::min(table_size_ / min_stratum_size, static_cast<double>(effort_.stratum_count)));
-    std::vector<StratumCount> counts;
-    RowCountEstimate total;
-    for (std::size_t index = 0; index + 1 < bounds.size(); ++index) {
-      total.row_count +=
-          counts.emplace_back(count_rows(bounds[index], bounds[index + 1])).row_count;
-    }
-    // Each stratum starts a run whether or not the value changes there.
-    if (first_column_run_count_ >= 10 * static_cast<double>(counts.size())) {
-      total.first_column_distinct_count =
-          total.row_count * first_column_run_count_ / counted_row_count_;
-    }
-    const double rate = static_cast<double>(effort_.row_count) /
-                        std::max(total.row_count, static_cast<double>(effort_.row_count));
-    for (std::size_t index = 0; index < counts.size(); ++index) {
-      const double quota = counts[index].row_count * rate;
-      if (counts[index].is_exact) {
-        take_rows({bounds[index], bounds[index + 1]}, counts[index].row_count, rate, visitor);
-        continue;
-      }
-      const std::vector<std::string> starts = divide_range(
-          bounds[index], bounds[index + 1],
-          std::min(quota / static_cast<double>(effort_.rows_per_seek),
-                   estimate_size(bounds[index], bounds[index + 1]) / min_seek_distance));
-      for (std::size_t part = 0; part + 1 < starts.size(); ++part) {
-        take_rows({starts[part], starts[part + 1]}, quota / static_cast<double>(starts.size() - 1),
-                  std::max(rate, 1 / max_row_spacing), visitor);
-      }
-    }
-    return total;
-  }
+struct StratumCount {
+  double row_count = 0;
+  bool is_exact = true;
+  double counted_row_count = 0;
+  double first_column_run_count = 0;
+};
 
- private:
-  struct StratumCount {
-    double row_count = 0;
-    bool is_exact = true;
+Cursor open_cursor(StatementContext& context, const Part& part) {
+  return context.transaction->scan(part.get_range(), ScanDirection::forward,
+                                   {ReadIntent::uncertified, Visibility::latest});
+}
+
+std::vector<Part> divide_range(StatementContext& context, KeyRange keys, double min_part_size,
+                               double max_part_count) {
+  RangeSplitter splitter = make_range_splitter(context, keys);
+  const auto size = static_cast<double>(splitter.get_remaining_size());
+  return splitter.take_parts(
+      static_cast<std::size_t>(std::max(std::min(size / min_part_size, max_part_count), 1.0)));
+}
+
+// Storage's sizes include old versions, so the size of a row is measured.
+StratumCount count_rows(StatementContext& context, const Part& stratum,
+                        const SamplingEffort& effort) {
+  const auto estimate_size = [&](std::string_view end) {
+    return static_cast<double>(context.transaction->estimate_range_size({stratum.begin, end}));
   };
-
-  // The keys that start with the first `bit_count` bits of `key`, after the storage prefix.
-  struct Subtree {
-    std::string key;
-    std::size_t bit_count = 0;
-    // In bytes of rows, from the start of the table.
-    double offset = 0;
-    double size = 0;
-  };
-
-  [[nodiscard]] double estimate_size(std::string_view begin, std::string_view end) const {
-    context_.check_interrupts(16);
-    return static_cast<double>(context_.transaction->estimate_range_size({begin, end}));
-  }
-
-  [[nodiscard]] Cursor open_cursor(KeyRange range) const {
-    return context_.transaction->scan(range, ScanDirection::forward,
-                                      {ReadIntent::uncertified, Visibility::latest});
-  }
-
-  // Returns ascending keys from `begin` to `end` that bound about `part_count` equally large parts.
-  [[nodiscard]] std::vector<std::string> divide_range(const std::string& begin,
-                                                      const std::string& end,
-                                                      double part_count) const {
-    std::vector<std::string> keys = {begin};
-    if (part_count >= 2) {
-      const double part_size = estimate_size(begin, end) / std::floor(part_count);
-      std::vector<double> offsets(static_cast<std::size_t>(part_count) - 1);
-      double offset = estimate_size(prefix_, begin);
-      std::ranges::generate(offsets, [&] { return offset += part_size; });
-      find_keys_at_offsets({.key = prefix_, .size = table_size_}, offsets, part_size / 2, keys);
-      std::erase_if(keys, [&](const std::string& key) { return key >= end; });
+  StratumCount count;
+  std::size_t byte_count = 0;
+  std::string first_column;
+  for (Cursor cursor = open_cursor(context, stratum); cursor.next();) {
+    context.check_interrupts();
+    const std::string_view key = cursor.get_key();
+    if (std::max(static_cast<std::size_t>(count.row_count), byte_count / counted_bytes_per_row) >=
+        effort.counted_rows_per_stratum) {
+      const double counted_size = estimate_size(key);
+      const double ratio = estimate_size(stratum.end) /
+                           (counted_size > 0 ? counted_size : static_cast<double>(byte_count));
+      count.row_count *= std::max(ratio, 1.0);
+      count.is_exact = false;
+      break;
     }
-    keys.push_back(end);
-    return keys;
-  }
-
-  // Bisects the key space bit by bit, for all `offsets` at once.
-  void find_keys_at_offsets(const Subtree& subtree, std::span<const double> offsets,
-                            double tolerance, std::vector<std::string>& keys) const {
-    if (offsets.empty()) {
-      return;
+    byte_count += key.size() + cursor.get_value().size();
+    count.counted_row_count = ++count.row_count;
+    if (first_column.empty() || !key.starts_with(first_column)) {
+      first_column = key.substr(0, get_first_column_prefix_size(key));
+      ++count.first_column_run_count;
     }
-    if (subtree.size <= tolerance || subtree.bit_count == max_bisected_bit_count) {
-      if (subtree.key > keys.back()) {
-        keys.push_back(subtree.key);
-      }
-      return;
-    }
-    std::string middle = subtree.key;
-    middle.resize(prefix_.size() + subtree.bit_count / 8 + 1);
-    middle.back() = static_cast<char>(middle.back() | (0x80 >> (subtree.bit_count % 8)));
-    const double left_size = std::min(estimate_size(subtree.key, middle), subtree.size);
-    const auto split = std::ranges::lower_bound(offsets, subtree.offset + left_size);
-    find_keys_at_offsets({subtree.key, subtree.bit_count + 1, subtree.offset, left_size},
-                         {offsets.begin(), split}, tolerance, keys);
-    find_keys_at_offsets(
-        {middle, subtree.bit_count + 1, subtree.offset + left_size, subtree.size - left_size},
-        {split, offsets.end()}, tolerance, keys);
   }
+  return count;
+}
 
-  // Storage's sizes include compression and old versions, so the size of a row is measured.
-  StratumCount count_rows(const std::string& begin, const std::string& end) {
-    std::size_t row_count = 0;
-    std::size_t byte_count = 0;
-    std::string first_column;
-    for (Cursor cursor = open_cursor({begin, end}); cursor.next(); ++row_count) {
-      context_.check_interrupts();
-      const std::string_view key = cursor.get_key();
-      if (std::max(row_count, byte_count / counted_bytes_per_row) >=
-          effort_.counted_rows_per_stratum) {
-        const double counted_size = estimate_size(begin, key);
-        const double ratio = estimate_size(begin, end) /
-                             (counted_size > 0 ? counted_size : static_cast<double>(byte_count));
-        return {static_cast<double>(row_count) * std::max(ratio, 1.0), false};
-      }
-      byte_count += key.size() + cursor.get_value().size();
-      ++counted_row_count_;
-      if (first_column.empty() || !key.starts_with(first_column)) {
-        first_column = key.substr(0, get_first_column_prefix_size(key));
-        ++first_column_run_count_;
-      }
-    }
-    return {static_cast<double>(row_count)};
-  }
-
-  // Takes each row with the probability `rate`, until it has taken `quota` on average.
-  void take_rows(KeyRange range, double quota, double rate,
-                 absl::FunctionRef<void(const Cursor&)> visitor) {
-    std::uniform_real_distribution<double> distribution;
-    auto remaining_count = static_cast<std::size_t>(quota + distribution(generator_));
-    for (Cursor cursor = open_cursor(range); remaining_count > 0 && cursor.next();) {
-      context_.check_interrupts();
-      if (distribution(generator_) < rate) {
-        visitor(cursor);
+void sample_stratum(StatementContext& context, const Part& stratum, const StratumCount& count,
+                    double rate, const SamplingEffort& effort, SampleVisitor visitor) {
+  // Equal data gives equal plans.
+  std::mt19937_64 generator(std::hash<std::string_view>()(strip_storage_prefix(stratum.begin)));
+  std::uniform_real_distribution<double> distribution;
+  // Takes each row with `probability`, until it has taken `quota` on average.
+  const auto take_rows = [&](const Part& part, double quota, double probability) {
+    auto remaining_count = static_cast<std::size_t>(quota + distribution(generator));
+    for (Cursor cursor = open_cursor(context, part); remaining_count > 0 && cursor.next();) {
+      context.check_interrupts();
+      if (distribution(generator) < probability) {
+        visitor(cursor.get_key(), cursor.get_value());
         --remaining_count;
       }
     }
+  };
+  if (count.is_exact) {
+    take_rows(stratum, count.row_count, rate);
+    return;
   }
-
-  const std::string& prefix_;
-  const SamplingEffort& effort_;
-  StatementContext& context_;
-  std::string prefix_end_;
-  double table_size_;
-  double counted_row_count_ = 0;
-  double first_column_run_count_ = 0;
-  // The seed is fixed, so that equal data gives equal plans.
-  std::mt19937_64 generator_;
-};
+  const double quota = count.row_count * rate;
+  const std::vector<Part> parts = divide_range(context, stratum.get_range(), min_seek_distance,
+                                               quota / static_cast<double>(effort.rows_per_seek));
+  for (const Part& part : parts) {
+    take_rows(part, quota / static_cast<double>(parts.size()), std::max(rate, 1 / max_row_spacing));
+  }
+}
 
 }  // namespace
 
-RowCountEstimate sample_rows(const std::string& storage_prefix, const SamplingEffort& effort,
-                             StatementContext& context,
-                             absl::FunctionRef<void(const Cursor&)> visitor) {
-  return RowSampler(storage_prefix, effort, context).sample_rows(visitor);
+RowCountEstimate sample_rows(const Relation& table, const SamplingEffort& effort,
+                             StatementContext& context, SampleVisitor visitor) {
+  const KeyInterval keys = get_index_keys(table.get_clustered_index());
+  const std::vector<Part> strata = divide_range(context, keys.get_range(), min_stratum_size,
+                                                static_cast<double>(effort.stratum_count));
+  Progress progress(
+      describe_operation(context, "ANALYZE", "acquiring sample rows", table, keys.get_range()));
+  const auto process_strata = [&](Progress* pass_progress, const auto& process) {
+    auto next = strata.begin();
+    process_table_parts(
+        context,
+        {[&] { return next != strata.end() ? std::optional(*next++) : std::nullopt; },
+         effort.uses_workers ? count_usable_threads(context) : 0, pass_progress},
+        process);
+  };
+
+  // By the stratum's first key.
+  std::map<std::string, StratumCount> counts;
+  StratumCount total;
+  process_strata(nullptr,
+                 [&](StatementContext& part_context, const Part& stratum) -> PartCompletion {
+                   return [&, count = count_rows(part_context, stratum, effort)] {
+                     counts[stratum.begin] = count;
+                     total.row_count += count.row_count;
+                     total.counted_row_count += count.counted_row_count;
+                     total.first_column_run_count += count.first_column_run_count;
+                   };
+                 });
+
+  const double rate = static_cast<double>(effort.row_count) /
+                      std::max(total.row_count, static_cast<double>(effort.row_count));
+  process_strata(&progress,
+                 [&](StatementContext& part_context, const Part& stratum) -> PartCompletion {
+                   const StratumCount& count = counts.at(stratum.begin);
+                   if (&part_context == &context) {
+                     sample_stratum(context, stratum, count, rate, effort, visitor);
+                     return {};
+                   }
+                   std::vector<std::pair<std::string, std::string>> rows;
+                   std::size_t size = 0;
+                   sample_stratum(part_context, stratum, count, rate, effort,
+                                  [&](std::string_view key, std::string_view value) {
+                                    size += key.size() + value.size();
+                                    if (size > max_buffered_size) {
+                                      throw WorkerRefusalError();
+                                    }
+                                    rows.emplace_back(key, value);
+                                  });
+                   return [&, buffered_rows = std::move(rows)] {
+                     for (const auto& [key, value] : buffered_rows) {
+                       context.check_interrupts();
+                       visitor(key, value);
+                     }
+                   };
+                 });
+
+  // Each stratum starts a run whether or not the value changes there.
+  const bool has_many_runs =
+      total.first_column_run_count >= 10 * static_cast<double>(strata.size());
+  return {
+      total.row_count,
+      has_many_runs ? total.row_count * total.first_column_run_count / total.counted_row_count : 0};
 }
 
 }  // namespace quorate::sql

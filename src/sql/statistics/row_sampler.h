@@ -4,6 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
 #include "transaction/transaction.h"
 
@@ -15,6 +16,7 @@ struct SamplingEffort {
   std::size_t stratum_count;
   std::size_t counted_rows_per_stratum;
   std::size_t rows_per_seek;
+  bool uses_workers = false;
 };
 
 struct RowCountEstimate {
@@ -23,10 +25,11 @@ struct RowCountEstimate {
   double first_column_distinct_count = 0;
 };
 
-// Visits about effort.row_count rows, spread over the index with `storage_prefix`. The work does
-// not grow with the size of the index, and no read is certified.
-RowCountEstimate sample_rows(const std::string& storage_prefix, const SamplingEffort& effort,
-                             StatementContext& context,
-                             absl::FunctionRef<void(const Cursor&)> visitor);
+using SampleVisitor = absl::FunctionRef<void(std::string_view key, std::string_view value)>;
+
+// Visits about effort.row_count rows, spread over `table`. The work does not grow with the size of
+// the table, and no read is certified.
+RowCountEstimate sample_rows(const Relation& table, const SamplingEffort& effort,
+                             StatementContext& context, SampleVisitor visitor);
 
 }  // namespace quorate::sql

@@ -13,8 +13,11 @@ namespace {
 
 constexpr SamplingEffort quick_effort{
     .row_count = 1024, .stratum_count = 4, .counted_rows_per_stratum = 4096, .rows_per_seek = 8};
-constexpr SamplingEffort thorough_effort{
-    .row_count = 12'000, .stratum_count = 32, .counted_rows_per_stratum = 8192, .rows_per_seek = 4};
+constexpr SamplingEffort thorough_effort{.row_count = 12'000,
+                                         .stratum_count = 32,
+                                         .counted_rows_per_stratum = 8192,
+                                         .rows_per_seek = 4,
+                                         .uses_workers = true};
 // A thorough sample of such a table takes about a millisecond.
 constexpr std::uint64_t max_tiny_table_size = 32U << 10U;
 constexpr std::size_t max_memory_size = 32U << 20U;

@@ -75,10 +75,9 @@ TableStatistics collect_statistics(const Relation& table, const SamplingEffort& 
       std::min(effort.row_count, max_sampled_value_count / (column_count + expressions.size()));
   Sample sample;
   const RowCountEstimate estimate = sample_rows(
-      make_storage_prefix(table.get_clustered_index().storage_id), bounded_effort, context,
-      [&](const Cursor& cursor) {
+      table, bounded_effort, context, [&](std::string_view key, std::string_view value) {
         Row row(column_count + expressions.size());
-        decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+        decoder.decode_row(key, value, row);
         for (std::size_t index = column_count; const auto& [text, expression] : expressions) {
           row[index++] = expression.evaluate(row, *context.evaluation);
         }

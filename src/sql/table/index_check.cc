@@ -1,73 +1,109 @@
 #include "sql/table/index_check.h"
 
-#include <tuple>
-
-#include <absl/hash/hash.h>
-
 #include "sql/table/index_entry.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_parts.h"
 
 namespace quorate::sql {
 namespace {
 
-struct EntrySummary {
-  std::uint64_t count = 0;
-  std::uint64_t hash = 0;
-
-  void add_entry(std::string_view key, std::string_view value, WallTime expiry) {
-    ++count;
-    const std::tuple entry(key, value, expiry.time_since_epoch().count());
-    hash += absl::Hash<std::remove_const_t<decltype(entry)>>()(entry);
-  }
-  friend bool operator==(const EntrySummary&, const EntrySummary&) = default;
-};
-
-Cursor scan_index(const Index& index, StatementContext& context) {
-  return context.transaction->scan_prefix(make_storage_prefix(index.storage_id),
-                                          ScanDirection::forward, {ReadIntent::uncertified});
+void add_entry(DataChecksum& checksum, std::string_view key, std::string_view value,
+               WallTime expiry) {
+  checksum.add_row({.key = key, .value = value, .version = {.expiry = expiry}});
 }
 
-}  // namespace
+Cursor open_cursor(StatementContext& context, KeyRange keys) {
+  Cursor cursor =
+      context.transaction->scan(keys, ScanDirection::forward, {ReadIntent::uncertified});
+  cursor.expect_bulk_read();
+  return cursor;
+}
 
-std::vector<std::string> check_indexes(const Relation& table, StatementContext& context) {
+// Returns, for each of `indexes`, the checksum of the entries that the rows in `keys` should have.
+std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relation& table,
+                                         std::span<const Index* const> indexes, KeyRange keys) {
   std::vector<IndexEntryEncoder> encoders;
   std::vector<ColumnIndex> columns;
-  for (const Index& index : std::span(table.indexes).subspan(1)) {
-    if (index.is_ready) {
-      const IndexEntryEncoder& encoder = encoders.emplace_back(table, index, context);
-      columns.insert(columns.end(), encoder.get_columns().begin(), encoder.get_columns().end());
-    }
+  for (const Index* index : indexes) {
+    const IndexEntryEncoder& encoder = encoders.emplace_back(table, *index, context);
+    columns.insert(columns.end(), encoder.get_columns().begin(), encoder.get_columns().end());
   }
-  if (encoders.empty()) {
-    return {};
-  }
-  std::vector<EntrySummary> expected(encoders.size());
+  std::vector<DataChecksum> checksums(encoders.size());
   const RowDecoder decoder(table, columns);
   Row row(table.columns.size());
   std::string key;
-  for (Cursor cursor = scan_index(table.get_clustered_index(), context); cursor.next();) {
+  for (Cursor cursor = open_cursor(context, keys); cursor.next();) {
     context.check_interrupts();
     decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
+    const WallTime expiry = cursor.get_expiry();
     for (std::size_t index = 0; index < encoders.size(); ++index) {
       const EntryKind kind =
           encoders[index].encode_key(key, row, clustered_key, *context.evaluation);
       if (kind != EntryKind::absent) {
-        expected[index].add_entry(key, get_entry_value(kind, clustered_key), cursor.get_expiry());
+        add_entry(checksums[index], key, get_entry_value(kind, clustered_key), expiry);
       }
     }
   }
-  std::vector<std::string> problems;
-  for (std::size_t index = 0; index < encoders.size(); ++index) {
-    EntrySummary found;
-    for (Cursor cursor = scan_index(encoders[index].get_index(), context); cursor.next();) {
-      context.check_interrupts();
-      found.add_entry(cursor.get_key(), cursor.get_value(), cursor.get_expiry());
+  return checksums;
+}
+
+DataChecksum summarize_entries(StatementContext& context, KeyRange keys) {
+  DataChecksum checksum;
+  for (Cursor cursor = open_cursor(context, keys); cursor.next();) {
+    context.check_interrupts();
+    add_entry(checksum, cursor.get_key(), cursor.get_value(), cursor.get_expiry());
+  }
+  return checksum;
+}
+
+}  // namespace
+
+std::vector<std::string> check_indexes(const Relation& table, StatementContext& context,
+                                       std::size_t thread_count) {
+  std::vector<const Index*> indexes;
+  for (const Index& index : std::span(table.indexes).subspan(1)) {
+    if (index.is_ready) {
+      indexes.push_back(&index);
     }
+  }
+  if (indexes.empty()) {
+    return {};
+  }
+  // Adds up what `summarize` returns for the parts of `index`.
+  const auto sum_parts = [&](const Index& index, const auto& summarize) {
+    const KeyInterval keys = get_index_keys(index);
+    OperationDescription operation =
+        describe_operation(context, "verify", "checking indexes", table, keys.get_range());
+    operation.index_oid = index.oid;
+    Progress progress(operation);
+    std::vector<DataChecksum> totals(indexes.size());
+    process_table_parts(
+        context,
+        {make_part_source(make_range_splitter(context, keys.get_range())), thread_count, &progress},
+        [&](StatementContext& part_context, const RangeSplitter::Part& part) -> PartCompletion {
+          return [&totals, checksums = summarize(part_context, part.get_range())] {
+            for (std::size_t position = 0; position < checksums.size(); ++position) {
+              totals[position] += checksums[position];
+            }
+          };
+        });
+    return totals;
+  };
+  const std::vector<DataChecksum> expected =
+      sum_parts(table.get_clustered_index(), [&](StatementContext& part_context, KeyRange keys) {
+        return summarize_rows(part_context, table, indexes, keys);
+      });
+  std::vector<std::string> problems;
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    const DataChecksum found =
+        sum_parts(*indexes[index], [](StatementContext& part_context, KeyRange keys) {
+          return std::vector{summarize_entries(part_context, keys)};
+        })[0];
     if (found != expected[index]) {
       problems.push_back(fmt::format(
           R"(index "{}" differs from the rows of table "{}": expected {} entries, found {})",
-          encoders[index].get_index().name, table.name, expected[index].count, found.count));
+          indexes[index]->name, table.name, expected[index].row_count, found.row_count));
     }
   }
   return problems;

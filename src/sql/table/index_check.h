@@ -9,10 +9,11 @@
 namespace quorate::sql {
 
 // Compares each complete secondary index of `table` with its rows, on the snapshot of
-// context.transaction, and describes every index that differs. Reads each range once, in order, and
-// uses constant memory: both sides are reduced to a count and an order-independent hash of keys,
-// values and deadlines.
+// context.transaction, and describes every index that differs. Reads each range once, on
+// thread_count background threads, and uses constant memory: both sides are reduced to a count and
+// an order-independent hash of keys, values and deadlines.
 [[nodiscard]] std::vector<std::string> check_indexes(const Relation& table,
-                                                     StatementContext& context);
+                                                     StatementContext& context,
+                                                     std::size_t thread_count);
 
 }  // namespace quorate::sql

@@ -113,8 +113,8 @@ class TableDatabase final : public Database {
     return names;
   }
 
-  absl::Status verify_files(absl::FunctionRef<bool()> should_continue) override {
-    QUORATE_RETURN_IF_ERROR(store_->verify_files(should_continue));
+  absl::Status verify_files(FileSelector is_selected) override {
+    QUORATE_RETURN_IF_ERROR(store_->verify_files(is_selected));
     return file_system_->check_path();
   }
   void report_damage(const absl::Status& status) override {

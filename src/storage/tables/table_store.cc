@@ -281,17 +281,16 @@ absl::Status TableStore::complete_merge_step(MergeStep& step) {
   return report_error(std::move(status));
 }
 
-absl::Status TableStore::verify_files(absl::FunctionRef<bool()> should_continue) {
+absl::Status TableStore::verify_files(FileSelector is_selected) {
   std::vector<std::weak_ptr<const TableFile>> files;
   for (const auto layout = get_layout(); const TableFile* file : layout->list_files()) {
     files.push_back(file->weak_from_this());
   }
   for (const std::weak_ptr<const TableFile>& reference : files) {
-    if (!should_continue()) {
-      return absl::CancelledError("the verification was cancelled");
-    }
     // A merge has checked the files that it replaced.
-    if (const std::shared_ptr<const TableFile> file = files_.retain_file(reference)) {
+    if (const std::shared_ptr<const TableFile> file = files_.retain_file(reference);
+        file != nullptr &&
+        is_selected(file->get_descriptor().number, file->get_descriptor().file_size)) {
       QUORATE_RETURN_IF_ERROR(report_error(catch_error([&] { file->restore_if_deleted(); })));
       QUORATE_RETURN_IF_ERROR(report_error(verify_table_file(
           context_.file_system, file->get_descriptor().number, /*uses_direct_io=*/true)));

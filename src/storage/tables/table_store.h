@@ -85,7 +85,7 @@ class TableStore final : public SnapshotSource {
 
   // Reads every byte of the present files from the disk, and reports damage as any read does.
   // `should_continue` is called between files, and false gives Cancelled.
-  absl::Status verify_files(absl::FunctionRef<bool()> should_continue);
+  absl::Status verify_files(FileSelector is_selected);
 
   // Null if there is nothing to merge. Otherwise pass the step to complete_merge_step(). Any number
   // of steps may be in progress.

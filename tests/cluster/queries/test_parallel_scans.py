@@ -264,6 +264,15 @@ ENDLESS_QUERY = (
 )
 
 
+def test_verify_reads_all_parts(node):
+    row_count = sum(
+        index_count * node.execute_sql(f"SELECT count(*) FROM {table}")[0][0]
+        for table, index_count in {"items": 2, "notes": 2, "owners": 1}.items()
+    )
+    output = node.cluster.run_command("verify").stdout
+    assert any(row_count < int(number) < 2 * row_count for number in re.findall(r"\b\d+\b", output))
+
+
 def test_timeout_ends_workers(connection):
     connection.execute("SET statement_timeout = '300ms'")
     with pytest.raises(psycopg.errors.QueryCanceled):
@@ -283,8 +292,11 @@ def test_endless_scan_shares_workers_and_can_be_cancelled(node, connection):
         thread = threading.Thread(target=run_endless_query)
         thread.start()
         try:
-            activity = "SELECT 1 FROM pg_stat_activity WHERE query = %s"
-            wait_until(lambda: node.execute_sql(activity, [ENDLESS_QUERY]), "the scan starts")
+            progress = (
+                "SELECT 1 FROM quorate.progress JOIN pg_stat_activity USING (pid) WHERE query = %s "
+                "AND relid = 'items'::regclass AND bytes_done BETWEEN 1 AND bytes_total - 1"
+            )
+            wait_until(lambda: node.execute_sql(progress, [ENDLESS_QUERY]), "the scan starts")
             for _ in range(3):
                 assert count_worker_ranges(connection, "SELECT count(*) FROM items") > 0
         finally:

@@ -40,15 +40,14 @@ TEST(BackgroundTasksTest, WaitingTaskLeavesItsThreadToAnotherLane) {
   EXPECT_TRUE(event.is_signaled());
 }
 
-TEST(BackgroundTasksTest, RethrowsExceptionOfLowestIndex) {
-  OneShotEvent later_failure;
-  const auto task = [&](std::size_t task_index, const BackgroundTasks&) {
-    if (task_index == 0) {
-      later_failure.wait();
-      throw std::out_of_range("first");
+TEST(BackgroundTasksTest, ExceptionOfLaterTaskCancelsEarlierOne) {
+  const auto task = [](std::size_t task_index, const BackgroundTasks& tasks) {
+    if (task_index == 1) {
+      throw std::out_of_range("second task");
     }
-    later_failure.signal();
-    throw std::runtime_error("second");
+    while (true) {
+      tasks.check_cancellation();
+    }
   };
   EXPECT_THROW(run_background_tasks(2, 2, task, {}), std::out_of_range);
 }

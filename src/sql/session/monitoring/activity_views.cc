@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "sql/catalog/privileges.h"
+#include "sql/session/monitoring/progress_views.h"
 #include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
@@ -167,6 +168,7 @@ Value make_client_address(const SessionRecord& record) {
 }
 
 void add_activity_views(std::vector<Relation>& tables) {
+  add_progress_views(tables);
   // The column of type text remains for the definitions of release 0.3.
   std::vector<RecordField> activity_columns = list_activity_columns();
   activity_columns.push_back({"client_addr", types::inet});
