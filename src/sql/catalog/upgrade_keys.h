@@ -13,6 +13,10 @@ namespace quorate::sql {
 // Exists once every inherited table and index has its key below, and in every new cluster.
 inline constexpr std::string_view upgrade_prepared_key = "\001w";
 
+// Exists in a cluster that release 0.1 or 0.2 created. Its relations had OIDs below this key's
+// value.
+inline constexpr std::string_view inherited_oid_limit_key = "\001y";
+
 // Release 0.3 repairs inherited tables in a pass of its own, while their rows expire. It stores
 // its position here.
 inline constexpr std::string_view repair_position_key = "\001u";

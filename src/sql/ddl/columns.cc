@@ -128,6 +128,7 @@ Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementCo
   }
   require_type_usage(*definition.type_name, context);
   const Type type = serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
+  validate_compression(definition.compression, type);
   if (definition.coll_clause != nullptr) {
     validate_collation(QUORATE_NODES(*definition.coll_clause, collname), type, context);
   }

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "sql/analysis/analysis.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/bulk_loader.h"
 #include "sql/ddl/copy_binary.h"
 #include "sql/ddl/copy_options.h"
 #include "sql/ddl/ddl_context.h"
 #include "sql/definitions/definition_text.h"
+#include "sql/definitions/references.h"
 #include "sql/executor/execution.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/table/table_lock.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/value_io.h"
 #include "transaction/statement_frame.h"
@@ -248,6 +251,35 @@ std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
   return row_count;
 }
 
+// FREEZE changes nothing here. TRUNCATE of an empty table only locks it.
+void require_new_storage(const Relation& table, const StatementContext& context) {
+  const std::shared_ptr<const Catalog> catalog = get_committed_catalog(context);
+  const Relation* committed = catalog->find_relation(table.oid);
+  if (committed != nullptr && committed->kind == RelationKind::table &&
+      committed->get_clustered_index().storage_id == table.get_clustered_index().storage_id &&
+      !context.transaction->get_locks().holds_lock(make_table_key(table.oid),
+                                                   LockMode::share_row_exclusive)) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "COPY FREEZE needs a table that this transaction has created or truncated");
+  }
+}
+
+StandaloneExpression bind_filter(const Node& condition, const Relation& table,
+                                 std::string_view source_text, StatementContext& context) {
+  const ResolvedPtr resolved = analyze_standalone_expression(
+      condition, {&table, types::boolean, "COPY FROM WHERE conditions"}, context,
+      {.source_text = source_text});
+  // The filter runs before they are computed.
+  for (const ColumnIndex column : list_read_columns(*resolved, table)) {
+    if (table.columns[column].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::invalid_column_reference,
+                      "a COPY FROM WHERE condition cannot read generated column \"{}\"",
+                      table.columns[column].name);
+    }
+  }
+  return lower_standalone_expression(*resolved, &table, context);
+}
+
 }  // namespace
 
 std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view source_text,
@@ -282,13 +314,12 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     throw_sql_error(SqlState::read_only_sql_transaction,
                     "cannot execute COPY FROM in a read-only transaction");
   }
+  if (options.is_frozen) {
+    require_new_storage(table, context);
+  }
   std::optional<StandaloneExpression> filter;
   if (is_present(statement.where_clause)) {
-    filter = bind_standalone_expression(*statement.where_clause, context,
-                                        {.table = &table,
-                                         .target_type = types::boolean,
-                                         .clause_name = "COPY FROM WHERE conditions",
-                                         .source_text = source_text});
+    filter = bind_filter(*statement.where_clause, table, source_text, context);
   }
   context.transaction->require_certification();
   return CopyLoader(table, columns, options, std::move(filter), context, client).load_rows();

@@ -104,7 +104,9 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
       if (encoding != "utf8" && encoding != "utf-8" && encoding != "unicode") {
         throw_unsupported(fmt::format("COPY encoding \"{}\"", text));
       }
-    } else if (name != "format" && name != "freeze") {
+    } else if (name == "freeze") {
+      options.is_frozen = get_option_boolean(option);
+    } else if (name != "format") {
       throw_sql_error(SqlState::syntax_error, "option \"{}\" not recognized", name);
     }
   }

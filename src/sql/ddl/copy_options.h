@@ -14,6 +14,7 @@ enum class CopyHeader : std::uint8_t { absent, present, matched };
 struct CopyOptions {
   CopyFormat format;
   bool is_binary = false;
+  bool is_frozen = false;
   CopyHeader header = CopyHeader::absent;
   // Each is a column list, `*` or null.
   const Node* force_quote = nullptr;

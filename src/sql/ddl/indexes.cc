@@ -8,6 +8,8 @@
 #include "sql/ddl/provisional_index.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/system/system_tables.h"
+#include "sql/types/postgresql_objects.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,19 +24,33 @@ ResolvedPtr analyze_immutable(DdlContext& ddl, const Relation& table, const Node
   return resolved;
 }
 
-IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element) {
-  // Under the "C" collation, the pattern operator classes order like the default ones.
-  if (element.n_opclass > 0) {
-    const std::string_view name = get_string(*QUORATE_NODES(element, opclass).back());
-    if (!name.ends_with("_pattern_ops")) {
-      throw_unsupported(fmt::format("operator class \"{}\"", name));
-    }
+// Under the "C" collation, the pattern operator classes order like the default ones.
+void validate_operator_class(std::string_view name, Type type, const StatementContext& context) {
+  const auto classes = postgresql::list_operator_classes();
+  const auto named = std::ranges::find(classes, name, &postgresql::OperatorClassEntry::name);
+  if (named == classes.end() || name == "record_image_ops" || type.is(types::citext)) {
+    throw_unsupported(fmt::format("operator class \"{}\"", name));
   }
+  const auto own =
+      std::ranges::find(classes, find_operator_class(type), &postgresql::OperatorClassEntry::oid);
+  if (own == classes.end() ||
+      (own->type_oid != named->type_oid &&
+       !(own->type_oid == types::text.oid && name == "bpchar_pattern_ops"))) {
+    throw_sql_error(SqlState::datatype_mismatch,
+                    "operator class \"{}\" does not accept data type {}", name,
+                    format_type(type.drop_typmod(), context.evaluation->catalog));
+  }
+}
+
+IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element) {
   IndexKey key;
   if (is_present(element.expr)) {
     const ResolvedPtr value =
         analyze_immutable(ddl, table, *element.expr, std::nullopt, "index expressions");
     require_indexable_type(value->type, ddl.context);
+    if (value->type.is(types::record)) {
+      throw_sql_error(SqlState::invalid_table_definition, "an index key has pseudo-type record");
+    }
     key.type = value->type;
     if (value->kind == ResolvedKind::column) {
       key.column = value->index;
@@ -49,6 +65,10 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
     key = make_column_key(table, *column, ddl.context);
   }
   validate_collation(QUORATE_NODES(element, collation), key.type, ddl.context);
+  if (element.n_opclass > 0) {
+    validate_operator_class(get_string(*QUORATE_NODES(element, opclass).back()), key.type,
+                            ddl.context);
+  }
   key.order.is_descending = element.ordering == PG_QUERY__SORT_BY_DIR__SORTBY_DESC;
   key.order.nulls_first = element.nulls_ordering == PG_QUERY__SORT_BY_NULLS__SORTBY_NULLS_FIRST ||
                           (key.order.is_descending &&

@@ -70,6 +70,8 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
 [[nodiscard]] Duration parse_ttl(const std::string& text, const EvaluationContext& context);
 // Accepts the options that only tune PostgreSQL's own storage.
 void require_ignorable_option(const PgQuery__DefElem& option);
+// `method` may be empty. Storage chooses its own compression.
+void validate_compression(std::string_view method, Type type);
 void require_default_storage(std::string_view tablespace, std::string_view access_method,
                              std::string_view default_access_method);
 

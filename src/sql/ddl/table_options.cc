@@ -1,5 +1,5 @@
 #include <algorithm>
-#include <array>
+#include <cmath>
 
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/existing_rows.h"
@@ -47,7 +47,10 @@ void apply_options(Relation& table, NodeList options, bool is_reset) {
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string name = option.defname;
-    if (name != "ttl" && name != "ttl_column") {
+    if (is_reset && is_present(option.arg)) {
+      throw_sql_error(SqlState::syntax_error, "RESET must not include values for parameters");
+    }
+    if (!is_reset && name != "ttl" && name != "ttl_column") {
       require_ignorable_option(option);
     }
     if (is_reset) {
@@ -92,13 +95,47 @@ Duration parse_ttl(const std::string& text, const EvaluationContext& context) {
 }
 
 void require_ignorable_option(const PgQuery__DefElem& option) {
-  constexpr std::array names = {
-      "fillfactor",      "toast_tuple_target",   "parallel_workers",           "deduplicate_items",
-      "vacuum_truncate", "vacuum_index_cleanup", "log_autovacuum_min_duration"};
+  constexpr std::tuple<std::string_view, int, int> bounds[] = {
+      {"fillfactor", 10, 100},
+      {"toast_tuple_target", 128, 8160},
+      {"parallel_workers", 0, 1024},
+      {"log_autovacuum_min_duration", -1, INT32_MAX}};
   const std::string_view name = option.defname;
-  if (!name.starts_with("autovacuum_") && std::ranges::count(names, name) == 0 &&
-      (name != "oids" || get_option_boolean(option))) {
+  if (name == "vacuum_index_cleanup" || (name == "oids" && !get_option_boolean(option))) {
+    return;
+  }
+  const auto* bound =
+      std::ranges::find(bounds, name, [](const auto& entry) { return std::get<0>(entry); });
+  const bool is_boolean =
+      name == "deduplicate_items" || name == "vacuum_truncate" || name == "autovacuum_enabled";
+  if (!is_boolean && bound == std::end(bounds) && !name.starts_with("autovacuum_")) {
     throw_sql_error(SqlState::invalid_parameter_value, "unrecognized parameter \"{}\"", name);
+  }
+  const std::string text = is_present(option.arg) ? get_option_text(option) : "true";
+  try {
+    const Value value = parse_text_value(text, is_boolean ? types::boolean : types::float8, {});
+    if (is_boolean ||
+        (bound == std::end(bounds) ? value.get_double() >= -1
+                                   : std::rint(value.get_double()) >= std::get<1>(*bound) &&
+                                         std::rint(value.get_double()) <= std::get<2>(*bound))) {
+      return;
+    }
+  } catch (const SqlError& error) {
+    rethrow_if_interruption(error);
+  }
+  throw_sql_error(SqlState::invalid_parameter_value, "invalid value for option \"{}\": {}", name,
+                  text);
+}
+
+void validate_compression(std::string_view method, Type type) {
+  if (method.empty() || method == "default") {
+    return;
+  }
+  if (get_type_length(type) != -1) {
+    throw_unsupported("compression of a column of fixed size");
+  }
+  if (method != "pglz" && method != "lz4") {
+    throw_sql_error(SqlState::invalid_parameter_value, "invalid compression method \"{}\"", method);
   }
 }
 

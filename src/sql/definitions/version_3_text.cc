@@ -10,12 +10,14 @@
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/upgrade_keys.h"
 #include "sql/catalog/version_3_system_tables.h"
 #include "sql/definitions/join_alias_repair.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/parser.h"
 #include "sql/types/text.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -23,8 +25,11 @@ namespace {
 class Version3Rules final : public StoredTextRules {
  public:
   // `owner` is the view or the table that has the text.
-  Version3Rules(const Relation& owner, const Catalog& catalog, NodeList stale_aliases = {})
-      : owner_(owner), catalog_(catalog), stale_aliases_(stale_aliases) {}
+  Version3Rules(const Relation& owner, const StatementContext& context, NodeList stale_aliases = {})
+      : owner_(owner),
+        catalog_(*context.catalog),
+        transaction_(context.transaction),
+        stale_aliases_(stale_aliases) {}
 
   [[nodiscard]] AnalysisOptions make_options() const {
     return {.uses_version_3_types = true, .stored_text_rules = this};
@@ -48,6 +53,7 @@ class Version3Rules final : public StoredTextRules {
   // relation their author meant.
   [[nodiscard]] std::optional<Oid> resolve_relation_literal(std::string_view text) const override {
     if (text == "-" || std::ranges::all_of(text, is_digit)) {
+      reject_renumbered_view(text);
       return std::nullopt;
     }
     const std::vector<std::string> parts = split_identifiers(text);
@@ -75,6 +81,17 @@ class Version3Rules final : public StoredTextRules {
   }
 
  private:
+  // These numbers denoted other system views in release 0.1, and no definition records its release.
+  void reject_renumbered_view(std::string_view number) const {
+    if (std::string limit;
+        number.size() == 5 && number >= "12003" && number <= "12030" && transaction_ != nullptr &&
+        transaction_->get(inherited_oid_limit_key, limit) && owner_.oid < decode<Oid>(limit)) {
+      throw_sql_error(SqlState::ambiguous_alias,
+                      "it names a system view by the OID {}, which release 0.2 gave to another one",
+                      number);
+    }
+  }
+
   [[nodiscard]] const ViewDependency* find_dependency(Oid relation_oid) const {
     const std::vector<ViewDependency>& dependencies = owner_.view_text_dependencies;
     const auto found = std::ranges::find(dependencies, relation_oid, &ViewDependency::relation_oid);
@@ -96,6 +113,7 @@ class Version3Rules final : public StoredTextRules {
 
   const Relation& owner_;
   const Catalog& catalog_;
+  Transaction* transaction_;
   NodeList stale_aliases_;
 };
 
@@ -149,6 +167,39 @@ bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/
   return true;
 }
 
+// Throws for what release 0.3 resolves differently or refuses.
+class Version4FeatureCheck final : public TreeVisitor {
+ public:
+  bool visit_expression(const ResolvedExpression& node, std::size_t depth) override {
+    return reject_version_4_call(node, depth);
+  }
+  void visit_query(const ResolvedQuery& query) override {
+    if (std::ranges::any_of(query.group_by, [](const GroupingElement& element) {
+          return element.kind > GroupingElement::Kind::list;
+        })) {
+      check_keys(query, query.group_by);
+    }
+  }
+
+ private:
+  static void check_keys(const ResolvedQuery& query, std::span<const GroupingElement> elements) {
+    const auto is_variable = [](const ResolvedExpression& node, std::size_t /*depth*/) {
+      return node.reads_range() || node.kind == ResolvedKind::subquery ||
+             node.kind == ResolvedKind::value_function ||
+             (node.call != nullptr &&
+              node.get_overload().options.volatility != Volatility::immutable);
+    };
+    for (const GroupingElement& element : elements) {
+      if (element.kind == GroupingElement::Kind::key &&
+          !contains_node(*query.targets[element.target_index].value, is_variable)) {
+        throw SqlError(SqlState::grouping_error,
+                       "that release lacks constant keys of grouping sets");
+      }
+      check_keys(query, element.elements);
+    }
+  }
+};
+
 SqlError make_upgrade_error(const Relation& owner) {
   return {SqlState::object_not_in_prerequisite_state,
           fmt::format("{} \"{}\" cannot have this definition until every node is upgraded",
@@ -160,7 +211,8 @@ void require_same_tree(const auto& tree, const auto& resolve_text, const Relatio
                        std::string_view text) {
   std::string problem = "has another meaning";
   try {
-    walk_expressions(tree, reject_version_4_call);
+    Version4FeatureCheck check;
+    walk_tree(tree, check);
     if (encode_canonical_tree(*resolve_text()) == encode_canonical_tree(tree)) {
       return;
     }
@@ -191,7 +243,7 @@ ColumnIndex count_version_3_columns(const Relation& relation, const Relation& vi
 
 ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table,
                                     std::optional<Type> target_type, StatementContext& context) {
-  const Version3Rules rules(table, *context.catalog);
+  const Version3Rules rules(table, context);
   return analyze_standalone_expression(*parse_expression(text).node,
                                        {&table, target_type, "stored expressions"}, context,
                                        rules.make_options());
@@ -201,7 +253,7 @@ QueryPtr resolve_view_text(const Relation& view, StatementContext& context) {
   const ParsedStatement parsed = parse_statements(view.view_query.bytes).at(0);
   const Node& select = *unwrap_view_query(parsed.node);
   QueryPtr query = repair_join_aliases(view, select, context, [&](NodeList stale_aliases) {
-    const Version3Rules rules(view, *context.catalog, stale_aliases);
+    const Version3Rules rules(view, context, stale_aliases);
     return analyze_statement(select, context, rules.make_options()).query;
   });
   if (query->column_count < view.columns.size()) {

@@ -29,12 +29,6 @@ Value get_dimension_property(const FunctionCall& call) {
   return dimension ? Value::from_integer(std::invoke(property, *dimension)) : Value();
 }
 
-void require_one_dimension(const Value& array, SqlState sqlstate) {
-  if (array.is_multidimensional()) {
-    throw_sql_error(sqlstate, "this function needs an array of at most one dimension");
-  }
-}
-
 Value join_elements(std::span<const Value> left, std::span<const Value> right,
                     const std::vector<ArrayDimension>& dimensions) {
   std::vector<Value> elements;

@@ -257,7 +257,11 @@ Value bin_timestamp(const FunctionCall& call) {
   if (stride <= 0) {
     throw_sql_error(SqlState::datetime_field_overflow, "stride must be greater than zero");
   }
-  const Int128 remainder = (Int128{call.get_integer(1)} - call.get_integer(2)) % stride;
+  const Int128 distance = Int128{call.get_integer(1)} - call.get_integer(2);
+  if (stride > INT64_MAX || distance != static_cast<std::int64_t>(distance)) {
+    throw_sql_error(SqlState::datetime_field_overflow, "interval out of range");
+  }
+  const Int128 remainder = distance % stride;
   return Value::from_integer(
       check_timestamp_range(call.get_integer(1) - (remainder + stride) % stride));
 }

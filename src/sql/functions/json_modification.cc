@@ -6,6 +6,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/json_support.h"
+#include "sql/types/array.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,6 +48,9 @@ Value concatenate_jsonb(const FunctionCall& call) {
 
 // The second argument is one key or an array of keys.
 Value delete_keys(const FunctionCall& call) {
+  if (call[1].get_kind() == ValueKind::array) {
+    require_one_dimension(call[1]);
+  }
   const std::string_view json = get_container_argument(call, "delete from");
   absl::flat_hash_set<std::string> quoted_keys;
   for (const Value& key : call[1].get_kind() == ValueKind::array ? call[1].get_elements()
@@ -144,6 +148,7 @@ std::string apply_edit(std::string_view json, const PathEdit& edit, std::size_t 
 }
 
 Value edit_path(const FunctionCall& call, PathAction action) {
+  require_one_dimension(call[1]);
   const bool is_removal = action == PathAction::remove;
   const std::string_view json =
       get_container_argument(call, is_removal ? "delete path in" : "set path in");

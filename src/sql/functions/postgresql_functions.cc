@@ -6,7 +6,9 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/types/comparison.h"
 #include "sql/types/integer.h"
+#include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -73,6 +75,10 @@ Value parse_argument(const Call& call) {
   return parse_text_value(call.get_string(0), type, call.context);
 }
 
+Value print_argument(const Call& call) {
+  return Value::from_string(format_argument(call, 0));
+}
+
 Value encode_argument(const Call& call) {
   std::string bytes;
   append_binary_value(bytes, call[0], call.function.argument_types[0], call.context);
@@ -90,9 +96,10 @@ void register_type_functions(FunctionRegistry& registry) {
             ? Volatility::stable
             : resolve_cast(type, types::text, CastContext::explicit_cast).volatility;
     add_entry(registry, entry.text_input, parse_argument, volatility);
-    add_entry(
-        registry, entry.text_output,
-        [](const Call& call) { return Value::from_string(format_argument(call, 0)); }, volatility);
+    const bool has_output = get_descriptor(type).text_format != &text_formats::unsupported ||
+                            entry.name.ends_with("range") || type.is(types::anyarray) ||
+                            type.is(types::anycompatiblearray) || type.is(types::anyenum);
+    add_entry(registry, entry.text_output, has_output ? print_argument : refuse_call, volatility);
     add_entry(registry, entry.binary_input, refuse_call, volatility);
     add_entry(registry, entry.binary_output, encode_argument, volatility);
     add_entry(registry, entry.subscript_handler, refuse_call);
@@ -100,13 +107,15 @@ void register_type_functions(FunctionRegistry& registry) {
   const auto get_oid = [](std::string_view name) {
     return postgresql::list_overloads(name)[0]->oid;
   };
-  for (const char* name : {"array_in", "array_recv", "array_subscript_handler", "bthandler",
-                           "domain_in", "domain_recv", "heap_tableam_handler"}) {
+  for (const char* name :
+       {"array_in", "array_recv", "array_subscript_handler", "bthandler", "domain_in",
+        "domain_recv", "enum_in", "enum_recv", "heap_tableam_handler"}) {
     add_entry(registry, get_oid(name), refuse_call, Volatility::stable);
   }
-  add_entry(registry, get_oid("array_out"), registry.get_overloads("textout")[0]->scalar_function,
-            Volatility::stable);
-  add_entry(registry, get_oid("array_send"), encode_argument, Volatility::stable);
+  for (const std::string prefix : {"array", "enum"}) {
+    add_entry(registry, get_oid(prefix + "_out"), print_argument, Volatility::stable);
+    add_entry(registry, get_oid(prefix + "_send"), encode_argument, Volatility::stable);
+  }
 }
 
 void register_operator_functions(FunctionRegistry& registry) {
@@ -118,6 +127,22 @@ void register_operator_functions(FunctionRegistry& registry) {
           .add_function(std::string(function->name), definition->parameter_types,
                         definition->result_type, definition->scalar_function, definition->options)
           .requires_comparable_elements = definition->requires_comparable_elements;
+    }
+  }
+}
+
+// Such as int4larger(), for each type that has min() and max().
+void register_extremum_functions(FunctionRegistry& registry) {
+  for (const FunctionEntry& entry : postgresql::list_functions()) {
+    if ((entry.name.ends_with("larger") || entry.name.ends_with("smaller")) &&
+        find_exact_overload(registry.get_overloads("max"), std::array{Type{entry.result_oid}}) !=
+            nullptr) {
+      add_entry(registry, entry.oid, [](const Call& call) {
+        const int order = compare_values(call[0], call[1]);
+        return call[(call.function.definition->name.ends_with("larger") ? order > 0 : order < 0)
+                        ? 0
+                        : 1];
+      });
     }
   }
 }
@@ -191,6 +216,7 @@ void register_support_functions(FunctionRegistry& registry) {
   register_type_functions(registry);
   register_operator_functions(registry);
   register_cast_functions(registry);
+  register_extremum_functions(registry);
 }
 
 }  // namespace quorate::sql

@@ -36,7 +36,15 @@ bool is_bound_less(const RangeBound& left, const RangeBound& right) {
 RangeList unite_ranges(const RangeList& left, const RangeList& right) {
   RangeList ranges = left;
   ranges.insert(ranges.end(), right.begin(), right.end());
-  return normalize_ranges(std::move(ranges));
+  ranges = normalize_ranges(std::move(ranges));
+  // Equal numerics can differ in scale, and PostgreSQL keeps that of the right operand.
+  if (!right.empty() && compare_bounds(ranges[0].lower, right[0].lower) == 0) {
+    ranges[0].lower = right[0].lower;
+  }
+  if (!right.empty() && compare_bounds(ranges.back().upper, right.back().upper) == 0) {
+    ranges.back().upper = right.back().upper;
+  }
+  return ranges;
 }
 
 RangeList intersect_ranges(const RangeList& left, const RangeList& right) {
@@ -248,6 +256,10 @@ void register_range_functions(FunctionRegistry& registry) {
   const auto merge_arguments = [](const Call& call) { return make_range_value(get_extent(call)); };
   registry.add_function("range_merge", {anyrange, anyrange}, anyrange, merge_arguments);
   registry.add_function("range_merge", {anymultirange}, anyrange, merge_arguments);
+  registry.add_set_returning_function(
+      "unnest", {anymultirange}, {{"", anyrange}}, [](const Call& call) {
+        return make_list_generator({call[0].get_elements().begin(), call[0].get_elements().end()});
+      });
   registry.add_function("multirange", {anyrange}, anymultirange, construct_multirange);
 }
 

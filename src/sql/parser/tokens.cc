@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_replace.h>
 #include <pg_query.h>
 
+#include "runtime/fiber.h"
 #include "sql/parser/tree_arena.h"
 #include "sql/types/text.h"
 
@@ -45,7 +47,65 @@ std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visito
   return scanned_size;
 }
 
+constexpr std::size_t max_name_size = 63;
+
+bool is_name_byte(char byte) {
+  return is_letter(byte) || is_digit(byte) || byte == '_' ||
+         static_cast<unsigned char>(byte) >= 0x80;
+}
+
+// Disregards comments and the special forms of literals.
+bool may_have_long_identifier(std::string_view text) {
+  std::size_t start = 0;
+  // Without quoted names, most bytes need not be read.
+  if (text.find('"') == std::string_view::npos) {
+    for (std::size_t end = start + max_name_size; end < text.size(); end = start + max_name_size) {
+      for (; end > start && is_name_byte(text[end]); --end) {
+      }
+      if (is_name_byte(text[end])) {
+        break;
+      }
+      start = end + 1;
+    }
+  }
+  if (start + max_name_size >= text.size()) {
+    return false;
+  }
+  char open_quote = '\0';
+  std::size_t name_size = 0;
+  return std::ranges::any_of(text, [&](char byte) {
+    name_size = open_quote == '"' || (open_quote == '\0' && is_name_byte(byte)) ? name_size + 1 : 0;
+    if (open_quote != '\0' ? byte == open_quote : byte == '"' || byte == '\'') {
+      open_quote = open_quote != '\0' ? '\0' : byte;
+    }
+    return name_size > max_name_size;
+  });
+}
+
 }  // namespace
+
+std::vector<std::string> list_long_identifiers(std::string_view text) {
+  std::vector<std::string> names;
+  if (!may_have_long_identifier(text)) {
+    return names;
+  }
+  validate_utf8(text);
+  visit_tokens(text, [&](const Token& token) {
+    yield_if_time_slice_expired();
+    if (token.kind != PG_QUERY__TOKEN__IDENT || token.text.size() <= max_name_size) {
+      return;
+    }
+    std::string name =
+        token.text[0] == '"'
+            ? absl::StrReplaceAll(std::string(token.text.substr(1, token.text.size() - 2)),
+                                  {{"\"\"", "\""}})
+            : convert_to_lower_case(token.text);
+    if (name.size() > max_name_size) {
+      names.push_back(std::move(name));
+    }
+  });
+  return names;
+}
 
 void visit_tokens(std::string_view text, TokenVisitor visitor) {
   constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -20,6 +21,9 @@ using TokenVisitor = absl::FunctionRef<void(const Token&)>;
 
 // Includes comments. Stops shortly before a lexical error, which is left for the parser to report.
 void visit_tokens(std::string_view text, TokenVisitor visitor);
+
+// The names in `text` that the parser truncates to 63 bytes. Fast if there is none.
+[[nodiscard]] std::vector<std::string> list_long_identifiers(std::string_view text);
 
 // For what the parse tree does not record. Omits comments.
 // Precondition: `statement_text` has been parsed.

@@ -6,6 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/parser/nodes.h"
 #include "sql/session/error_mapping.h"
 
 namespace quorate::sql {
@@ -97,15 +98,40 @@ class FrameRunner final : public RetryController {
         throw;
       }
       return request.reason;
-    } catch (const ConflictError&) {
+    } catch (const ConflictError& conflict) {
+      const std::optional<SqlError> violation = find_copied_duplicate(conflict);
       // After ROLLBACK TO, the stale reads of this statement would otherwise fail the commit.
       RetryState state = get_retry_state(RetryReason::conflict);
       state.statement_effects |= effects_;
       if (session_.savepoints.find_innermost() != nullptr && can_discard_statement(state)) {
         discard_run();
       }
+      if (violation) {
+        throw SqlError(*violation);
+      }
       throw;
     }
+  }
+
+  // At READ COMMITTED, an INSERT finds a key that another transaction has just committed by running
+  // again. A COPY has consumed its input, so its conflict is examined instead.
+  [[nodiscard]] std::optional<SqlError> find_copied_duplicate(const ConflictError& conflict) {
+    if (portal_ == nullptr || !get_attempt().is_read_committed() || !is_utility() ||
+        portal_->statement->parsed.node->node_case != PG_QUERY__NODE__NODE_COPY_STMT ||
+        !get_attempt().get_locks().is_duplicate_insertion(conflict.key)) {
+      return std::nullopt;
+    }
+    std::string_view key = conflict.key;
+    const KeyOwner owner = find_key_owner(session_.environment.get_catalog(), key);
+    if (owner.index == nullptr || !owner.index->is_unique) {
+      return std::nullopt;
+    }
+    SqlError error(
+        SqlState::unique_violation,
+        fmt::format("duplicate key value violates unique constraint \"{}\"", owner.index->name));
+    error.table_name = owner.table->name;
+    error.constraint_name = owner.index->name;
+    return error;
   }
 
   void run_frame(absl::FunctionRef<void()> action) {

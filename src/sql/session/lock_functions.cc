@@ -134,6 +134,9 @@ LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
   std::string_view key = request.intervals.front().begin;
   if (key.starts_with(advisory_key_prefix)) {
     const auto advisory = decode<AdvisoryKey>(key.substr(advisory_key_prefix.size()));
+    if (advisory.argument_count == 0) {
+      return {"relation", Value::from_integer(advisory.high_bits)};
+    }
     return {.type = "advisory",
             .advisory_key = {Value::from_integer(advisory.high_bits),
                              Value::from_integer(advisory.low_bits),
@@ -156,29 +159,31 @@ void list_locks(StatementContext& context,
   for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {
     const LockRequest& request = lock.request;
     const LockTarget target = describe_target(request, *context.catalog);
-    const bool has_identity_key = request.kind == LockKind::statement &&
-                                  request.intervals.back().begin.starts_with(advisory_key_prefix);
-    emit_row(
-        std::array{Value::from_string(target.type),
-                   Value::from_integer(database_oid),
-                   target.relation,
-                   Value(),
-                   Value(),
-                   Value(),
-                   Value(),
-                   target.advisory_key[0],
-                   target.advisory_key[1],
-                   target.advisory_key[2],
-                   Value(),
-                   Value::from_integer(request.process_id),
-                   Value::from_string(get_mode_name(request.mode)),
-                   Value::from_bool(lock.is_granted()),
-                   Value::from_bool(false),
-                   Value(),
-                   Value::from_string(request.node_name),
-                   Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
-                   Value::from_integer(std::ssize(request.intervals) - (has_identity_key ? 1 : 0)),
-                   Value()});
+    // The keys of sql/table/table_keys.h follow those of the rows.
+    const auto key_count =
+        std::ranges::count_if(request.intervals, [](const KeyInterval& interval) {
+          return !interval.begin.starts_with(advisory_key_prefix);
+        });
+    emit_row(std::array{Value::from_string(target.type),
+                        Value::from_integer(database_oid),
+                        target.relation,
+                        Value(),
+                        Value(),
+                        Value(),
+                        Value(),
+                        target.advisory_key[0],
+                        target.advisory_key[1],
+                        target.advisory_key[2],
+                        Value(),
+                        Value::from_integer(request.process_id),
+                        Value::from_string(get_mode_name(request.mode)),
+                        Value::from_bool(lock.is_granted()),
+                        Value::from_bool(false),
+                        Value(),
+                        Value::from_string(request.node_name),
+                        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
+                        Value::from_integer(std::max<std::int64_t>(key_count, 1)),
+                        Value()});
   }
 }
 

@@ -204,6 +204,7 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   session.begin_work();
   PreparedStatement prepared{.preparation_time = environment.get_evaluation().statement_time};
   try {
+    report_long_identifiers(session, text);
     prepared.statement = environment.find_cached_statement(text, parameter_type_hints);
     if (!prepared.statement) {
       prepared.statement = environment.parse_single_statement(text, parameter_type_hints);

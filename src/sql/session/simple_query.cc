@@ -5,9 +5,11 @@
 
 #include <absl/hash/hash.h>
 
+#include "sql/parser/tokens.h"
 #include "sql/session/prepared/literal_template.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -121,6 +123,9 @@ bool run_from_template(SessionState& session, std::string_view text, const Scann
 }
 
 void run_statements(SessionState& session, std::string_view text) {
+  if (session.restart_point.get_statement_index() == 0) {
+    report_long_identifiers(session, text);
+  }
   if (StatementPointer cached = session.environment.find_cached_statement(text, {})) {
     run_statement(session, std::move(cached));
     return;
@@ -157,6 +162,14 @@ void run_statements(SessionState& session, std::string_view text) {
 }
 
 }  // namespace
+
+void report_long_identifiers(SessionState& session, std::string_view text) {
+  for (const std::string& name : list_long_identifiers(text)) {
+    session.send_notice(
+        {SqlState::name_too_long,
+         fmt::format(R"(identifier "{}" will be truncated to "{}")", name, truncate_name(name))});
+  }
+}
 
 void run_simple_query(SessionState& session, std::string_view text) {
   session.begin_work();

@@ -11,6 +11,7 @@
 
 #include "sql/functions/postgresql_functions.h"
 #include "sql/system/information_schema.h"
+#include "sql/types/range.h"
 
 namespace quorate::sql {
 namespace {
@@ -168,6 +169,13 @@ void scan_index_operators(SystemScan& scan) {
   }
 }
 
+void scan_ranges(SystemScan& scan) {
+  for (const RangeFamily& family : range_families) {
+    scan.emit_row({family.range_type.oid, family.subtype.oid, family.multirange_type.oid,
+                   find_operator_class(family.subtype)});
+  }
+}
+
 }  // namespace
 
 std::optional<BuiltinFunction> BuiltinFunction::from_oid(Oid oid,
@@ -235,6 +243,10 @@ std::vector<SystemRowSource> list_builtin_sources() {
        "oprright, oprresult, oprcom, oprnegate, oprcode, oprrest=0, oprjoin=0",
        scan_operators},
       {"pg_cast", "oid, castsource, casttarget, castfunc, castcontext, castmethod", scan_casts},
+      {"pg_range",
+       "rngtypid, rngsubtype, rngmultitypid, rngcollation=0, rngsubopc, rngcanonical=0, "
+       "rngsubdiff=0",
+       scan_ranges},
       {"pg_opclass",
        "oid, opcmethod, opcname, opcnamespace=11, opcowner=10, opcfamily, opcintype, opcdefault, "
        "opckeytype=0",

@@ -16,25 +16,8 @@
 namespace quorate::sql {
 namespace {
 
-// By column index.
-std::vector<bool> list_updatable_columns(SystemScan& scan, const Relation& relation) {
-  if (relation.kind == RelationKind::view) {
-    try {
-      PlanBody body;
-      return QueryLowering(scan.context, body, {}).list_updatable_columns(relation);
-    } catch (const SqlError& error) {
-      // An UPDATE of the view gets these errors too. Any other concerns only this statement.
-      if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
-          error.sqlstate != SqlState::statement_too_complex && !is_definition_error(error)) {
-        throw;
-      }
-    }
-  }
-  return std::vector(relation.columns.size(), relation.kind == RelationKind::table);
-}
-
 bool is_updatable(SystemScan& scan, const Relation& relation) {
-  return std::ranges::count(list_updatable_columns(scan, relation), true) > 0;
+  return std::ranges::count(list_updatable_columns(scan.context, relation), true) > 0;
 }
 
 template <void (*scan_column)(SystemScan&, const Relation&, const Column&, int number)>
@@ -69,7 +52,7 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
   if (!is_shown(scan, relation)) {
     return;
   }
-  const std::vector<bool> updatable_columns = list_updatable_columns(scan, relation);
+  const std::vector<bool> updatable_columns = list_updatable_columns(scan.context, relation);
   visit_numbered_columns(relation, [&](const Column& column, int number) {
     if (!column.is_visible()) {
       return;
@@ -278,6 +261,22 @@ void scan_check(SystemScan& scan, const Relation& table, const Constraint& const
 }
 
 }  // namespace
+
+std::vector<bool> list_updatable_columns(StatementContext& context, const Relation& relation) {
+  if (relation.kind == RelationKind::view) {
+    try {
+      PlanBody body;
+      return QueryLowering(context, body, {}).list_updatable_columns(relation);
+    } catch (const SqlError& error) {
+      // An UPDATE of the view gets these errors too. Any other concerns only this statement.
+      if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
+          error.sqlstate != SqlState::statement_too_complex && !is_definition_error(error)) {
+        throw;
+      }
+    }
+  }
+  return std::vector(relation.columns.size(), relation.kind == RelationKind::table);
+}
 
 bool is_shown(const SystemScan& scan, const Relation& relation) {
   return !relation.sequence && std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {

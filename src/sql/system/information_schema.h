@@ -27,6 +27,10 @@ void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefi
 // Sets character_maximum_length and the other columns of TypeDimensions.
 void set_dimension_columns(SystemScan& scan, Type type);
 
+// By column index.
+[[nodiscard]] std::vector<bool> list_updatable_columns(StatementContext& context,
+                                                       const Relation& relation);
+
 // The standard shows a role only the tables and views on which it has some privilege.
 [[nodiscard]] bool is_shown(const SystemScan& scan, const Relation& relation);
 

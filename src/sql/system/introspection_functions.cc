@@ -93,6 +93,23 @@ Value get_key_property(const Call& call) {
   return property != properties.end() ? Value::from_bool(property->second) : Value();
 }
 
+// The arguments are (relation, [column,] includes_triggers).
+Value test_updatability(const Call& call) {
+  constexpr int all_commands_mask = 28;
+  const bool tests_column = call.get_argument_count() == 3;
+  bool is_updatable = false;
+  if (const Relation* relation = get_catalog(call).find_relation(get_oid(call, 0))) {
+    const std::vector<bool> updatable_columns =
+        list_updatable_columns(get_context(call), *relation);
+    visit_numbered_columns(*relation, [&](const Column& column, int number) {
+      is_updatable |= updatable_columns[&column - relation->columns.data()] &&
+                      (!tests_column || number == call.get_integer(1));
+    });
+  }
+  return tests_column ? Value::from_bool(is_updatable)
+                      : Value::from_integer(is_updatable ? all_commands_mask : 0);
+}
+
 void register_information_schema_functions(FunctionRegistry& registry) {
   using types::int4, types::oid, types::record;
   constexpr std::pair<const char*, ScalarFunction> dimension_functions[] = {
@@ -123,6 +140,10 @@ void register_introspection_functions(FunctionRegistry& registry) {
                                        {"catdesc", text},
                                        {"baredesc", text}},
                                       list_keywords, stable_options);
+  registry.add_function("pg_relation_is_updatable", {types::regclass, boolean}, int4,
+                        test_updatability, stable_options);
+  registry.add_function("pg_column_is_updatable", {types::regclass, types::int2, boolean}, boolean,
+                        test_updatability, stable_options);
   registry.add_function("oidvectortypes", {types::oidvector}, text, format_type_list,
                         stable_options);
   registry.add_function("pg_operator_is_visible", {oid}, boolean,

@@ -4,6 +4,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/system/system_tables.h"
+#include "sql/table/sequences.h"
 
 namespace quorate::sql {
 namespace {
@@ -61,7 +62,7 @@ void scan_column_privileges(SystemScan& scan, const Relation& relation) {
 
 template <bool includes_public>
 void scan_sequence_usage(SystemScan& scan, const Relation& relation) {
-  if (relation.sequence) {
+  if (relation.sequence && !is_identity_sequence(scan.catalog, relation)) {
     emit_grants<includes_public>(scan, relation.access, combine_privileges(Privilege::usage),
                                  {scan.get_schema_name(relation), relation.name});
   }

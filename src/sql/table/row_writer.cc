@@ -9,6 +9,7 @@
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
+#include "sql/table/table_keys.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "transaction/locks/transaction_locks.h"
@@ -65,6 +66,7 @@ RowWriter::RowWriter(const WritePlan& plan, StatementContext& context)
 
 void RowWriter::declare_indexes() const {
   const Relation& table = *plan_->table;
+  dependencies_->require_table_lock(make_table_key(table.oid));
   for (const Index& index : table.indexes) {
     // The steps of an online build write entries without writing their rows.
     const IndexLocking locking = index.is_ready && !index.is_unique ? IndexLocking::no_keys

@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_keys.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
@@ -16,11 +17,27 @@ namespace quorate::sql {
 inline void lock_table(Transaction& transaction, const Relation& table, LockMode mode,
                        LockWaitPolicy policy = LockWaitPolicy::wait) {
   const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-  // As an advisory key of no arguments. TRUNCATE and rewrites change the prefix.
-  const std::string identity_key = "\xFF" + encode(table.oid, 0U, 0U);
   transaction.get_locks().lock_range(
-      {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'}, identity_key,
-      mode, policy);
+      {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'},
+      make_table_key(table.oid), mode, policy);
+}
+
+// Call before committing a change of these tables' definitions, which would abort the READ
+// COMMITTED blocks that have written or referenced their rows. See journal/write-locks.md.
+inline void wait_for_table_writers(Transaction& transaction, std::span<const Oid> table_oids) {
+  std::vector<std::string> keys;
+  for (const Oid oid : table_oids) {
+    keys.insert(keys.end(), {make_table_key(oid), make_referenced_table_key(oid)});
+  }
+  transaction.get_locks().exclude_table_writers(std::move(keys));
+}
+
+// The latest that this node has applied.
+[[nodiscard]] inline std::shared_ptr<const Catalog> get_committed_catalog(
+    const StatementContext& context) {
+  SchemaService& service = SchemaSession::from_context(context).get_service();
+  Transaction latest = service.get_transaction_manager().begin({.starts_with_write = true});
+  return service.get_catalog(latest);
 }
 
 // LOCK TABLE. Other transactions use the committed storage of `table`, which TRUNCATE may have
@@ -30,9 +47,7 @@ inline void lock_committed_table(const StatementContext& context, const Relation
   Transaction& transaction = *context.transaction;
   std::shared_ptr<const Catalog> committed_catalog;
   if (!transaction.get_catalog_version()) {
-    SchemaService& service = SchemaSession::from_context(context).get_service();
-    Transaction latest = service.get_transaction_manager().begin({.starts_with_write = true});
-    committed_catalog = service.get_catalog(latest);
+    committed_catalog = get_committed_catalog(context);
   }
   const Relation* committed =
       committed_catalog ? committed_catalog->find_relation(table.oid) : nullptr;

@@ -72,6 +72,12 @@ std::size_t count_array_elements(std::span<const ArrayDimension> dimensions) {
   return count;
 }
 
+void require_one_dimension(const Value& array, SqlState sqlstate) {
+  if (array.is_multidimensional()) {
+    throw_sql_error(sqlstate, "this function needs an array of at most one dimension");
+  }
+}
+
 std::string format_dimensions(std::span<const ArrayDimension> dimensions) {
   std::string text;
   for (const ArrayDimension& dimension : dimensions) {

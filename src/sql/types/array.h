@@ -18,6 +18,8 @@ inline constexpr std::size_t max_array_dimension_count = 6;
 void check_dimension_count(std::size_t dimension_count, const EvaluationContext& context);
 // Throws 54000 if there are too many elements, or if an upper bound is not below 2^31 - 1.
 [[nodiscard]] std::size_t count_array_elements(std::span<const ArrayDimension> dimensions);
+// `array` may be NULL or empty.
+void require_one_dimension(const Value& array, SqlState sqlstate = SqlState::array_subscript_error);
 // Such as "[1:2][0:3]".
 [[nodiscard]] std::string format_dimensions(std::span<const ArrayDimension> dimensions);
 

@@ -11,6 +11,7 @@
 #include "sql/types/json.h"
 #include "sql/types/listed_casts.h"
 #include "sql/types/numeric.h"
+#include "sql/types/range.h"
 #include "sql/types/text.h"
 #include "sql/types/type_modifiers.h"
 #include "sql/types/user_types.h"
@@ -336,6 +337,11 @@ std::optional<Conversion> find_conversion(Type source, Type target) {
   if (is_array_type(source) && is_vector_type(target) &&
       get_element_type(source).is(get_element_type(target))) {
     return Conversion{explicit_cast, cast_array_to_vector};
+  }
+  if (is_multirange_type(target) && source.is(find_range_family(target)->range_type)) {
+    return Conversion{explicit_cast, [](const Value& value, const Cast& cast, const Context&) {
+                        return make_multirange_value(get_ranges(value, cast.source_type));
+                      }};
   }
   if (const ListedCast* cast = find_listed_cast(source, target)) {
     return Conversion{cast->required_context, cast->function};

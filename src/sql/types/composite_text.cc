@@ -101,18 +101,16 @@ class ArraySplitter {
     }
     const bool is_innermost = level + 1 == lengths_.size();
     std::int64_t length = 0;
-    if (!is_innermost || !consume_token('}')) {
-      do {
-        if (is_innermost) {
-          check_value_size(elements_.size() * sizeof(Value));
-          elements_.push_back(consume_element());
-        } else {
-          consume_subarray(level + 1, is_first && length == 0);
-        }
-        ++length;
-      } while (consume_token(','));
-      require_token('}');
-    }
+    do {
+      if (is_innermost) {
+        check_value_size(elements_.size() * sizeof(Value));
+        elements_.push_back(consume_element());
+      } else {
+        consume_subarray(level + 1, is_first && length == 0);
+      }
+      ++length;
+    } while (consume_token(','));
+    require_token('}');
     if (std::exchange(lengths_[level], length) != length && !is_first) {
       throw_malformed();
     }

@@ -24,6 +24,8 @@ int get_precedence(const PathNode& node) {
       return node.text == "+" || node.text == "-" ? 4 : 5;
     case sign:
       return sign_precedence;
+    case literal:
+      return sign_precedence + (get_json_kind(node.text) == JsonKind::number ? 1 : 2);
     default:
       return sign_precedence + (node.is_predicate() ? 1 : 2);
   }

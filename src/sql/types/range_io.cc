@@ -213,12 +213,22 @@ void write_multirange(std::string& output, const Value& value, Type type, const 
   }
 }
 
+template <auto read_value>
+Value read_whole_input(std::string_view& input, Type type, const Context& context) {
+  Value value = read_value(input, type, context);
+  if (!input.empty()) {
+    throw_sql_error(SqlState::protocol_violation, "invalid message format");
+  }
+  return value;
+}
+
 }  // namespace
 
 constexpr TextFormat text_formats::number_ranges{parse_ranges, append_ranges};
 constexpr TextFormat text_formats::time_ranges{parse_ranges, append_ranges,
                                                /*is_input_context_dependent=*/true};
-constexpr BinaryFormat binary_formats::range{read_range, write_range};
-constexpr BinaryFormat binary_formats::multirange{read_multirange, write_multirange};
+constexpr BinaryFormat binary_formats::range{read_whole_input<read_range>, write_range};
+constexpr BinaryFormat binary_formats::multirange{read_whole_input<read_multirange>,
+                                                  write_multirange};
 
 }  // namespace quorate::sql

@@ -78,6 +78,7 @@ void commit_preparation_step(StatementContext& context) {
     tables = select_next_tables(*context.catalog, decode<Oid>(position));
   } else if (was_created_before_release_3(transaction)) {
     stop_repair_of_release_3(transaction);
+    transaction.put(inherited_oid_limit_key, encode(context.catalog->get_header().next_oid));
     tables = select_next_tables(*context.catalog, first_user_oid);
   }
   transaction.certify_key(upgrade_prepared_key);

@@ -65,6 +65,11 @@ HeldLock* HeldLocks::find_lock(std::string_view key, LockMode mode) const {
   return nullptr;
 }
 
+bool HeldLocks::has_used_lock(std::string_view key, LockMode mode) const {
+  const HeldLock* lock = find_lock(key, mode);
+  return lock != nullptr && lock->is_used;
+}
+
 bool HeldLocks::use_lock(std::string_view key, LockMode mode) {
   HeldLock* lock = find_lock(key, mode);
   if (lock != nullptr) {

@@ -39,7 +39,9 @@ class HeldLocks {
   [[nodiscard]] bool holds_key(std::string_view key, LockMode mode) const {
     return find_lock(key, mode) != nullptr;
   }
-  // The same, and marks that lock as used.
+  // The same, unless the retry of a statement has not used that lock.
+  [[nodiscard]] bool has_used_lock(std::string_view key, LockMode mode) const;
+  // Whether there is such a lock. Marks it as used.
   [[nodiscard]] bool use_lock(std::string_view key, LockMode mode);
 
   [[nodiscard]] std::uint64_t get_position() const {

@@ -236,6 +236,8 @@ void TransactionLocks::submit_reference_lock() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
+  std::erase_if(writer_exclusions_,
+                [&](const auto& entry) { return entry.second.position >= position; });
   finish_retry();
   if (get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
@@ -358,6 +360,28 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
   return indexes;
 }
 
+bool TransactionLocks::is_duplicate_insertion(std::string_view key) const {
+  return transaction_.writes.find(key, transaction_.writes.get_position()) != nullptr &&
+         !read_row(*transaction_.snapshot, key, nullptr).is_present() &&
+         read_row(*transaction_.get_latest_snapshot(), key, nullptr).is_present();
+}
+
+void TransactionLocks::exclude_table_writers(std::vector<std::string> keys) {
+  std::erase_if(keys, [this](const std::string& key) { return writer_exclusions_.contains(key); });
+  // READ COMMITTED takes no locks below version 4.
+  if (keys.empty() || transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+    return;
+  }
+  const std::shared_ptr<LockHandle> handle =
+      requester_.submit_request({{.mode = LockMode::share, .intervals = make_intervals(keys)}});
+  if (requester_.wait_for_decision(*handle) == LockState::deadlocked) {
+    throw_if_lock_failed(LockState::deadlocked);
+  }
+  for (std::string& key : keys) {
+    writer_exclusions_[std::move(key)] = {handle, get_position()};
+  }
+}
+
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
   LockRequest request{.mode = mode,
@@ -445,6 +469,7 @@ void TransactionLocks::finish_commit() {
   for (const auto& handle : reference_locks_) {
     handle->mark_released();
   }
+  writer_exclusions_.clear();
   implicit_locks_.finish_commit();
 }
 

@@ -54,11 +54,18 @@ class TransactionLocks {
                                                         std::size_t max_group_count, LockMode mode);
   // Whether this node knows of another session's request that prevents the lock.
   [[nodiscard]] bool is_locked_by_other(std::string_view key, LockMode mode);
+  [[nodiscard]] bool holds_lock(std::string_view key, LockMode mode) const {
+    return held_locks_.has_used_lock(key, mode);
+  }
   // Refreshes the snapshot after the grant.
   // The request includes `identity_key`, which no row has, and which is the same for every range
   // that has stored these rows.
   void lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                   LockWaitPolicy policy);
+  // Waits for the READ COMMITTED blocks that have passed one of `keys` to require_table_lock(), and
+  // delays later ones until the transaction ends. It only spares them a conflict, so neither the
+  // snapshot nor the commit depends on it.
+  void exclude_table_writers(std::vector<std::string> keys);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -77,6 +84,9 @@ class TransactionLocks {
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request.
   [[nodiscard]] WriteLockResult lock_statement_writes();
+  // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
+  // added.
+  [[nodiscard]] bool is_duplicate_insertion(std::string_view key) const;
   // At READ COMMITTED, call before the snapshot is replaced. The commit then validates the rows
   // that have been written without lock_statement_writes().
   void prepare_view_change();
@@ -142,6 +152,11 @@ class TransactionLocks {
   HeldLocks held_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
   std::vector<std::unique_ptr<LockHandle>> reference_locks_;
+  struct WriterExclusion {
+    std::shared_ptr<LockHandle> handle;
+    std::uint64_t position = 0;
+  };
+  std::map<std::string, WriterExclusion> writer_exclusions_;
   // Both are those of the running statement. The second counts its advisory locks of the session's
   // scope.
   std::vector<std::string> conflicting_keys_;

@@ -167,6 +167,7 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   if (has_ranges(statement.existing_keys)) {
     statement.snapshot = transaction_.snapshot;
   }
+  const std::set<std::string> table_keys = std::exchange(table_keys_, {});
   if (statement.last_write == nullptr && required_locks_.empty()) {
     return statement;
   }
@@ -177,6 +178,14 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
   require_write_locks(statement, max_key_count);
   add_required_locks(request, max_key_count);
+  for (const std::string& key : table_keys) {
+    // Using a request of an earlier run for this key would keep its rows locked.
+    if (constexpr LockMode mode = LockMode::row_exclusive; !held_locks_.has_used_lock(key, mode)) {
+      request.intervals.push_back(make_interval(key));
+      request.interval_modes.push_back(mode);
+      request.mode = std::max(request.mode, mode);
+    }
+  }
   return statement;
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -47,6 +48,8 @@ class WriteDependencies {
   void add_unchanged_key(std::string_view key);
   // For a written key that needs a stronger mode than its mutation implies.
   void require_lock(std::string_view key, LockMode mode);
+  // For a key that stands for a table. It is locked in mode row_exclusive beside the rows.
+  void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
 
@@ -114,6 +117,7 @@ class WriteDependencies {
   WritePosition start_;
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
+  std::set<std::string> table_keys_;
   // By index prefix and mode.
   std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;
 };

@@ -142,6 +142,36 @@ def test_dump_restores_into_quorate(
         assert dump_database(second_target) == dump_database(servers[1])
 
 
+EXTENDED_TYPE_SCHEMA = """
+    CREATE EXTENSION citext;
+    CREATE TABLE scanners (
+        name citext PRIMARY KEY, address inet DEFAULT '10.0.0.1/8',
+        network cidr CHECK (address << network), hardware macaddr, flags bit(3) DEFAULT B'101',
+        mask varbit(9), location point, hours tstzrange, lanes int4multirange DEFAULT '{[1,3]}',
+        filter jsonpath DEFAULT '$.a ? (@ > 1)', grid int[] DEFAULT ARRAY[[1, 2], [3, 4]],
+        corner int GENERATED ALWAYS AS (grid[2][1]) STORED);
+    CREATE INDEX ON scanners (network, lower(hours)) WHERE flags <> B'000';
+    CREATE VIEW corners AS SELECT grid[:1][2:] AS part, location[0] AS x FROM scanners;
+    INSERT INTO scanners (name, network, hardware, mask, location, hours)
+        VALUES ('S1', '10/7', '0800.2b01.0203', x'a', '(1.5,2)', '[2024-01-01,)');"""
+
+
+def test_dump_with_extended_types(create_cluster: Callable[..., Cluster]) -> None:
+    quorate = create_cluster(node_count=1).initialize_cluster().nodes[0].get_connection_string()
+    script = """SET TimeZone = UTC;
+        INSERT INTO scanners (name) VALUES ('s1'), ('s2') ON CONFLICT DO NOTHING;
+        SELECT * FROM scanners ORDER BY name; SELECT * FROM corners ORDER BY x;
+        SELECT pg_get_viewdef('corners'), pg_get_indexdef('scanners_network_lower_idx'::regclass);
+        SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef ORDER BY adnum;"""
+    with run_postgres() as source, run_postgres() as target:
+        run_script(source, EXTENDED_TYPE_SCHEMA)
+        run_script(quorate, run_tool("pg_dump", source))
+        run_script(target, run_tool("pg_dump", quorate))
+        expected = run_script(source, script)
+        assert run_script(quorate, script) == expected
+        assert run_script(target, script) == expected
+
+
 def test_dump_with_uuid_extension(create_cluster: Callable[..., Cluster]) -> None:
     quorate = create_cluster(node_count=1).initialize_cluster().nodes[0].get_connection_string()
     with run_postgres() as source, run_postgres() as target:

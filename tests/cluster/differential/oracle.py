@@ -65,6 +65,11 @@ def finish_copy(
     return list(iter(connection.get_result, None))[-1], lines
 
 
+def normalize_type_oid(oid: int) -> int:
+    """The types of users and of extensions have other OIDs on each server."""
+    return oid if oid < 10_000 else FIRST_USER_OID
+
+
 def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result:
     types, values, formats = list(zip(*statement.parameters, strict=True)) or ((), (), ())
     if statement.is_simple_query:
@@ -86,7 +91,7 @@ def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result
     columns = [
         (
             result.fname(index),
-            min(result.ftype(index), FIRST_USER_OID),
+            normalize_type_oid(result.ftype(index)),
             result.fmod(index) if statement.compares_type_modifiers else -1,
         )
         for index in indexes
@@ -100,7 +105,7 @@ def execute_statement(connection: pq.abc.PGconn, statement: Statement) -> Result
     if 0 in types:
         description = connection.describe_prepared(b"")
         parameter_types = [
-            min(description.param_type(index), FIRST_USER_OID) for index in range(len(types))
+            normalize_type_oid(description.param_type(index)) for index in range(len(types))
         ]
     return Result(None, result.command_status, columns, rows, parameter_types)
 

@@ -70,7 +70,8 @@ def test_results_match_postgresql(compared_connections):
 
 
 def test_builtin_function_is_not_reported_as_absent(compared_connections):
-    assert run_script(compared_connections[0], "SELECT to_regproc('now')") == ("0A000", [])
+    assert run_script(compared_connections[0], "SELECT to_regproc('now')") == ("00000", [("now",)])
+    assert run_script(compared_connections[0], "SELECT to_regproc('timeofday')") == ("0A000", [])
 
 
 def test_separate_statements_match_postgresql(compared_connections):

@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from outcomes import SUCCESS, try_execute
-from release_upgrades import start_release, upgrade_with_full_stop
+from release_upgrades import start_release, upgrade_with_full_stop, wait_until_converted
 from sql_workloads import PARCEL_TABLES, create_user, dump_and_restore, fetch_rows, run_client
 
 JOIN_ALIAS_VIEW = "SELECT j.d FROM (depots CROSS JOIN cards) j(a, b, c, d)"
@@ -398,25 +398,48 @@ def test_views_over_system_tables_survive_upgrade(start_cluster):
         assert fetch_rows(connection, definition) == rows
 
 
-@pytest.mark.parametrize(
-    ("name", "expected_name"),
-    [("pg_tables", "pg_stat_statements"), ("depot.parcels", "depot.parcels")],
-    ids=["renumbered_system_view", "unqualified"],
-)
-def test_regclass_default_of_first_release_is_printed_as_it_is_stored(
-    start_cluster, name, expected_name
-):
-    cluster = start_release(start_cluster, 1, node_count=1)
-    cast = "::regclass" if name == "pg_tables" else ""
+def create_regclass_default(start_cluster, release, default):
+    cluster = start_release(start_cluster, release, node_count=1)
     cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
-        f"CREATE TABLE public.revisions (source regclass DEFAULT '{name}'{cast})",
+        f"CREATE TABLE public.revisions (source regclass DEFAULT {default})",
     )
     upgrade_with_full_stop(cluster)
-    statement = "INSERT INTO revisions DEFAULT VALUES RETURNING source::text"
-    assert cluster.try_execute(0, statement).rows == [(expected_name,)]
+    return cluster
+
+
+INSERT_REVISION = "INSERT INTO revisions DEFAULT VALUES RETURNING source::text"
+
+
+def test_regclass_default_of_first_release_is_printed_as_it_is_stored(start_cluster):
+    cluster = create_regclass_default(start_cluster, 1, "'depot.parcels'")
+    assert cluster.try_execute(0, INSERT_REVISION).rows == [("depot.parcels",)]
     default = cluster.try_execute(0, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef")
-    assert default.rows == [(f"'{expected_name}'::regclass",)]
+    assert default.rows == [("'depot.parcels'::regclass",)]
+
+
+@pytest.mark.parametrize("release", [1, 3])
+def test_system_view_constant_never_names_another_view(start_cluster, release):
+    cluster = create_regclass_default(start_cluster, release, "'pg_tables'::regclass")
+    if release == 1:
+        for _ in range(2):
+            outcome = cluster.try_execute(0, INSERT_REVISION)
+            assert outcome.sqlstate == "42P09" and "revisions" in outcome.message, outcome
+            wait_until_converted(cluster)
+        cluster.execute_setup("ALTER TABLE revisions ALTER source SET DEFAULT 'pg_tables'")
+    assert cluster.try_execute(0, INSERT_REVISION).rows == [("pg_tables",)]
+
+
+@pytest.mark.known_bug("release 0.1.0 did not store the column's former type")
+def test_check_that_first_release_retyped_keeps_its_meaning_or_is_reported(start_cluster):
+    cluster = start_release(start_cluster, 1, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE labels (code text CHECK (code > '10'))",
+        "ALTER TABLE labels ALTER code TYPE int USING code::int",
+    )
+    upgrade_with_full_stop(cluster)
+    # As text, 9 is greater than 10.
+    assert cluster.try_execute(0, "INSERT INTO labels VALUES (9)").sqlstate != "23514"
 
 
 def test_check_that_first_release_retyped_is_printed_as_it_is_enforced(start_cluster):

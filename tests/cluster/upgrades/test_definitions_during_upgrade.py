@@ -1,6 +1,5 @@
 """Both releases give a definition one meaning, which it keeps when it becomes a tree."""
 
-import pytest
 from definition_samples import (
     SAMPLE_EXPRESSIONS,
     SAMPLE_RENAMES,
@@ -90,16 +89,82 @@ def test_definition_with_new_function_waits_for_every_node(start_cluster):
     assert try_execute(complete_upgrade(cluster), statement).sqlstate == SUCCESS
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        pytest.param("SELECT oid, relname FROM pg_class", id="regclass_constants"),
-        pytest.param("SELECT attrelid, attname, atttypid FROM pg_attribute", id="columns"),
-    ],
-)
-def test_system_objects_that_definitions_can_name_are_kept(start_cluster, query):
-    old_rows = (
-        start_release(start_cluster, PREVIOUS_RELEASE, node_count=1).try_execute(0, query).rows
-    )
-    assert len(old_rows) > 50
-    assert set(old_rows) - set(start_cluster(node_count=1).try_execute(0, query).rows) == set()
+def test_system_objects_that_definitions_can_name_are_kept(start_cluster):
+    old = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1).open_connection()
+    new = start_cluster(node_count=1).open_connection()
+    tables = old.execute("SELECT oid, oid::regclass::text FROM pg_class").fetchall()
+    assert len(tables) > 50
+    assert [(oid, fetch_value(new, f"SELECT {oid}::regclass::text")) for oid, _ in tables] == tables
+
+    def list_columns(connection):
+        return {
+            (table, column.name, column.type_code)
+            for _, table in tables
+            for column in connection.execute(f"SELECT * FROM {table} WHERE false").description
+        }
+
+    # test_views_over_system_tables_keep_their_columns covers these.
+    assert {column[:2] for column in list_columns(old) - list_columns(new)} == {
+        ("pg_locks", "transactionid"),
+        ("pg_stat_activity", "client_addr"),
+    }
+
+
+VERSION_4_STATEMENTS = [
+    *(
+        f'CREATE TABLE "with {name}" (value {name})'
+        for name in ["inet", "cidr[]", "macaddr", "bit(3)", "int4range", "jsonpath", "citext"]
+    ),
+    "ALTER TABLE grids ADD corner point",
+    "ALTER TABLE grids ALTER address TYPE inet USING address::inet",
+    "ALTER TABLE grids ALTER label TYPE int USING masklen(label::inet)",
+    "CREATE TABLE copied AS SELECT int4range(1, 2)",
+    "CREATE TABLE checked (address text CHECK (family(address::inet) = 4))",
+    "CREATE TABLE nested (cells int[] DEFAULT '{{1}}')",
+    "INSERT INTO grids (cells) VALUES ('{{1},{2}}')",
+    "INSERT INTO grids (cells) SELECT array_agg(ARRAY[1])",
+    "UPDATE grids SET cells[1][1] = 1",
+    "CREATE VIEW stacked AS SELECT ARRAY[cells] FROM grids",
+    "CREATE VIEW subscripted AS SELECT cells[1][1] FROM grids",
+    "CREATE VIEW new_function AS SELECT int4pl(1, 2)",
+    "CREATE VIEW new_table AS SELECT count(*) FROM pg_stat_database",
+    "CREATE VIEW new_column AS SELECT provariadic FROM pg_proc",
+    "CREATE VIEW constant_key AS SELECT count(*) FROM grids GROUP BY ROLLUP (1 + 1)",
+]
+
+
+def test_nothing_that_previous_release_lacks_is_stored(start_cluster):
+    cluster, (new, _) = start_mixed_cluster(start_cluster)
+    new.execute("CREATE TABLE grids (cells int[], address text, label text)")
+    new.execute("INSERT INTO grids DEFAULT VALUES")
+    assert fetch_value(new, "SELECT masklen('10.0.0.0/8')") == 8
+    sqlstates = {text: try_execute(new, text).sqlstate for text in VERSION_4_STATEMENTS}
+    assert sqlstates == dict.fromkeys(VERSION_4_STATEMENTS, "55000")
+    connection = complete_upgrade(cluster)
+    for statement in VERSION_4_STATEMENTS:
+        connection.execute(statement)
+
+
+def test_views_over_system_tables_keep_their_columns(start_cluster):
+    cluster, (new, old) = start_mixed_cluster(start_cluster)
+    queries = [
+        "SELECT * FROM information_schema.columns WHERE table_name = 'parcels'",
+        "SELECT * FROM pg_settings WHERE name = 'TimeZone'",
+        "SELECT DISTINCT upper(client_addr), client_addr FROM pg_stat_activity",
+        "SELECT DISTINCT client_addr FROM pg_stat_activity"
+        " JOIN quorate.sessions USING (client_addr)",
+        "SELECT * FROM pg_locks WHERE false",
+    ]
+    expected_rows = {}
+    for index, query in enumerate(queries):
+        old.execute(f"CREATE VIEW view_{index} AS {query}")
+        expected_rows[f"view_{index}"] = fetch_sorted_rows(old, query)
+
+    def check_views(connection):
+        for name, expected in expected_rows.items():
+            assert fetch_sorted_rows(connection, f"TABLE {name}") == expected, name
+            assert "SELECT" in fetch_value(connection, f"SELECT pg_get_viewdef('{name}')")
+
+    check_views(old)
+    check_views(new)
+    check_views(complete_upgrade(cluster))

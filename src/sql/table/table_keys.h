@@ -1,0 +1,22 @@
+#pragma once
+
+// The lock keys that stand for a table, whatever its storage. They have the form of advisory keys
+// without arguments.
+
+#include <string>
+
+#include "common/codec.h"
+#include "sql/types/type.h"
+
+namespace quorate::sql {
+
+[[nodiscard]] inline std::string make_table_key(Oid table_oid) {
+  return "\xFF" + encode(table_oid, 0U, 0U);
+}
+
+// For the foreign-key checks that read the table, which LOCK TABLE does not exclude.
+[[nodiscard]] inline std::string make_referenced_table_key(Oid table_oid) {
+  return "\xFF" + encode(table_oid, 1U, 0U);
+}
+
+}  // namespace quorate::sql
