@@ -7,6 +7,7 @@
 #include "common/thread_priority.h"
 #include "storage/overlay_iterator.h"
 #include "storage/periodic_thread.h"
+#include "storage/threaded_iterator.h"
 
 namespace quorate {
 namespace {
@@ -45,8 +46,8 @@ absl::Status Flusher::switch_database(std::shared_ptr<Database> database) {
   }
   cache_ = std::make_shared<RowCache>(database->resize_caches(cache_size_));
   cache_->begin_flush(state.position.sequence_number, expiry);
-  cache_loader_.start(*cache_, database->get_statistics().disk_byte_count);
   flushed_snapshot_ = database->take_snapshot(expiry);
+  cache_loader_.start(*cache_, flushed_snapshot_->estimate_size({}));
   {
     const std::scoped_lock lock(database_mutex_);
     database_ = std::move(database);
@@ -117,7 +118,12 @@ absl::Status Flusher::flush_oldest_table() {
   rows = write_through_cache(
       std::move(rows), *cache_, discarded_ranges,
       /*has_stable_views=*/tables.size() == 1 && tables.front().staged_rows == nullptr);
+  // Flushes limit the rate of a load, and half of their work is reading the rows and caching them.
+  if (tables.front().staged_rows != nullptr) {
+    rows = make_threaded_iterator(std::move(rows), "storage-rows");
+  }
   absl::Status status = database_->ingest(*rows, discarded_ranges, state);
+  rows = nullptr;
   was_disk_full_ = !status.ok() && (was_disk_full_ || absl::IsResourceExhausted(status));
   if (!status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,
