@@ -36,7 +36,7 @@ class JobChooser {
       const RunTotals& totals = run->get_totals();
       runs_.push_back({run.get(), run->get_number(), is_busy, static_cast<double>(totals.size),
                        run->expired_size, totals.row_count, totals.removal_count,
-                       static_cast<double>(run->extra_scan_cost)});
+                       static_cast<double>(run->extra_seek_cost)});
     }
   }
 
@@ -104,12 +104,12 @@ class JobChooser {
     });
   }
 
-  // The most runs whose separation has already cost scans as much as merging them would.
-  [[nodiscard]] std::optional<MergeJob> choose_scan_merge() const {
+  // The most runs whose separation has already cost reads as much as merging them would.
+  [[nodiscard]] std::optional<MergeJob> choose_seek_merge() const {
     return choose_most_runs([&](std::span<const RunSummary> runs) {
-      double balance = -runs.back().scan_cost;
+      double balance = -runs.back().seek_cost;
       for (const RunSummary& run : runs) {
-        balance += run.scan_cost - std::max(run.size, negligible_size_);
+        balance += run.seek_cost - std::max(run.size, negligible_size_);
       }
       return balance >= 0;
     });
@@ -158,8 +158,8 @@ class JobChooser {
     double expired_size = 0;
     double row_count = 0;
     double removal_count = 0;
-    // See StoredRun::extra_scan_cost.
-    double scan_cost = 0;
+    // See StoredRun::extra_seek_cost.
+    double seek_cost = 0;
   };
   struct Garbage {
     double total_size = 0;
@@ -315,7 +315,7 @@ std::optional<MergeJob> choose_merge_job(const Partition& partition,
   std::optional<MergeJob> job = chooser.choose_base_merge(upper_share);
   job = job ? job : chooser.choose_append_merge(max_file_size / 2);
   job = job ? job : chooser.choose_tier_merge(upper_share);
-  job = job ? job : chooser.choose_scan_merge();
+  job = job ? job : chooser.choose_seek_merge();
   return job ? job : chooser.choose_file_rewrite();
 }
 

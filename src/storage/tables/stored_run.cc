@@ -40,8 +40,8 @@ StoredRun::StoredRun(const StoredRun& base, const std::set<const Extent*>& remov
     extents_.push_back(std::move(extent));
   }
   copy_until(base_end);
-  extra_scan_cost = static_cast<std::uint64_t>(
-      static_cast<unsigned __int128>(base.extra_scan_cost) * kept_size / (base.totals_.size + 1));
+  extra_seek_cost = static_cast<std::uint64_t>(
+      static_cast<unsigned __int128>(base.extra_seek_cost) * kept_size / (base.totals_.size + 1));
 }
 
 void StoredRun::require_no_overlap(const Extent& next) const {

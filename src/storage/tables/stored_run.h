@@ -63,9 +63,9 @@ class StoredRun {
   void refresh_estimates() const;
 
   mutable std::atomic<double> expired_size = 0;
-  // What scans have spent on this run while they also had to read the next older one. The unit is
+  // What reads have spent on this run while they also had to search an older one. The unit is
   // the bytes that a merge copies for the same cost.
-  mutable std::atomic<std::uint64_t> extra_scan_cost = 0;
+  mutable std::atomic<std::uint64_t> extra_seek_cost = 0;
   // The merge policy has found no file that is worth a rewrite by itself.
   mutable std::atomic<bool> has_only_dense_files = false;
 

@@ -13,6 +13,15 @@ bool should_count_probes(KeyHash hash, SequenceNumber snapshot) {
   return (hash.get_tag() + snapshot.value) % reads_per_counted_read == 0;
 }
 
+// A counted read has searched `run`, which it would not have if that were one with the next.
+void count_extra_seek(const StoredRun& run, bool is_disk_read) {
+  // The bytes that a merge copies for the same cost. See journal/merge-policy.md.
+  constexpr std::uint64_t disk_seek_cost = 20'480;
+  constexpr std::uint64_t memory_seek_cost = 256;
+  run.extra_seek_cost +=
+      reads_per_counted_read * (is_disk_read ? disk_seek_cost : memory_seek_cost);
+}
+
 class TableIterator final : public RowIterator {
  public:
   TableIterator(SnapshotSource& source, std::uint32_t prefix_rule_id,
@@ -127,16 +136,12 @@ class TableIterator final : public RowIterator {
   // Records what the scan would have saved if runs[index] and the partition's next run were one.
   void count_extra_cost(const Partition& partition, std::span<const Run> runs,
                         std::size_t index) const {
-    // The bytes that a merge copies for the cost of a seek. See journal/merge-policy.md.
-    constexpr std::uint64_t disk_seek_cost = 16'384;
-    constexpr std::uint64_t memory_seek_cost = 256;
     const Extent& extent = runs[index].front();
     const auto run = std::ranges::find(partition.stored_runs, extent.run, &StoredRun::get_number);
     if (index + 1 < runs.size() && cursor_->has_rows(index + 1) &&
         run[1]->get_number() == runs[index + 1].front().run) {
-      const bool is_disk_read = extent.file->uses_direct_io() && !cursor_->is_block_cached(index);
-      run[0]->extra_scan_cost +=
-          reads_per_counted_read * (is_disk_read ? disk_seek_cost : memory_seek_cost);
+      count_extra_seek(**run,
+                       source_.get_context().uses_direct_io && !cursor_->is_block_cached(index));
     }
   }
 
@@ -230,8 +235,21 @@ class TableSnapshot final : public Snapshot {
         return *version;
       }
       file->key_filter.count_futile_probe(is_counted);
+      if (is_counted && file != files.back()) {
+        count_false_positive(layout->find_partition(key), *file, key);
+      }
     }
     return {};
+  }
+
+  // Where the filters lack memory, this makes merges keep the runs few.
+  void count_false_positive(const Partition& partition, const TableFile& file,
+                            std::string_view key) const {
+    for (const std::shared_ptr<const StoredRun>& run : partition.stored_runs) {
+      if (run->find_file(key, abbreviate_key(key)) == &file) {
+        count_extra_seek(*run, source_->get_context().uses_direct_io);
+      }
+    }
   }
 
   // Declared first, because the files of flushed_ refer to its context.

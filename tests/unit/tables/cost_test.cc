@@ -1,5 +1,6 @@
 // Counts the bytes written, the disk space and the reads of typical workloads.
 
+#include "sample_tables.h"
 #include "store_fixture.h"
 
 namespace quorate::tables {
@@ -211,6 +212,40 @@ TEST_F(CostTest, FiltersYieldTheirMemoryWhileReadsFindTheirRows) {
   };
   EXPECT_GT(measure_remaining_size(""), cache_size / 2);
   EXPECT_LT(measure_remaining_size("absent"), cache_size / 2);
+}
+
+// The caches get about a third of a node's budget. Each of five nodes reads a fifth of the updated
+// rows.
+TEST_F(CostTest, PointReadTakesAtMostTwoDiskReadsWithSeventyTimesMoreDataThanMemory) {
+  constexpr std::size_t data_size = 8 << 20U;
+  cache_size = data_size / 70 / 3;
+  options = {.key_prefix_rule = sample_prefix_rule,
+             .max_file_size = 512 << 10U,
+             .allows_format_v2 = [](const StorageState&) { return true; }};
+  for (const auto& [name, rows] : make_sample_tables(data_size)) {
+    create_store();
+    const auto draw_row = [&]() -> const OwnedRow& { return rows[random.draw_below(rows.size())]; };
+    store->set_direct_io(true);
+    std::size_t point_read_count = 0;
+    std::size_t disk_read_count = 0;
+    for (int flush_count = 0; flush_count < 45; ++flush_count) {
+      Rows changes;
+      for (std::size_t index = 0; index < rows.size() / (flush_count == 0 ? 1 : 100); ++index) {
+        const OwnedRow& row = flush_count == 0 ? rows[index] : draw_row();
+        changes[row.key] = {row.value, make_version()};
+      }
+      ASSERT_OK(flush_rows(changes));
+      store->resize_caches(cache_size);
+      merge_until_idle();
+      const auto snapshot = take_snapshot();
+      disk_read_count += count_reads([&] {
+        for (std::size_t count = 0; count < rows.size() / 500; ++count, ++point_read_count) {
+          ASSERT_TRUE(snapshot->get(draw_row().key, nullptr)->is_present());
+        }
+      });
+    }
+    EXPECT_LE(disk_read_count, 2 * point_read_count) << name;
+  }
 }
 
 TEST_F(CostTest, FewRemovedWideRowsAmongNarrowOnesAreReclaimed) {
