@@ -223,6 +223,7 @@ void Node::start_services() {
             return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
           },
       .temporary_directory = temporary_directory,
+      .max_connection_count = settings.max_connections,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
   verifier_ = std::make_unique<Verifier>(

@@ -34,9 +34,15 @@ inline void require_builtin_extension(std::string_view name) {
   }
 }
 
-// Such a function may be qualified with any schema, because an extension can be created in any.
+// Such a function or operator may be qualified with any schema, because an extension can be created
+// in any.
 [[nodiscard]] inline bool is_extension_function(std::string_view name) {
-  return name.starts_with("uuid_") || name == "gen_random_uuid";
+  constexpr std::array citext_names = {"=",       "<>",         "<",      "<=",
+                                       ">",       ">=",         "max",    "min",
+                                       "replace", "split_part", "strpos", "translate"};
+  return name.starts_with("uuid_") || name == "gen_random_uuid" || name.starts_with("citext") ||
+         name.starts_with("regexp_") || name.starts_with('~') || name.starts_with("!~") ||
+         std::ranges::count(citext_names, name) > 0;
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,7 @@
 // The functions and operators that apply a jsonpath to jsonb.
 
+#include <map>
+
 #include "sql/functions/builtins.h"
 #include "sql/functions/json_path_evaluator.h"
 
@@ -15,6 +17,25 @@ bool is_operator(const Call& call) {
 
 bool is_silent(const Call& call) {
   return is_operator(call) || (call.get_argument_count() > 3 && call.get_bool(3));
+}
+
+// Rows usually repeat a few paths, whose parsing costs more than their evaluation.
+std::shared_ptr<const JsonPath> get_path_argument(const Call& call) {
+  constexpr std::size_t max_cached_size = 512;
+  constexpr std::size_t max_cached_count = 16;
+  thread_local std::map<std::string, std::shared_ptr<const JsonPath>, std::less<>> paths;
+  const std::string_view text = call.get_string(1);
+  if (const auto cached = paths.find(text); cached != paths.end()) {
+    return cached->second;
+  }
+  auto path = std::make_shared<const JsonPath>(parse_json_path(text));
+  if (paths.size() >= max_cached_count) {
+    paths.clear();
+  }
+  if (text.size() <= max_cached_size) {
+    paths.emplace(text, path);
+  }
+  return path;
 }
 
 // Returns false if it ended with an error that the call suppresses.
@@ -43,7 +64,7 @@ bool evaluate_call(const Call& call, const JsonPath& path, ItemConsumer consume_
 
 std::vector<Value> list_results(const Call& call) {
   std::vector<Value> results;
-  evaluate_call(call, parse_json_path(call.get_string(1)), [&](const PathItem& item) {
+  evaluate_call(call, *get_path_argument(call), [&](const PathItem& item) {
     results.push_back(Value::from_string(item.json, ValueKind::jsonb));
     return true;
   });
@@ -51,13 +72,13 @@ std::vector<Value> list_results(const Call& call) {
 }
 
 Value test_existence(const Call& call) {
-  const JsonPath path = parse_json_path(call.get_string(1));
+  const std::shared_ptr<const JsonPath> path = get_path_argument(call);
   bool has_item = false;
   const auto record_item = [&](const PathItem&) {
     has_item = true;
-    return path.is_strict;
+    return path->is_strict;
   };
-  return evaluate_call(call, path, record_item, true) ? Value::from_bool(has_item) : Value();
+  return evaluate_call(call, *path, record_item, true) ? Value::from_bool(has_item) : Value();
 }
 
 Value test_match(const Call& call) {

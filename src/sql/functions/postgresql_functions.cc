@@ -8,6 +8,7 @@
 #include "sql/functions/overload_resolution.h"
 #include "sql/types/comparison.h"
 #include "sql/types/integer.h"
+#include "sql/types/range.h"
 #include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
 
@@ -155,7 +156,7 @@ void register_cast_functions(FunctionRegistry& registry) {
         !std::ranges::equal(function->parameter_oids, std::array{entry.source_oid}) ||
         function->result_oid != entry.target_oid ||
         !get_descriptor({entry.source_oid}).needs_version_4 ||
-        registry.get_overloads(function->name).empty()) {
+        registry.get_overloads(function->name).empty() || is_multirange_type({entry.target_oid})) {
       continue;
     }
     if (const std::optional<Cast> cast =

@@ -74,7 +74,9 @@ bool may_have_long_identifier(std::string_view text) {
   char open_quote = '\0';
   std::size_t name_size = 0;
   return std::ranges::any_of(text, [&](char byte) {
-    name_size = open_quote == '"' || (open_quote == '\0' && is_name_byte(byte)) ? name_size + 1 : 0;
+    name_size = open_quote == '"' || (open_quote == '\0' && (is_name_byte(byte) || byte == '"'))
+                    ? name_size + 1
+                    : 0;
     if (open_quote != '\0' ? byte == open_quote : byte == '"' || byte == '\'') {
       open_quote = open_quote != '\0' ? '\0' : byte;
     }

@@ -292,7 +292,7 @@ constexpr BinaryFormat interval{[](std::string_view& input, Type, const Context&
                                 }};
 
 constexpr BinaryFormat jsonb{[](std::string_view& input, Type type, const Context& context) {
-                               if (!consume_character(input, jsonb_version)) {
+                               if (read_integer<char>(input) != jsonb_version) {
                                  throw_invalid_binary("unsupported jsonb version number");
                                }
                                return read_text(input, type, context);

@@ -12,8 +12,9 @@ constexpr TypeEntry type_entries[] = {
 };
 
 constexpr FunctionEntry function_entries[] = {
-#include "sql/types/postgresql/extension_functions.inc"
 #include "sql/types/postgresql/functions.inc"
+// Their OIDs are higher.
+#include "sql/types/postgresql/extension_functions.inc"
 };
 
 constexpr OperatorEntry operator_entries[] = {

@@ -145,7 +145,7 @@ def test_dump_restores_into_quorate(
 EXTENDED_TYPE_SCHEMA = """
     CREATE EXTENSION citext;
     CREATE TABLE scanners (
-        name citext PRIMARY KEY, address inet DEFAULT '10.0.0.1/8',
+        name citext PRIMARY KEY CHECK (name ~ '^s'), address inet DEFAULT '10.0.0.1/8',
         network cidr CHECK (address << network), hardware macaddr, flags bit(3) DEFAULT B'101',
         mask varbit(9), location point, hours tstzrange, lanes int4multirange DEFAULT '{[1,3]}',
         filter jsonpath DEFAULT '$.a ? (@ > 1)', grid int[] DEFAULT ARRAY[[1, 2], [3, 4]],

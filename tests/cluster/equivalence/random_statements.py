@@ -97,6 +97,16 @@ TOPICS = {
         "INSERT INTO copies VALUES (KEY, KEY) ON CONFLICT (amount) DO NOTHING",
         "DELETE FROM <copies|items> WHERE id = KEY",
     ],
+    "extended_types": [
+        "ALTER TABLE items ALTER label TYPE <citext|text>",
+        "<CREATE UNIQUE INDEX IF NOT EXISTS once ON items (label)|DROP INDEX IF EXISTS once>",
+        "UPDATE items SET label = '<x|X|y>' WHERE <id = KEY|label = 'X'> RETURNING *",
+        "ALTER TABLE items ADD grid int[] DEFAULT '{{1},{2}}', ADD lanes int4range DEFAULT '[1,3)',"
+        " ADD address inet DEFAULT '10.0.0.KEY'",
+        "UPDATE items SET <grid[KEY][1] = AMOUNT|lanes = lanes * '[KEY,)'|address = address + KEY>"
+        " WHERE <id = KEY|address = '10.0.0.KEY'|lanes && '[KEY,KEY]'> RETURNING *",
+        "INSERT INTO items (id, label) VALUES (TAG, '<x|Y>') ON CONFLICT DO NOTHING RETURNING *",
+    ],
     "enums": [
         "ALTER TYPE color ADD VALUE <|IF NOT EXISTS> '<blue|red>'",
         "ALTER TYPE color RENAME VALUE '<red|green|blue>' TO '<red|green|blue>'",

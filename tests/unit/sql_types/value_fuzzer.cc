@@ -27,7 +27,9 @@ void check_value(const Value& value, Type type) {
 
 void check_input(std::uint8_t selector, std::string_view input) {
   const std::span<const TypeDescriptor> builtin_types = get_builtin_types();
-  const Type type{builtin_types[selector / 2 % builtin_types.size()].oid};
+  // There are more types than selectors.
+  const Type type{
+      builtin_types[(selector / 2 + 128 * (input.size() % 2)) % builtin_types.size()].oid};
   try {
     check_value((selector % 2 == 0 ? parse_text_value : parse_binary_value)(input, type, {}), type);
   } catch (const SqlError&) {  // NOLINT(bugprone-empty-catch): most inputs are invalid.
