@@ -33,6 +33,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   void send_notice(std::string_view severity, const sql::SqlError& notice) override {
     send_diagnostic('N', severity, notice);
   }
+  void flush_notices() override { flush_output_if_full(); }
   void send_parameter_status(std::string_view name, std::string_view value) override;
 
   void begin_copy_in(std::size_t column_count, sql::ValueFormat format) override;

@@ -12,7 +12,11 @@ class StandaloneAnalyzer final : public ExpressionAnalyzer {
   ResolvedPtr analyze_at_site(const Node& node, const ExpressionSite& site) {
     const NestedScope scope(names_);
     scope->rejects_columns = site.table == nullptr;
-    if (site.table != nullptr) {
+    if (site.has_old_row) {
+      scope->ranges = {table_range, old_row_range};
+      scope->entries = {names_.make_relation_entry(*site.table, "new", table_range),
+                        names_.make_relation_entry(*site.table, "old", old_row_range)};
+    } else if (site.table != nullptr) {
       scope->ranges = {table_range};
       scope->entries.push_back(
           names_.make_relation_entry(*site.table, site.table->name, table_range));

@@ -17,6 +17,7 @@ struct PgQuery__Node;
 namespace quorate::sql {
 
 struct Relation;
+struct StatementVariables;
 
 // What the names mean in SQL text that the catalog stored before cluster version 4.
 class StoredTextRules {
@@ -47,6 +48,15 @@ struct AnalysisOptions {
   // Set for such text. Its names need no privilege, and its clauses match by
   // Equivalence::same_value.
   const StoredTextRules* stored_text_rules = nullptr;
+  // Set for a statement of a routine.
+  const StatementVariables* variables = nullptr;
+};
+
+struct ProcedureCall {
+  // Its output_columns are the output parameters.
+  ResolvedFunction function;
+  // For each of those, the statement's parameter that is its argument, if one is.
+  std::vector<std::optional<std::uint32_t>> output_parameters;
 };
 
 struct AnalyzedStatement {
@@ -57,9 +67,11 @@ struct AnalyzedStatement {
   bool has_session_literals = false;
   // The schemas of the types and constants that it names. A role needs USAGE on them.
   std::set<Oid> used_schema_oids;
+  // Set for CALL, whose query selects the arguments.
+  std::shared_ptr<const ProcedureCall> procedure;
 };
 
-// `statement` is SELECT, INSERT, UPDATE, DELETE or MERGE.
+// `statement` is SELECT, INSERT, UPDATE, DELETE, MERGE or CALL.
 [[nodiscard]] AnalyzedStatement analyze_statement(const PgQuery__Node& statement,
                                                   StatementContext& context,
                                                   const AnalysisOptions& options);
@@ -73,6 +85,8 @@ struct ExpressionSite {
   std::optional<Type> target_type;
   // Names the clause in errors: "aggregate functions are not allowed in check constraints".
   std::string_view clause_name = "this expression";
+  // The table is in scope twice, as NEW and OLD.
+  bool has_old_row = false;
 };
 
 [[nodiscard]] ResolvedPtr analyze_standalone_expression(const PgQuery__Node& expression,

@@ -84,10 +84,17 @@ std::string_view ExpressionAnalyzer::get_unqualified_name(NodeList name) const {
   return last_part;
 }
 
-ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& call) {
-  const std::string_view name = get_unqualified_name(QUORATE_NODES(call, funcname));
-  ResolvedList arguments = analyze_call_arguments(call, name);
-  if (call.agg_within_group != 0) {
+ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& call,
+                                                      bool is_from_item) {
+  RoutineCall routine = analyze_routine_call(call, /*is_procedure=*/false);
+  const std::string_view name = routine.function
+                                    ? routine.function->definition->name
+                                    : get_unqualified_name(QUORATE_NODES(call, funcname));
+  ResolvedList arguments =
+      routine.arguments ? std::move(*routine.arguments) : analyze_call_arguments(call, name);
+  if (routine.function) {
+    reject_aggregate_syntax(call, name);
+  } else if (call.agg_within_group != 0) {
     if (!is_ordered_set_aggregate(name)) {
       throw_unsupported(fmt::format("WITHIN GROUP with function {}", name));
     }
@@ -104,7 +111,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& c
                     "WITHIN GROUP is required for ordered-set aggregate {}", name);
   }
   // A type's name can be called like a function.
-  if (arguments.size() == 1 && context_.functions->get_overloads(name).empty()) {
+  if (arguments.size() == 1 && !routine.function &&
+      context_.functions->get_overloads(name).empty()) {
     if (const std::optional<Type> type = find_builtin_type(name)) {
       if (ResolvedPtr result =
               coercer_.try_coerce(arguments[0], *type, CastContext::explicit_cast)) {
@@ -114,7 +122,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& c
     }
   }
 
-  ResolvedFunction function = coercer_.resolve_call(name, arguments);
+  ResolvedFunction function =
+      routine.function ? *routine.function : coercer_.resolve_call(name, arguments);
   switch (function.definition->kind) {
     case FunctionKind::scalar:
       reject_aggregate_syntax(call, name);
@@ -125,10 +134,11 @@ ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& c
                            : Notation::standard,
            .type = function.result_type,
            .arguments = std::move(arguments),
-           .call = std::make_shared<const CallDetails>(CallDetails{function})});
+           .call = std::make_shared<const CallDetails>(CallDetails{function}),
+           .record_shape = routine.fields});
     case FunctionKind::set_returning:
       reject_aggregate_syntax(call, name);
-      return make_set_call(std::move(function), std::move(arguments));
+      return make_set_call(std::move(function), std::move(arguments), routine.fields, is_from_item);
     case FunctionKind::aggregate:
       if (arguments.empty() && call.agg_star == 0) {
         throw_sql_error(SqlState::wrong_object_type,
@@ -334,15 +344,17 @@ ResolvedPtr ExpressionAnalyzer::analyze_grouping_call(const PgQuery__GroupingFun
                         .index = static_cast<std::uint32_t>(levels_up)});
 }
 
-ResolvedPtr ExpressionAnalyzer::make_set_call(ResolvedFunction function, ResolvedList arguments) {
+ResolvedPtr ExpressionAnalyzer::make_set_call(ResolvedFunction function, ResolvedList arguments,
+                                              RecordShape fields, bool is_from_item) {
   Scope& scope = get_scope();
-  if (!scope.clause.allows_set_functions) {
+  if (!scope.clause.allows_set_functions && !is_from_item) {
     throw_sql_error(SqlState::feature_not_supported,
                     "set-returning functions are not allowed in {}", scope.clause.name);
   }
-  scope.query->has_set_calls = true;
+  scope.query->has_set_calls |= !is_from_item;
   ResolvedExpression result =
       *make_resolved_call(ResolvedKind::set_call, {std::move(function)}, std::move(arguments));
+  result.record_shape = std::move(fields);
   if (const auto& columns = result.call->function.output_columns; columns.size() > 1) {
     result.record_shape = std::make_shared<const std::vector<RecordField>>(columns);
   }

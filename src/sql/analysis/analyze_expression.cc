@@ -323,20 +323,21 @@ ResolvedPtr ExpressionAnalyzer::analyze_indirection(const Node& base, NodeList s
       throw_unsupported("row expansion via \"*\" in this context");
     }
     const std::string_view name = get_string(*step);
-    if (!result->type.is(types::record)) {
+    if (!is_row_type(result->type)) {
       throw_sql_error(SqlState::wrong_object_type,
                       "column notation .{} applied to type {}, which is not a composite type", name,
                       coercer_.describe_type(result->type));
     }
-    if (result->record_shape == nullptr) {
+    const RecordShape shape = names_.find_shape(*result);
+    if (shape == nullptr) {
       throw_unsupported("selecting a field of a record whose columns are not known");
     }
-    const auto field = std::ranges::find(*result->record_shape, name, &RecordField::name);
-    if (field == result->record_shape->end()) {
+    const auto field = std::ranges::find(*shape, name, &RecordField::name);
+    if (field == shape->end()) {
       throw_sql_error(SqlState::undefined_column,
                       "could not identify column \"{}\" in record data type", name);
     }
-    result = names_.select_field(result, field - result->record_shape->begin());
+    result = names_.select_field(result, field - shape->begin());
   }
   return result;
 }
@@ -420,7 +421,7 @@ void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const N
     return;
   }
   const ResolvedPtr record = analyze_indirection(base, steps);
-  if (record->record_shape == nullptr) {
+  if (names_.find_shape(*record) == nullptr) {
     throw_sql_error(SqlState::wrong_object_type, "type {} is not composite",
                     coercer_.describe_type(record->type));
   }
@@ -432,7 +433,10 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const NodeList parts = QUORATE_NODES(*node.column_ref, fields);
     try {
-      if (ends_with_star(parts)) {
+      if (const ResolvedPtr variable =
+              ends_with_star(parts) ? names_.try_resolve_variable(*node.column_ref) : nullptr) {
+        names_.expand_record(columns, variable);
+      } else if (ends_with_star(parts)) {
         names_.expand_star(columns, parts.first(parts.size() - 1));
       } else {
         columns.push_back(names_.resolve_column(*node.column_ref));

@@ -3,7 +3,9 @@
 #include "sql/analysis/column_names.h"
 #include "sql/analysis/query_analyzer.h"
 #include "sql/analysis/statement_limits.h"
+#include "sql/analysis/statement_variables.h"
 #include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/routine.h"
 #include "sql/functions/registry.h"
 
 namespace quorate::sql {
@@ -42,6 +44,16 @@ JoinKind get_join_kind(PgQuery__JoinType type) {
          : type == PG_QUERY__JOIN_TYPE__JOIN_RIGHT ? JoinKind::right
          : type == PG_QUERY__JOIN_TYPE__JOIN_FULL  ? JoinKind::full
                                                    : JoinKind::inner;
+}
+
+// The name that a function gives its only column, or the empty string.
+std::string get_declared_column_name(const ResolvedExpression& call, const Catalog& catalog) {
+  if (call.call != nullptr && call.get_overload().routine_oid != 0) {
+    const auto& parameters = catalog.resolve_routine(call.get_overload().routine_oid).parameters;
+    const auto output = std::ranges::find_if(parameters, &RoutineParameter::is_output);
+    return output != parameters.end() ? output->name : "";
+  }
+  return call.kind == ResolvedKind::set_call ? call.get_overload().output_columns[0].name : "";
 }
 
 // The ranges that a FROM item defines and reads, at any depth.
@@ -104,8 +116,12 @@ const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) 
     if (*range.catalogname != '\0' && range.catalogname != database_name) {
       throw_unsupported("a cross-database reference");
     }
-    return context_.catalog->resolve_relation({range.schemaname, range.relname},
-                                              context_.search_path);
+    const Relation& relation =
+        context_.catalog->resolve_relation({range.schemaname, range.relname}, context_.search_path);
+    if (relation.kind == RelationKind::composite_type) {
+      throw_sql_error(SqlState::wrong_object_type, "\"{}\" is a composite type", relation.name);
+    }
+    return relation;
   } catch (SqlError& error) {
     coercer_.set_error_position(error, range.location);
     throw;
@@ -151,6 +167,15 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_relation(const PgQuery__Range
           *range.schemaname == '\0' ? find_common_table(range.relname) : nullptr) {
     return analyze_common_table_reference(*binding, range.alias);
   }
+  if (options_.variables != nullptr && *range.schemaname == '\0' &&
+      options_.variables->tables.contains(range.relname)) {
+    FunctionSource source;
+    RangeEntry entry{.alias = range.relname, .range = names_.allocate_range()};
+    add_from_call(make_resolved_call(ResolvedKind::set_call,
+                                     {options_.variables->tables.at(range.relname)}, {}),
+                  {}, {}, source, entry);
+    return finish_item({.source = std::move(source)}, std::move(entry), range.alias);
+  }
   const Relation& relation = resolve_relation(range);
   return finish_item({.source = RelationSource{relation.oid}},
                      names_.make_relation_entry(relation, relation.name, names_.allocate_range()),
@@ -175,22 +200,34 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_from_function(
   const ScopedAssignment clause(get_scope().clause, {.name = "functions in FROM"});
   const NodeList functions = QUORATE_NODES(range, functions);
   const Node& first_call = *get_list_items(*functions[0])[0];
-  if (range.n_coldeflist > 0 && functions.size() == 1 && range.ordinality == 0) {
+  if (range.n_coldeflist > 0 && (functions.size() > 1 || range.ordinality != 0)) {
+    throw SqlError(SqlState::syntax_error,
+                   "here, a column definition list must follow its function inside ROWS FROM()");
+  }
+  if (const std::string name = derive_column_name(first_call);
+      range.n_coldeflist > 0 &&
+      (name.starts_with("json_to_record") || name.starts_with("jsonb_to_record"))) {
     return analyze_json_records(first_call, range);
   }
   FunctionSource source{.has_ordinality = range.ordinality != 0};
   RangeEntry entry{.alias = derive_column_name(first_call), .range = names_.allocate_range()};
   for (const Node* function : functions) {
     const NodeList parts = get_list_items(*function);
-    if (range.n_coldeflist > 0 || !get_list_items(*parts[1]).empty()) {
-      throw_unsupported("a column definition list for a function");
+    for (const ResolvedPtr& call : analyze_from_calls(*parts[0])) {
+      add_from_call(
+          call, derive_column_name(*parts[0]),
+          range.n_coldeflist > 0 ? QUORATE_NODES(range, coldeflist) : get_list_items(*parts[1]),
+          source, entry);
     }
-    add_from_call(*parts[0], source, entry);
   }
-  entry.is_scalar_function = entry.columns.size() == 1 && !source.has_ordinality;
-  if (const ResolvedExpression& call = *source.calls[0];
-      entry.columns.size() == 1 && range.alias != nullptr &&
-      (call.kind != ResolvedKind::set_call || call.get_overload().output_columns[0].name.empty())) {
+  const ResolvedExpression& call = *source.calls[0];
+  const bool is_scalar = entry.columns.size() == 1 && call.kind != ResolvedKind::record_columns;
+  entry.is_scalar_function = is_scalar && !source.has_ordinality;
+  if (source.calls.size() == 1 && !source.has_ordinality && is_composite_type(call.type)) {
+    entry.row_type = call.type.get_base_type();
+  }
+  if (is_scalar && range.alias != nullptr &&
+      get_declared_column_name(call, *context_.catalog).empty()) {
     entry.columns[0].name = range.alias->aliasname;
   }
   if (source.has_ordinality) {
@@ -228,36 +265,64 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_json_records(
                      range.alias);
 }
 
-void QueryAnalyzer::add_from_call(const Node& call, FunctionSource& source, RangeEntry& entry) {
-  const std::string name = derive_column_name(call);
-  const auto overloads = context_.functions->get_overloads(name);
-  if (call.node_case != PG_QUERY__NODE__NODE_FUNC_CALL || overloads.empty() ||
-      overloads[0]->kind != FunctionKind::set_returning) {
-    source.calls.push_back(coercer_.resolve_unknown_type(analyze_expression(call)));
-    entry.add_column(name, source.calls.back()->type);
-    return;
+ResolvedList QueryAnalyzer::analyze_from_calls(const Node& call) {
+  if (call.node_case != PG_QUERY__NODE__NODE_FUNC_CALL) {
+    return {coercer_.resolve_unknown_type(analyze_expression(call))};
   }
-  const auto add_call = [&](ResolvedList arguments) {
-    ResolvedFunction function = coercer_.resolve_call(name, arguments);
-    for (const RecordField& field : function.output_columns) {
-      entry.add_column(field.name.empty() ? name : field.name, field.type);
-    }
-    source.calls.push_back(
-        make_resolved_call(ResolvedKind::set_call, {std::move(function)}, std::move(arguments)));
-  };
   try {
-    ResolvedList arguments = analyze_call_arguments(*call.func_call, name);
-    if (name != "unnest" || arguments.size() <= 1) {
-      add_call(std::move(arguments));
-      return;
+    if (derive_column_name(call) != "unnest" || call.func_call->n_args <= 1) {
+      return {analyze_function_call(*call.func_call, /*is_from_item=*/true)};
     }
-    for (const ResolvedPtr& array : arguments) {
-      add_call({array});
+    ResolvedList calls;
+    for (const ResolvedPtr& array : analyze_call_arguments(*call.func_call, "unnest")) {
+      ResolvedList arguments = {array};
+      ResolvedFunction function = coercer_.resolve_call("unnest", arguments);
+      calls.push_back(
+          make_resolved_call(ResolvedKind::set_call, {std::move(function)}, std::move(arguments)));
     }
+    return calls;
   } catch (SqlError& error) {
     coercer_.set_error_position(error, call.func_call->location);
     throw;
   }
+}
+
+void QueryAnalyzer::add_from_call(ResolvedPtr call, std::string_view name, NodeList definitions,
+                                  FunctionSource& source, RangeEntry& entry) {
+  RecordShape fields = names_.find_shape(*call);
+  const bool needs_definitions = fields == nullptr && call->type.is(types::record);
+  if (!definitions.empty() && !needs_definitions) {
+    throw SqlError(SqlState::syntax_error,
+                   "a column definition list is only allowed for functions returning \"record\"");
+  }
+  if (!definitions.empty()) {
+    auto defined = std::make_shared<std::vector<RecordField>>();
+    for (const Node* node : definitions) {
+      defined->push_back(
+          {node->column_def->colname, coercer_.resolve_type(*node->column_def->type_name)});
+    }
+    fields = std::move(defined);
+  } else if (needs_definitions && call->call != nullptr && call->get_overload().routine_oid != 0) {
+    throw SqlError(SqlState::syntax_error,
+                   "a column definition list is required for functions returning \"record\"");
+  }
+  const bool is_expanded =
+      call->kind == ResolvedKind::set_call && call->call->function.output_columns.size() > 1;
+  if (fields == nullptr || (!is_expanded && options_.stored_text_rules != nullptr)) {
+    const std::string declared_name = get_declared_column_name(*call, *context_.catalog);
+    entry.add_column(declared_name.empty() ? std::string(name) : declared_name, call->type);
+    source.calls.push_back(std::move(call));
+    return;
+  }
+  for (const RecordField& field : *fields) {
+    entry.add_column(field.name, field.type);
+  }
+  source.calls.push_back(is_expanded ? call
+                                     : make_resolved({.kind = ResolvedKind::record_columns,
+                                                      .type = call->type,
+                                                      .arguments = {call},
+                                                      .index = definitions.empty() ? 0U : 1U,
+                                                      .record_shape = fields}));
 }
 
 QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_join(const PgQuery__JoinExpr& join) {

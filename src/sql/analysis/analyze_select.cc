@@ -68,6 +68,9 @@ GroupingElement::Kind get_grouping_kind(const PgQuery__GroupingSet& set) {
 }  // namespace
 
 AnalyzedStatement QueryAnalyzer::analyze_root(const Node& statement) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_CALL_STMT) {
+    return analyze_call_statement(*statement.call_stmt->funccall);
+  }
   return coercer_.finish_statement(analyze_any_statement(statement));
 }
 

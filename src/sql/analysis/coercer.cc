@@ -4,12 +4,14 @@
 #include <array>
 
 #include "sql/analysis/statement_limits.h"
+#include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/catalog.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
+#include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -56,7 +58,7 @@ Coercer::Coercer(StatementContext& context, const AnalysisOptions& options)
     if (!type) {
       throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", hint.oid);
     }
-    result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : *type);
+    result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : type->get_base_type());
   }
 }
 
@@ -80,6 +82,13 @@ AnalyzedStatement Coercer::finish_statement(QueryPtr query) {
 }
 
 ResolvedPtr Coercer::make_parameter(const PgQuery__ParamRef& reference) {
+  if (options_.variables != nullptr && options_.variables->bindings.contains(reference.location)) {
+    const VariableBinding& binding = options_.variables->bindings.at(reference.location);
+    return make_resolved({.kind = ResolvedKind::parameter,
+                          .type = binding.type,
+                          .index = binding.parameter_index,
+                          .record_shape = binding.shape});
+  }
   if (!options_.allows_parameters || reference.number < 1 ||
       static_cast<std::size_t>(reference.number) > max_parameter_count) {
     throw_sql_error(SqlState::undefined_parameter, "there is no parameter ${}", reference.number);
@@ -130,8 +139,17 @@ Type Coercer::resolve_type(const PgQuery__TypeName& type_name) {
 
 ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
                                 CastContext cast_context) {
-  if (expression->type.is(type) && (type.typmod < 0 || type.typmod == expression->type.typmod)) {
+  if (type.domain_oid != 0 && type.domain_oid != expression->type.domain_oid) {
+    const ResolvedPtr value = try_coerce(expression, type.get_base_type(), cast_context);
+    return value != nullptr ? make_cast(value, type, cast_context == CastContext::explicit_cast)
+                            : nullptr;
+  }
+  if (expression->type.is(type) ? type.typmod < 0 || type.typmod == expression->type.typmod
+                                : is_composite_type(expression->type) && type.is(types::record)) {
     return expression;
+  }
+  if (expression->kind == ResolvedKind::row_constructor && is_composite_type(type)) {
+    return coerce_fields(*expression, type, cast_context);
   }
   if (expression->kind == ResolvedKind::collation) {
     ResolvedPtr operand = try_coerce(expression->arguments[0], type, cast_context);
@@ -161,6 +179,20 @@ ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
                    type, cast_context == CastContext::explicit_cast);
 }
 
+ResolvedPtr Coercer::coerce_fields(const ResolvedExpression& row, Type type,
+                                   CastContext cast_context) {
+  const RecordShape shape = resolve_record_shape(type, *context_.evaluation);
+  ResolvedList fields = row.arguments;
+  if (fields.size() != shape->size()) {
+    throw_sql_error(SqlState::cannot_coerce, "cannot cast type record to {}", describe_type(type));
+  }
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    fields[index] = coerce(fields[index], (*shape)[index].type, cast_context);
+  }
+  return make_cast(make_resolved(ResolvedKind::row_constructor, types::record, std::move(fields)),
+                   type, cast_context == CastContext::explicit_cast);
+}
+
 ResolvedPtr Coercer::coerce(const ResolvedPtr& expression, Type type, CastContext cast_context) {
   if (ResolvedPtr result = try_coerce(expression, type, cast_context)) {
     return result;
@@ -171,7 +203,9 @@ ResolvedPtr Coercer::coerce(const ResolvedPtr& expression, Type type, CastContex
 
 ResolvedPtr Coercer::coerce_exactly(const ResolvedPtr& expression, Type type) {
   ResolvedPtr result = coerce(expression, type, CastContext::explicit_cast);
-  return result->type == type ? result : make_cast(result, type, /*is_explicit=*/true);
+  return result->type == type && result->type.domain_oid == type.domain_oid
+             ? result
+             : make_cast(result, type, /*is_explicit=*/true);
 }
 
 Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast) {
@@ -199,6 +233,10 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   if (literal->value.is_null()) {
     return make_resolved_constant({}, type);
   }
+  if (is_composite_type(get_scalar_type(type))) {
+    // A stored constant would not follow the changes of its type.
+    return make_resolved(ResolvedKind::cast, type, {literal});
+  }
   Value value = parse_literal(*literal, cast);
   if (is_object_name_type(type)) {
     if (literal->value.get_string().find('.') != std::string_view::npos) {
@@ -222,8 +260,8 @@ void Coercer::record_used_schemas(const Value& objects, Type type) {
        is_array_type(type) ? objects.get_elements() : std::span(&objects, 1)) {
     const Oid oid = element.is_null() ? 0 : static_cast<Oid>(element.get_integer());
     if (get_scalar_type(type).is(types::regtype)) {
-      if (const EnumDescriptor* enumeration = catalog.find_enum(get_defining_oid(oid))) {
-        result_.used_schema_oids.insert(enumeration->schema_oid);
+      if (const std::optional<CatalogName> name = catalog.find_type_name(oid)) {
+        result_.used_schema_oids.insert(name->schema_oid);
       }
     } else if (get_scalar_type(type).is(types::regclass)) {
       const Relation* relation = catalog.find_relation(oid);

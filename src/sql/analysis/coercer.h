@@ -19,6 +19,7 @@ class Coercer {
 
   ResolvedPtr make_parameter(const PgQuery__ParamRef& reference);
   Type resolve_type(const PgQuery__TypeName& type_name);
+  void record_used_schema(Oid schema_oid) { result_.used_schema_oids.insert(schema_oid); }
 
   // Returns null if there is no such cast.
   ResolvedPtr try_coerce(const ResolvedPtr& expression, Type type, CastContext cast_context);
@@ -48,6 +49,7 @@ class Coercer {
 
  private:
   ResolvedPtr infer_parameter_type(const ResolvedPtr& parameter, Type type);
+  ResolvedPtr coerce_fields(const ResolvedExpression& row, Type type, CastContext cast_context);
   ResolvedPtr read_literal(const ResolvedPtr& literal, const Cast& cast);
   Value parse_literal(const ResolvedExpression& literal, const Cast& cast);
   // For a regclass or regtype constant, or an array of them, which other roles get with the plan.

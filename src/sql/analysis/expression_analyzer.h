@@ -14,7 +14,7 @@ class ExpressionAnalyzer {
       : context_(context),
         options_(options),
         coercer_(context, options),
-        names_(*context.catalog, options.stored_text_rules) {}
+        names_(context, options) {}
   virtual ~ExpressionAnalyzer() = default;
 
  protected:
@@ -40,8 +40,22 @@ class ExpressionAnalyzer {
   // analyze_call.cc
   // The last part of a function's or an operator's name. Throws unless the schema has it.
   [[nodiscard]] std::string_view get_unqualified_name(NodeList name) const;
+  // With `is_from_item`, a set-returning call does not belong to the select list.
+  ResolvedPtr analyze_function_call(const PgQuery__FuncCall& call, bool is_from_item = false);
   ResolvedList analyze_call_arguments(const PgQuery__FuncCall& call, std::string_view name);
   KeyOrder analyze_key_order(const PgQuery__SortBy& sort, Type type);
+
+  // analyze_routine_call.cc
+  struct RoutineCall {
+    // Nullopt if no user's routine competes for the call, which is then not analyzed.
+    std::optional<ResolvedList> arguments;
+    // Nullopt for a built-in function.
+    std::optional<ResolvedFunction> function;
+    // Those of its output parameters, or null.
+    RecordShape fields;
+  };
+  RoutineCall analyze_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
+  AnalyzedStatement analyze_call_statement(const PgQuery__FuncCall& call);
 
   // analyze_window.cc
   // Analyzes the WINDOW clause of the innermost scope, unless that has been done.
@@ -92,7 +106,6 @@ class ExpressionAnalyzer {
                                     const ResolvedList& operands, QueryPtr query);
 
   // analyze_call.cc
-  ResolvedPtr analyze_function_call(const PgQuery__FuncCall& call);
   ResolvedPtr analyze_value_function(const PgQuery__SQLValueFunction& function);
   std::vector<ResolvedSortKey> analyze_sort_keys(NodeList nodes);
   ResolvedPtr make_aggregate_call(const PgQuery__FuncCall& call, ResolvedFunction function,
@@ -100,7 +113,8 @@ class ExpressionAnalyzer {
   // Returns how many levels further out the query is that an aggregate of `inputs` belongs to.
   std::size_t assign_aggregate_level(const ResolvedList& inputs, std::string_view subject);
   ResolvedPtr analyze_grouping_call(const PgQuery__GroupingFunc& call);
-  ResolvedPtr make_set_call(ResolvedFunction function, ResolvedList arguments);
+  ResolvedPtr make_set_call(ResolvedFunction function, ResolvedList arguments, RecordShape fields,
+                            bool is_from_item);
 
   // analyze_window.cc
   ResolvedPtr make_window_call(const PgQuery__FuncCall& call, ResolvedFunction function,

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analysis/statement_variables.h"
+#include "sql/analysis/type_names.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -30,6 +33,12 @@ std::unique_ptr<Scope> NestedScope::make_scope(const NameResolver& names) {
   scope->query->first_range = RangeId{names.next_range_};
   return scope;
 }
+
+NameResolver::NameResolver(const StatementContext& context, const AnalysisOptions& options)
+    : catalog_(*context.catalog),
+      stored_text_rules_(options.stored_text_rules),
+      variables_(options.variables),
+      has_row_types_(stored_text_rules_ == nullptr && has_row_types(context)) {}
 
 RangeId NameResolver::allocate_range() {
   return scope_->ranges.emplace_back(RangeId{next_range_++});
@@ -76,7 +85,62 @@ void NameResolver::append_entries(std::vector<RangeEntry>& entries,
   }
 }
 
+bool NameResolver::is_name_in_scope(NodeList parts) const {
+  const std::string_view name = get_string(*parts.back());
+  for (const Scope* scope = scope_; scope != nullptr && parts.size() <= 2; scope = scope->parent) {
+    const RangeEntry* entry = scope->find_entry(get_string(*parts[0]));
+    if (parts.size() == 1
+            ? entry != nullptr || scope->find_column(name) != nullptr
+            : entry != nullptr &&
+                  (ends_with_star(parts) || find_named_column(entry->columns, name) != nullptr)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+ResolvedPtr NameResolver::try_resolve_variable(const PgQuery__ColumnRef& reference) const {
+  if (variables_ == nullptr || !variables_->bindings.contains(reference.location)) {
+    return nullptr;
+  }
+  const VariableBinding& binding = variables_->bindings.at(reference.location);
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  const std::vector<std::string> names = get_strings(parts);
+  if (variables_->name_conflict != NameConflict::use_variable && is_name_in_scope(parts)) {
+    if (variables_->name_conflict == NameConflict::use_column) {
+      return nullptr;
+    }
+    throw SqlError(SqlState::ambiguous_column,
+                   fmt::format("column reference \"{}\" is ambiguous", fmt::join(names, ".")))
+        .with_detail("Both a PL/pgSQL variable and a column have this name.");
+  }
+  ResolvedPtr variable = make_resolved({.kind = ResolvedKind::parameter,
+                                        .type = binding.type,
+                                        .index = binding.parameter_index,
+                                        .record_shape = binding.shape});
+  if (binding.name_count == parts.size()) {
+    return variable;
+  }
+  const std::string& name = names[binding.name_count - 1];
+  if (binding.shape == nullptr) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state, "record \"{}\" is not assigned yet",
+                    name);
+  }
+  if (ends_with_star(parts)) {
+    return variable;
+  }
+  const auto field = std::ranges::find(*binding.shape, names.back(), &RecordField::name);
+  if (field == binding.shape->end()) {
+    throw_sql_error(SqlState::undefined_column, R"(record "{}" has no field "{}")", name,
+                    names.back());
+  }
+  return select_field(variable, field - binding.shape->begin());
+}
+
 NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
+  if (ResolvedPtr variable = try_resolve_variable(reference)) {
+    return {.value = std::move(variable)};
+  }
   const NodeList parts = QUORATE_NODES(reference, fields);
   const std::string_view name = get_string(*parts.back());
   const auto select_column = [](const ScopeColumn& column) {
@@ -153,7 +217,8 @@ const RangeEntry* NameResolver::find_row_entry(const PgQuery__ColumnRef& referen
 }
 
 const RangeEntry* NameResolver::find_record_entry(const Node& record) const {
-  const RangeEntry* entry = record.node_case == PG_QUERY__NODE__NODE_COLUMN_REF
+  const RangeEntry* entry = record.node_case == PG_QUERY__NODE__NODE_COLUMN_REF &&
+                                    try_resolve_variable(*record.column_ref) == nullptr
                                 ? find_row_entry(*record.column_ref)
                                 : nullptr;
   return entry != nullptr && !entry->is_scalar_function ? entry : nullptr;
@@ -203,10 +268,11 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
     return entry.columns[0].make_reference();
   }
   ResolvedExpression row{
-      .kind = ResolvedKind::whole_row, .type = types::record, .range = entry.range};
+      .kind = ResolvedKind::whole_row, .type = entry.row_type, .range = entry.range};
   if (entry.relation != nullptr) {
     // Column aliases do not rename the fields of a table's row type.
     row.relation_oid = entry.relation->oid;
+    row.type = has_row_types_ ? entry.relation->get_row_type() : types::record;
     row.record_shape = entry.relation->make_row_shape();
     row_relations_.emplace(row.record_shape, entry.relation);
   } else {
@@ -220,16 +286,27 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
   return make_resolved(std::move(row));
 }
 
+RecordShape NameResolver::find_shape(const ResolvedExpression& record) const {
+  const Relation* relation = record.record_shape == nullptr && is_composite_type(record.type)
+                                 ? catalog_.find_relation(record.type.oid)
+                                 : nullptr;
+  return relation != nullptr ? relation->make_row_shape() : record.record_shape;
+}
+
 ResolvedPtr NameResolver::select_field(const ResolvedPtr& record, std::size_t position) const {
   if (record->kind == ResolvedKind::row_constructor) {
     return record->arguments[position];
   }
-  const RecordField& field = (*record->record_shape)[position];
+  const RecordField field = (*find_shape(*record))[position];
   ResolvedExpression selection{
       .kind = ResolvedKind::field_selection, .type = field.type, .arguments = {record}};
-  if (const auto row = row_relations_.find(record->record_shape); row != row_relations_.end()) {
-    selection.relation_oid = row->second->oid;
-    selection.index = *row->second->find_column(field.name);
+  const auto row = row_relations_.find(record->record_shape);
+  if (const Relation* relation = is_composite_type(record->type)
+                                     ? catalog_.find_relation(record->type.oid)
+                                 : row != row_relations_.end() ? row->second
+                                                               : nullptr) {
+    selection.relation_oid = relation->oid;
+    selection.index = *relation->find_column(field.name);
   } else {
     selection.index = static_cast<std::uint32_t>(position);
     selection.value = Value::from_string(field.name);
@@ -240,7 +317,8 @@ ResolvedPtr NameResolver::select_field(const ResolvedPtr& record, std::size_t po
 void NameResolver::expand_record(std::vector<NamedValue>& columns,
                                  const ResolvedPtr& record) const {
   const auto row = row_relations_.find(record->record_shape);
-  for (std::size_t position = 0; const RecordField& field : *record->record_shape) {
+  const RecordShape shape = find_shape(*record);
+  for (std::size_t position = 0; const RecordField& field : *shape) {
     ResolvedPtr value = select_field(record, position++);
     if (row == row_relations_.end() || !is_later_column(*row->second, value->index)) {
       columns.push_back({field.name, std::move(value)});

@@ -12,8 +12,7 @@ namespace quorate::sql {
 // Keeps the scopes of one statement, and finds the columns and FROM items that names mean.
 class NameResolver {
  public:
-  NameResolver(const Catalog& catalog, const StoredTextRules* stored_text_rules)
-      : catalog_(catalog), stored_text_rules_(stored_text_rules) {}
+  NameResolver(const StatementContext& context, const AnalysisOptions& options);
 
   // The innermost one. Precondition: a NestedScope exists.
   [[nodiscard]] Scope& get_scope() const { return *scope_; }
@@ -26,6 +25,9 @@ class NameResolver {
   // Throws 42712 for a duplicate alias.
   void append_entries(std::vector<RangeEntry>& entries, std::vector<RangeEntry> new_entries) const;
 
+  // Null unless the reference means a variable or its field. For `name.*`, it is the whole
+  // variable.
+  [[nodiscard]] ResolvedPtr try_resolve_variable(const PgQuery__ColumnRef& reference) const;
   // The result has no name.
   NamedValue resolve_column(const PgQuery__ColumnRef& reference);
   // Appends the columns of `*` or `alias.*`.
@@ -33,6 +35,8 @@ class NameResolver {
   // The item for which `(record).name` means `record.name`, or null.
   [[nodiscard]] const RangeEntry* find_record_entry(const Node& record) const;
 
+  // Null unless `record` is a row whose fields are known.
+  [[nodiscard]] RecordShape find_shape(const ResolvedExpression& record) const;
   // Precondition: `record` has a shape with that position.
   [[nodiscard]] ResolvedPtr select_field(const ResolvedPtr& record, std::size_t position) const;
   // Appends the columns of `(record).*`.
@@ -46,9 +50,13 @@ class NameResolver {
   [[nodiscard]] const RangeEntry& resolve_entry(NodeList qualifiers) const;
   [[nodiscard]] bool is_later_column(const Relation& relation, std::size_t column_index) const;
   ResolvedPtr make_whole_row(const RangeEntry& entry);
+  // Whether a FROM item has that name, or such a column.
+  [[nodiscard]] bool is_name_in_scope(NodeList parts) const;
 
   const Catalog& catalog_;
   const StoredTextRules* stored_text_rules_;
+  const StatementVariables* variables_;
+  bool has_row_types_;
   Scope* scope_ = nullptr;
   std::uint32_t next_range_ = 1;
   // The relation of each whole row of a table or a view.

@@ -56,7 +56,10 @@ class QueryAnalyzer final : public ExpressionAnalyzer {
   AnalyzedItem analyze_from_subquery(const PgQuery__RangeSubselect& range);
   AnalyzedItem analyze_from_function(const PgQuery__RangeFunction& range);
   AnalyzedItem analyze_json_records(const Node& call, const PgQuery__RangeFunction& range);
-  void add_from_call(const Node& call, FunctionSource& source, RangeEntry& entry);
+  ResolvedList analyze_from_calls(const Node& call);
+  // `definitions` is the column definition list, which may be empty.
+  void add_from_call(ResolvedPtr call, std::string_view name, NodeList definitions,
+                     FunctionSource& source, RangeEntry& entry);
   AnalyzedItem analyze_join(const PgQuery__JoinExpr& join);
   std::vector<ScopeColumn> merge_join_columns(const PgQuery__JoinExpr& join,
                                               const AnalyzedItem& left, const AnalyzedItem& right,

@@ -25,6 +25,8 @@ using QueryPtr = std::shared_ptr<const ResolvedQuery>;
 enum class RangeId : std::uint32_t {};
 // The table of an expression outside a query.
 inline constexpr RangeId table_range{0};
+// In the condition of a trigger, where table_range is the new row.
+inline constexpr RangeId old_row_range{1};
 
 // A comment lists the arguments, or says what the other fields hold.
 enum class ResolvedKind : std::uint8_t {
@@ -69,7 +71,10 @@ enum class ResolvedKind : std::uint8_t {
   slice,        // array, two bounds per dimension; a bit of `index` marks each omitted one
   any_element,  // left operand, array; `call` is the operator
   all_elements,
-  subquery,  // `index` is a SubqueryForm; one operator_call per compared column
+  subquery,          // `index` is a SubqueryForm; one operator_call per compared column
+  default_argument,  // an omitted argument of a user's routine
+  // In FROM, a call whose rows are expanded to `record_shape`. `index` is 1 if that was written.
+  record_columns,
 };
 
 enum class ValueTest : std::uint8_t {
@@ -134,7 +139,8 @@ struct ResolvedExpression {
   Value value;
   std::shared_ptr<const CallDetails> call;
   QueryPtr query;
-  // The fields of a record, if analysis knows them. Only a whole_row with arguments stores them.
+  // The fields of a record, if analysis knows them. Only record_columns, and a whole_row with
+  // arguments, store them.
   RecordShape record_shape;
   // A byte offset in the source text, or -1. Not stored.
   int location = -1;

@@ -41,6 +41,8 @@ struct RangeEntry {
   bool exposes_columns = true;
   // The alias alone then means the only column rather than a record.
   bool is_scalar_function = false;
+  // That of a function's whole row.
+  Type row_type = types::record;
 
   // Appends a column of the range that has the name, type and origin of `source`.
   void add_column(const NamedValue& source);

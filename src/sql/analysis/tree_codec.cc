@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/routine.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
 #include "sql/types/storage_encoding.h"
@@ -41,6 +42,8 @@ void transfer_node_fields(auto& archive, ResolvedExpression& node) {
       archive(node.value);
       archive.transfer_relation(node.relation_oid);
       return archive.transfer_column(node.relation_oid, node);
+    case ResolvedKind::record_columns:
+      return archive(node.index, node.record_shape);
     case ResolvedKind::subquery:
       return archive(node.index, node.query);
     default:
@@ -141,6 +144,9 @@ class TreeWriter : public RangeRelations {
     encoder_(bytes);
   }
   void write_field(const ResolvedFunction& function) {
+    if (const Oid oid = function.overload->routine_oid; oid != 0) {
+      return encoder_(std::string_view(), oid, function.argument_types);
+    }
     encoder_(function.overload->name, function.overload->parameter_types, function.argument_types);
   }
   void write_field(const RecordField& field) { encoder_(field.name, field.type); }
@@ -243,7 +249,14 @@ class TreeReader : public RangeRelations {
     std::string_view name;
     std::vector<Type> parameter_types;
     std::vector<Type> argument_types;
-    decoder_(name, parameter_types, argument_types);
+    decoder_(name);
+    if (name.empty()) {
+      Oid oid = 0;
+      decoder_(oid, argument_types);
+      function = instantiate_routine(context_.catalog->resolve_routine(oid), argument_types);
+      return;
+    }
+    decoder_(parameter_types, argument_types);
     function = instantiate_function(context_.functions->resolve_signature(name, parameter_types),
                                     argument_types);
   }

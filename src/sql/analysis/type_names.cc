@@ -3,6 +3,7 @@
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -13,19 +14,55 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
       return type;
     }
   }
-  if (const EnumDescriptor* enumeration = context.catalog->find_enum(name, context.search_path)) {
-    return enumeration->get_type();
+  if (const std::optional<Type> type = context.catalog->find_type(name, context.search_path)) {
+    return type;
   }
   if (name.name.starts_with('_')) {
-    if (const EnumDescriptor* enumeration =
-            context.catalog->find_enum({name.schema, name.name.substr(1)}, context.search_path)) {
-      return get_array_type(enumeration->get_type());
+    if (const std::optional<Type> element_type =
+            context.catalog->find_type({name.schema, name.name.substr(1)}, context.search_path)) {
+      return get_array_type(*element_type);
     }
   }
   return std::nullopt;
 }
 
 }  // namespace
+
+bool has_row_types(const StatementContext& context) {
+  return context.transaction == nullptr ||
+         context.transaction->get_cluster_version() >= ClusterVersion::v4;
+}
+
+Type resolve_relation_type(std::span<const std::string> relation_name, std::string_view column_name,
+                           const StatementContext& context) {
+  const Relation& relation = context.catalog->resolve_relation(
+      {relation_name.size() > 1 ? relation_name[relation_name.size() - 2] : std::string_view(),
+       relation_name.back()},
+      context.search_path);
+  if (column_name.empty()) {
+    return relation.get_row_type();
+  }
+  const std::optional<ColumnIndex> column = relation.find_column(column_name);
+  if (!column) {
+    throw_sql_error(SqlState::undefined_column, R"(column "{}" of relation "{}" does not exist)",
+                    column_name, relation.name);
+  }
+  return relation.columns[*column].type;
+}
+
+Type resolve_parameter_type(const PgQuery__TypeName& type_name, const StatementContext& context) {
+  Type type;
+  if (type_name.pct_type != 0) {
+    const std::vector<std::string> names = get_strings(QUORATE_NODES(type_name, names));
+    type = resolve_relation_type(std::span(names).first(names.size() - 1), names.back(), context);
+  } else {
+    PgQuery__TypeName element = type_name;
+    element.setof = 0;
+    require_type_usage(element, context);
+    type = resolve_type_name(element, context);
+  }
+  return type.domain_oid != 0 ? type : type.drop_typmod();
+}
 
 Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContext& context) {
   if (type_name.setof != 0 || type_name.pct_type != 0) {
@@ -35,7 +72,7 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
   const QualifiedName name{parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "",
                            get_string(*parts.back())};
   std::optional<Type> type = find_named_type(name, context);
-  if (!type) {
+  if (!type || (is_composite_type(get_scalar_type(*type)) && !has_row_types(context))) {
     if (!name.schema.empty()) {
       std::ignore = context.catalog->resolve_schema(name.schema);
     }
@@ -54,7 +91,14 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
     }
     modifiers.push_back(node->a_const->ival->ival);
   }
-  type = apply_type_modifiers(*type, modifiers);
+  if (type->domain_oid == 0) {
+    type = apply_type_modifiers(*type, modifiers);
+  } else if (!modifiers.empty()) {
+    throw_sql_error(SqlState::syntax_error, "type modifier is not allowed for type \"{}\"",
+                    name.name);
+  } else if (type_name.n_array_bounds > 0 && is_array_type(*type)) {
+    throw_unsupported("an array of a domain over an array");
+  }
   return type_name.n_array_bounds > 0 ? get_array_type(*type) : *type;
 }
 

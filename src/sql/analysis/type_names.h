@@ -8,7 +8,19 @@
 
 namespace quorate::sql {
 
-// Resolves a built-in or enum type with its modifiers and array bounds. Throws 42704 or 0A000.
+// False below cluster version 4, where the whole row of a table is a `record`.
+[[nodiscard]] bool has_row_types(const StatementContext& context);
+
+// The type of a routine's parameter or result, without its modifier. Accepts %TYPE, and ignores
+// SETOF.
+[[nodiscard]] Type resolve_parameter_type(const PgQuery__TypeName& type_name,
+                                          const StatementContext& context);
+// The type of a relation's column or, if `column_name` is empty, of its rows.
+[[nodiscard]] Type resolve_relation_type(std::span<const std::string> relation_name,
+                                         std::string_view column_name,
+                                         const StatementContext& context);
+
+// Resolves a type with its modifiers and array bounds. Throws 42704 or 0A000.
 // The caller handles serial types.
 [[nodiscard]] Type resolve_type_name(const PgQuery__TypeName& type_name,
                                      const StatementContext& context);

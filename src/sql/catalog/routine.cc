@@ -6,6 +6,7 @@
 
 #include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/functions/overload_resolution.h"
 
 namespace quorate::sql {
 namespace {
@@ -63,6 +64,12 @@ std::string Routine::format_input_types(const TypeCatalog* catalog) const {
 
 std::string Routine::describe_signature(const TypeCatalog* catalog) const {
   return fmt::format("{} {}{}", get_kind_name(), name, format_input_types(catalog));
+}
+
+ResolvedFunction instantiate_routine(const Routine& routine, std::span<const Type> argument_types) {
+  ResolvedFunction function = instantiate_function(*routine.definition, argument_types);
+  function.owned_definition = routine.definition;
+  return function;
 }
 
 RoutineLanguage resolve_language(std::string_view name) {

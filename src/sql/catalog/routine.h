@@ -25,6 +25,8 @@ struct RoutineParameter {
   Type type;
   ParameterMode mode = ParameterMode::input;
   StoredDefinition default_expression;
+  // It differs from `type` if that is polymorphic.
+  Type default_type;
 
   [[nodiscard]] bool is_input() const {
     return mode != ParameterMode::output && mode != ParameterMode::table_column;
@@ -33,8 +35,14 @@ struct RoutineParameter {
     return mode != ParameterMode::input && mode != ParameterMode::variadic;
   }
 
-  void serialize(auto& archive) { archive(name, type, mode, default_expression); }
+  void serialize(auto& archive) { archive(name, type, mode, default_expression, default_type); }
 };
+
+[[nodiscard]] inline Type get_variadic_element_type(Type array_type) {
+  return array_type.is(types::anyarray)             ? types::anyelement
+         : array_type.is(types::anycompatiblearray) ? types::anycompatible
+                                                    : get_element_type(array_type);
+}
 
 enum class RoutineLanguage : std::uint8_t { sql, plpgsql };
 
@@ -96,5 +104,9 @@ struct Routine {
     serialize_tagged_fields(archive);
   }
 };
+
+// As instantiate_function(), with an argument for each of routine.list_arguments().
+[[nodiscard]] ResolvedFunction instantiate_routine(const Routine& routine,
+                                                   std::span<const Type> argument_types);
 
 }  // namespace quorate::sql

@@ -33,6 +33,7 @@ class RoutineRunner {
       const FunctionCall& call) = 0;
   // Returns NULL, or a record with the types of the table's visible columns.
   virtual Value call_trigger(TriggerCall call) = 0;
+  [[nodiscard]] virtual int count_running_triggers() const = 0;
   // Throws if the body is invalid, and sets body_references. `routine` has its definition.
   virtual void validate_routine(Routine& routine) = 0;
   // See TypeCatalog.

@@ -7,6 +7,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/catalog/routine_runner.h"
 #include "sql/functions/postgresql_functions.h"
+#include "sql/types/routine_references.h"
 #include "sql/types/text.h"
 #include "transaction/transaction.h"
 
@@ -66,7 +67,7 @@ void SchemaSession::run_deferred_checks() {
 
 void SchemaSession::run_deferred_checks(Oid table_oid) {
   for (DeferredCheck& check : deferred_checks_) {
-    if (!check.completion_position &&
+    if (check.is_pending() &&
         (check.child_table_oid == table_oid || check.parent_table_oid == table_oid)) {
       if (check.is_trigger) {
         throw_sql_error(SqlState::object_in_use,
@@ -84,20 +85,16 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
   // NOLINTNEXTLINE(modernize-loop-convert): a trigger may append checks.
   for (std::size_t index = 0; index < deferred_checks_.size(); ++index) {
     DeferredCheck& check = deferred_checks_[index];
-    if (check.completion_position || !is_selected(check)) {
+    if (!check.is_pending() || !is_selected(check)) {
       continue;
     }
     if (!check.is_trigger) {
       check.run_check(context_);
       continue;
     }
-    // SET CONSTRAINTS within the trigger must not fire it again.
-    check.completion_position = context_.transaction->get_write_position();
-    absl::Cleanup keep_pending = [&] { deferred_checks_[index].completion_position.reset(); };
+    check.firing_number = ++fired_trigger_count;
     const auto fire_trigger = check.run_check;
     fire_trigger(context_);
-    std::move(keep_pending).Cancel();
-    deferred_checks_[index].completion_position = context_.transaction->get_write_position();
   }
 }
 
@@ -114,6 +111,17 @@ RoutineRunner& SchemaSession::get_routine_runner() const {
     routine_runner_ = create_runner(context_);
   }
   return *routine_runner_;
+}
+
+std::vector<Oid> SchemaSession::list_routine_oids(const RoutineReference& reference) const {
+  std::vector<Oid> oids;
+  for (const Routine* routine : context_.catalog->list_routines(
+           {reference.schema_name, reference.name}, context_.search_path)) {
+    if (!reference.parameter_oids || reference.parameter_oids == routine->list_input_type_oids()) {
+      oids.push_back(routine->oid);
+    }
+  }
+  return oids;
 }
 
 RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
@@ -169,6 +177,7 @@ void SchemaSession::finish_rollback_to(WritePosition savepoint) {
     return check.write_position.write_count > savepoint.write_count;
   });
   for (DeferredCheck& check : deferred_checks_) {
+    check.firing_number = check.firing_number > fired_trigger_count ? 0 : check.firing_number;
     if (check.completion_position.value_or(savepoint).write_count > savepoint.write_count) {
       check.completion_position.reset();
     }
@@ -232,6 +241,17 @@ std::optional<std::string> SchemaSession::find_object_name(Type reference_type, 
   } else if (reference_type.is(types::regtype)) {
     if (const std::optional<CatalogName> name = catalog.find_type_name(oid)) {
       return format_name(name->schema_oid, name->name);
+    }
+  } else if (reference_type.is(types::regproc) || reference_type.is(types::regprocedure)) {
+    if (const Routine* routine = catalog.find_routine(oid)) {
+      const bool has_types = reference_type.is(types::regprocedure);
+      const bool is_visible =
+          list_routine_oids({"", routine->name,
+                             has_types ? std::optional(routine->list_input_type_oids())
+                                       : std::nullopt}) == std::vector{oid};
+      return (is_visible ? ""
+                         : quote_identifier(catalog.get_schema(routine->schema_oid).name) + ".") +
+             quote_identifier(routine->name) + (has_types ? routine->format_input_types(this) : "");
     }
   } else if (reference_type.is(types::regnamespace)) {
     if (const Schema* schema = catalog.find_schema(oid)) {

@@ -41,8 +41,12 @@ struct DeferredCheck {
   WritePosition write_position;
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
-  // It then has no parent table, and is complete once it has run.
+  // It then has no parent table.
   bool is_trigger = false;
+  // SchemaSession::fired_trigger_count as of the trigger's firing, or zero before that.
+  std::uint64_t firing_number = 0;
+
+  [[nodiscard]] bool is_pending() const { return !completion_position && firing_number == 0; }
 };
 
 // One connection's schema state. Not thread-safe. The session calls, per transaction:
@@ -80,6 +84,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   void finish_rollback_to(WritePosition savepoint);
 
   [[nodiscard]] std::optional<Type> find_type(Oid oid) const override;
+  [[nodiscard]] std::vector<Oid> list_routine_oids(
+      const RoutineReference& reference) const override;
   [[nodiscard]] RecordShape find_record_shape(Oid type_oid) const override;
   void check_domain_value(const Value& value, Oid domain_oid) const override;
   [[nodiscard]] bool is_below_version_4() const override;
@@ -117,8 +123,9 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // and moves the ID to rolled_back_enum_ids.
   std::map<Oid, std::uint64_t> uncommitted_enum_ids;
   std::set<std::uint64_t> rolled_back_enum_ids;
-  // The session restores it at a rollback to a savepoint.
+  // The session restores both before finish_rollback_to().
   ConstraintTiming constraint_timing;
+  std::uint64_t fired_trigger_count = 0;
 
  private:
   using TaskList = std::vector<std::function<void(StatementContext&)>>;

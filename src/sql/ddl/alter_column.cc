@@ -29,12 +29,12 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
   const Relation& table = ddl.catalog.get_relation(old_table.oid);
   const Column& column = table.columns[index];
   Value value;
-  if (!column.default_expression.empty()) {
-    const ResolvedPtr definition =
-        load_expression(column.default_expression, table, column.type, ddl.context);
+  if (const ResolvedPtr definition = load_default_value(column, table, ddl.context)) {
     const StandaloneExpression expression =
         lower_standalone_expression(*definition, &table, ddl.context);
+    // The value must satisfy a domain only if there are rows.
     if (expression.volatility == Volatility::volatile_call ||
+        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
         !expression.column_positions.empty()) {
       if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
         return;
@@ -62,6 +62,9 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
 
 // Whether every stored value of `source` is already a valid value of `target`.
 bool preserves_stored_values(Type source, Type target) {
+  if (target.domain_oid != 0 && target.domain_oid != source.domain_oid) {
+    return false;
+  }
   const auto is_text = [](Type type) { return type.is(types::text) || type.is(types::varchar); };
   if (is_integer_type(source) && is_integer_type(target)) {
     return get_type_length(source) <= get_type_length(target);
@@ -179,28 +182,6 @@ Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
   return type;
 }
 
-void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
-                              Type type) {
-  for (const DefinitionSite& site :
-       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
-    // The statement may have dropped the dependent.
-    if (site.kind == DefinitionSite::Kind::view &&
-        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
-    if (site.kind == DefinitionSite::Kind::column &&
-        table.columns[site.element].generation == ColumnGeneration::stored) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a generated column");
-    }
-  }
-  if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
-      !type.is(types::timestamptz)) {
-    throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
-  }
-}
-
 void recheck_foreign_keys(DdlContext& ddl, const Relation& table,
                           std::span<const ColumnIndex> indexes, bool have_values_changed) {
   for (const Relation* child : ddl.list_user_relations()) {
@@ -252,6 +233,32 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
 }
 
 }  // namespace
+
+void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
+                              Type type) {
+  for (const DefinitionSite& site :
+       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
+    // The statement may have dropped the dependent.
+    if (site.kind == DefinitionSite::Kind::view &&
+        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a view or rule");
+    }
+    if (site.kind >= DefinitionSite::Kind::trigger) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a trigger, a routine or a domain");
+    }
+    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
+        table.columns[site.element].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a generated column");
+    }
+  }
+  if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
+      !type.is(types::timestamptz)) {
+    throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
+  }
+}
 
 void add_columns(DdlContext& ddl, Oid table_oid,
                  std::span<const PgQuery__AlterTableCmd* const> commands) {

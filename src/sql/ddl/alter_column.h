@@ -13,6 +13,8 @@ void add_columns(DdlContext& ddl, Oid table_oid,
 // `original_table`, the descriptor from before the statement.
 void alter_column_types(DdlContext& ddl, const Relation& original_table,
                         std::span<const PgQuery__AlterTableCmd* const> commands);
+// Throws unless the objects that use the column permit it to have `type`.
+void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index, Type type);
 void alter_column_default(DdlContext& ddl, const Relation& table,
                           const PgQuery__AlterTableCmd& command);
 void set_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);

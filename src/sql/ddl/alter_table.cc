@@ -87,16 +87,6 @@ void alter_constraint_timing(DdlContext& ddl, const Relation& table, const Comma
   });
 }
 
-void drop_named_column(DdlContext& ddl, const Relation& table, const Command& command) {
-  if (const std::optional<ColumnIndex> column = table.find_column(command.name)) {
-    ObjectDropper(ddl, command.behavior).drop_column(table.oid, *column);
-  } else {
-    ddl.report_unless_skipped(
-        command.missing_ok != 0, SqlState::undefined_column,
-        fmt::format(R"(column "{}" of relation "{}" does not exist)", command.name, table.name));
-  }
-}
-
 [[noreturn]] void throw_unsupported_command(const Command& command, std::string_view object_name) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
@@ -149,20 +139,34 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
       return;
     default:
-      throw_unsupported_command(command, "TABLE");
+      if (!try_set_trigger_mode(ddl, table, command)) {
+        throw_unsupported_command(command, "TABLE");
+      }
   }
 }
 
 }  // namespace
 
+void drop_named_column(DdlContext& ddl, const Relation& table, const Command& command) {
+  if (const std::optional<ColumnIndex> column = table.find_column(command.name)) {
+    ObjectDropper(ddl, command.behavior).drop_column(table.oid, *column);
+  } else {
+    ddl.report_unless_skipped(
+        command.missing_ok != 0, SqlState::undefined_column,
+        fmt::format(R"(column "{}" of relation "{}" does not exist)", command.name, table.name));
+  }
+}
+
 void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+    return alter_composite_type(ddl, statement);
+  }
   std::multimap<int, const Command*> commands;
   for (const Node* node : QUORATE_NODES(statement, cmds)) {
     commands.emplace(get_execution_phase(node->alter_table_cmd), node->alter_table_cmd);
   }
   const std::string object_name = get_object_type_name(statement.objtype);
-  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX ||
-      statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
+  if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
     throw_unsupported_command(*commands.begin()->second, object_name);
   }
   const Relation* named =

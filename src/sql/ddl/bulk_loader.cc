@@ -53,9 +53,13 @@ bool BulkLoader::can_load_table(const WritePlan& plan, const CopyRowParser& pars
     return !index.has_expressions() &&
            !transaction.has_written_in({prefix, get_prefix_end(prefix)});
   };
-  bool calls_routine = false;
+  // A worker has no catalog for the constraints of a domain or the fields of a row.
+  bool calls_routine =
+      plan.triggers != nullptr || std::ranges::any_of(table.columns, [](const Column& column) {
+        return column.type.domain_oid != 0 || is_composite_type(get_scalar_type(column.type));
+      });
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
-    calls_routine |= expression.volatility == Volatility::volatile_call;
+    calls_routine |= expression.root != nullptr && expression.root->calls_routine;
   });
   return !calls_routine && plan.outgoing_foreign_keys.empty() &&
          table.list_pending_oids().empty() && std::ranges::all_of(table.indexes, is_loadable) &&

@@ -143,6 +143,8 @@ CatalogEditor::CatalogEditor(StatementContext& context)
   context.transaction->certify_key(make_descriptor_key(catalog_header_oid));
   header_.version = generate_random_id();
   SchemaSession::from_context(context).replace_catalog(catalog_);
+  context.catalog_edit_id = generate_random_id();
+  context.resolution_epoch = 0;
 }
 
 Oid CatalogEditor::allocate_oid() {
@@ -254,6 +256,8 @@ void CatalogEditor::check_memory_size() const {
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   changed_oids_.insert(oid);
+  ++context_.catalog_edit_id;
+  context_.resolution_epoch = 0;
   catalog_->set_header(header_);
   const auto retire_from = [&](const auto& descriptors) {
     if (const auto* descriptor = descriptors.find_value(oid)) {
@@ -264,6 +268,8 @@ void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   retire_from(catalog_->get_relations());
   retire_from(catalog_->get_enums());
   retire_from(catalog_->get_roles());
+  retire_from(catalog_->get_routines());
+  retire_from(catalog_->get_domains());
   if (const Relation* relation = catalog_->find_relation(oid)) {
     discard_unreferenced_storage(*context_.transaction, *relation, replacement);
   }

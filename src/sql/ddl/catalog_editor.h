@@ -16,6 +16,9 @@ class CatalogEditor {
  public:
   // Requires certification of the transaction. `context` has a SchemaSession.
   explicit CatalogEditor(StatementContext& context);
+  CatalogEditor(const CatalogEditor&) = delete;
+  CatalogEditor& operator=(const CatalogEditor&) = delete;
+  ~CatalogEditor() { context_.catalog_edit_id = outer_edit_id_; }
 
   [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
@@ -23,7 +26,7 @@ class CatalogEditor {
   [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
   [[nodiscard]] const std::set<Oid>& get_changed_oids() const { return changed_oids_; }
 
-  // Returns an even OID and reserves the next one too, as enums require.
+  // Returns an even OID and reserves the next one too, as types require.
   [[nodiscard]] Oid allocate_oid();
   [[nodiscard]] StorageId allocate_storage_id();
 
@@ -46,6 +49,7 @@ class CatalogEditor {
   void retire_descriptor(Oid oid, const Relation* replacement);
 
   StatementContext& context_;
+  const std::uint64_t outer_edit_id_ = context_.catalog_edit_id;
   const Catalog old_catalog_;
   std::shared_ptr<Catalog> catalog_;
   CatalogHeader header_;

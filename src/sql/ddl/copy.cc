@@ -63,6 +63,7 @@ class CopyLoader {
     const bool can_load_in_bulk = BulkLoader::can_load_table(*plan_, parser_, context_);
     StatementModifications modifications;
     ModificationPipeline pipeline(*plan_, modifications, context_);
+    pipeline.begin_operation(TriggerEvent::insert);
     CopyFieldSplitter splitter(options_.format);
     Row row(plan_->table->columns.size());
     std::uint64_t row_count = 0;
@@ -83,8 +84,7 @@ class CopyLoader {
             parser_.parse_record(get_record(), row, splitter, *context_.evaluation);
         report_byte_order_mark();
         if (is_included) {
-          pipeline.insert_row(row);
-          ++row_count;
+          row_count += pipeline.insert_row(row) ? 1 : 0;
         }
         input_size += get_record().bytes.size();
         // In a block, READ COMMITTED locks each row.

@@ -263,7 +263,8 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
       create_plan(query, ddl.context,
                   {.parameter_type_hints = options.parameter_types.first(options.parameters.size()),
                    .allows_parameters = !options.parameters.empty(),
-                   .source_text = ddl.source_text});
+                   .source_text = ddl.source_text,
+                   .variables = options.variables});
   std::optional<Relation> table = ddl.make_relation(*into.rel, RelationKind::table, if_not_exists);
   if (!table) {
     return std::nullopt;

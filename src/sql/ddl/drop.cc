@@ -5,10 +5,12 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/table/row_codec.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -183,10 +185,27 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
   const Oid relation_oid = site.relation_oid;
   const Relation* relation = ddl_.catalog.find_relation(relation_oid);
   if (relation == nullptr) {
-    return;
+    return drop_dependent_object(site, description);
   }
   const auto column = static_cast<ColumnIndex>(site.element);
   switch (site.kind) {
+    case DefinitionSite::Kind::column_type:
+      if (!relation->columns[column].is_dropped) {
+        require_cascade(description, describe_column(*relation, column));
+        relation->kind == RelationKind::view ? drop_relation(relation_oid)
+                                             : remove_column(relation_oid, column);
+      }
+      return;
+    case DefinitionSite::Kind::trigger:
+      if (const auto trigger = std::ranges::find(relation->triggers, site.element, &Trigger::oid);
+          trigger != relation->triggers.end()) {
+        require_cascade(description, fmt::format("trigger {} on {}", trigger->name,
+                                                 describe_relation(*relation)));
+        ddl_.editor.edit_relation(relation_oid, [&](Relation& edited) {
+          edited.triggers.erase(edited.triggers.begin() + (trigger - relation->triggers.begin()));
+        });
+      }
+      return;
     case DefinitionSite::Kind::view:
       require_cascade(description, describe_relation(*relation));
       return drop_relation(relation_oid);
@@ -205,7 +224,7 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
         drop_index(relation_oid, site.element);
       }
       return;
-    case DefinitionSite::Kind::column:
+    default:
       break;
   }
   if (relation->columns[column].is_identity()) {
@@ -287,6 +306,7 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
     if (site.kind == DefinitionSite::Kind::index) {
       index_oids.insert(site.element);
     } else if (site.kind == DefinitionSite::Kind::view ||
+               site.kind >= DefinitionSite::Kind::trigger ||
                site.kind == DefinitionSite::Kind::column) {
       drop_definition(site, description);
     }
@@ -334,26 +354,41 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   }
 }
 
-void ObjectDropper::drop_enum(const EnumDescriptor& enumeration) {
-  const std::string description = "type " + enumeration.name;
-  for (const Relation* listed : ddl_.list_user_relations()) {
-    ddl_.context.check_interrupts();
-    for (const ColumnIndex column : list_all_columns(*listed)) {
-      const Relation* relation = ddl_.catalog.find_relation(listed->oid);
-      const Oid type_oid = relation != nullptr ? relation->columns[column].type.oid : 0;
-      if (get_defining_oid(type_oid) != enumeration.oid) {
-        continue;
-      }
-      require_cascade(description, describe_column(*relation, column));
-      if (relation->kind == RelationKind::view) {
-        drop_relation(relation->oid);
-      } else {
-        remove_column(relation->oid, column);
-      }
-    }
+std::string ObjectDropper::describe_type_or_routine(Oid oid) const {
+  if (const Routine* routine = ddl_.catalog.find_routine(oid)) {
+    // The types of its parameters may have been dropped.
+    const ScopedAssignment catalog(ddl_.context.catalog, &ddl_.editor.get_old_catalog());
+    return routine->describe_signature(ddl_.context.evaluation->catalog);
   }
-  ddl_.editor.remove_descriptor(enumeration.oid);
-  dropped_descriptions_.emplace(enumeration.oid, description);
+  const std::optional<CatalogName> name = ddl_.catalog.find_type_name(oid);
+  return name ? fmt::format("type {}", name->name) : "";
+}
+
+void ObjectDropper::drop_type_or_routine(Oid oid) {
+  ddl_.check_limits();
+  if (std::string description = describe_type_or_routine(oid); !description.empty()) {
+    ddl_.editor.remove_descriptor(oid);
+    dropped_descriptions_.emplace(oid, std::move(description));
+  }
+}
+
+void ObjectDropper::drop_dependent_object(const DefinitionSite& site,
+                                          std::string_view description) {
+  const std::string dependent = describe_type_or_routine(site.relation_oid);
+  if (dependent.empty()) {
+    return;
+  }
+  if (site.kind != DefinitionSite::Kind::domain_constraint) {
+    require_cascade(description, dependent);
+    return drop_type_or_routine(site.relation_oid);
+  }
+  Domain domain = *ddl_.catalog.find_domain(site.relation_oid);
+  if (const auto check = std::ranges::find(domain.constraints, site.element, &Constraint::oid);
+      check != domain.constraints.end()) {
+    require_cascade(description, "constraint " + check->name);
+    domain.constraints.erase(check);
+    ddl_.editor.put_descriptor(std::move(domain));
+  }
 }
 
 void ObjectDropper::drop_schema(const Schema& schema) {
@@ -366,13 +401,16 @@ void ObjectDropper::drop_schema(const Schema& schema) {
     }
   }
   drop_relations(relation_oids);
-  const DescriptorMap<EnumDescriptor> enums = ddl_.catalog.get_enums();
-  for (const auto& [oid, enumeration] : enums) {
-    if (enumeration->schema_oid == schema.oid) {
-      require_cascade(description, "type " + enumeration->name);
-      drop_enum(*enumeration);
+  const auto drop_members = [&](const auto& descriptors) {
+    for (const auto& [oid, descriptor] : descriptors) {
+      if (descriptor->schema_oid == schema.oid) {
+        drop_dependent_object({oid}, description);
+      }
     }
-  }
+  };
+  drop_members(ddl_.catalog.get_routines());
+  drop_members(ddl_.catalog.get_domains());
+  drop_members(ddl_.catalog.get_enums());
   drop_default_privileges(ddl_, schema.oid);
   ddl_.editor.remove_descriptor(schema.oid);
   dropped_descriptions_.emplace(schema.oid, description);
@@ -396,16 +434,9 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
           other_oids.push_back(index_oid);
         }
         break;
-      case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE: {
-        const NodeList name_parts = QUORATE_NODES(*object->type_name, names);
-        const QualifiedName name = get_name(name_parts);
-        if (if_exists && ddl.catalog.find_enum(name, ddl.context.search_path) == nullptr) {
-          ddl.send_notice(fmt::format("type \"{}\" does not exist, skipping", name.to_string()));
-        } else {
-          other_oids.push_back(ddl.resolve_owned_enum(name_parts).oid);
-        }
+      case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
+        drop_trigger(ddl, get_list_items(*object), if_exists);
         break;
-      }
       case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
         if (if_exists && ddl.catalog.find_schema(get_string(*object)) == nullptr) {
           ddl.send_notice(
@@ -415,7 +446,13 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
         }
         break;
       default:
-        throw_unsupported("DROP " + get_object_type_name(statement.remove_type));
+        if (!is_schema_object_type(statement.remove_type)) {
+          throw_unsupported("DROP " + get_object_type_name(statement.remove_type));
+        }
+        if (const auto found = find_owned_object(ddl, statement.remove_type, *object, if_exists)) {
+          other_oids.push_back(
+              std::visit([](const auto& descriptor) { return descriptor.oid; }, *found));
+        }
     }
   }
   for (const Oid oid : other_oids) {
@@ -423,10 +460,10 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
       if (ddl.catalog.find_table_of_index(oid) != nullptr) {
         drop_named_index(ddl, dropper, oid);
       }
-    } else if (statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
-      if (const EnumDescriptor* enumeration = ddl.catalog.find_enum(oid)) {
-        dropper.drop_enum(*enumeration);
-      }
+    } else if (ddl.catalog.find_relation(oid) != nullptr) {
+      relation_oids.insert(oid);
+    } else if (is_schema_object_type(statement.remove_type)) {
+      dropper.drop_type_or_routine(oid);
     } else if (const Schema* schema = ddl.catalog.find_schema(oid)) {
       dropper.drop_schema(*schema);
     }

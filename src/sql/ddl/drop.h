@@ -29,7 +29,8 @@ class ObjectDropper {
   void drop_column(Oid table_oid, ColumnIndex column);
   // These leave the dependent views and expressions to a later call of drop_relations().
   void drop_index(Oid table_oid, Oid index_oid);
-  void drop_enum(const EnumDescriptor& enumeration);
+  // An enum, a domain or a routine. Does nothing if it has been dropped.
+  void drop_type_or_routine(Oid oid);
   void drop_schema(const Schema& schema);
 
  private:
@@ -41,6 +42,10 @@ class ObjectDropper {
   // Drops the views and expressions that require an object of dropped_descriptions_.
   void drop_dependent_definitions();
   void drop_definition(const DefinitionSite& site, std::string_view description);
+  // For a site outside relations.
+  void drop_dependent_object(const DefinitionSite& site, std::string_view description);
+  // Empty if there is no such enum, domain or routine.
+  [[nodiscard]] std::string describe_type_or_routine(Oid oid) const;
   // Of one index, or of the whole table if `index_oid` is 0.
   void drop_incoming_foreign_keys(Oid table_oid, Oid index_oid, std::string_view description);
   void require_cascade(std::string_view dropped, std::string_view dependent);

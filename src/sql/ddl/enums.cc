@@ -63,7 +63,8 @@ void require_no_conversion(DdlContext& ddl, const EnumDescriptor& enumeration) {
         bind_column_expression(rewrite->expression, ddl.context, *table, rewrite->column);
     visit_expression(*conversion.root, [&](const Expression& part) {
       // A row may have a field of any type.
-      if (get_defining_oid(part.type.oid) == enumeration.oid || part.type.is(types::record)) {
+      if (get_defining_oid(part.type.oid) == enumeration.oid ||
+          is_row_type(get_scalar_type(part.type))) {
         throw SqlError(SqlState::lock_not_available,
                        fmt::format("could not obtain lock on type \"{}\"", enumeration.name))
             .with_detail(fmt::format("A rewrite of table \"{}\" converts it.", table->name));
@@ -87,9 +88,7 @@ PgQuery__Token find_last_label_keyword(std::string_view statement_text) {
 }  // namespace
 
 void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name) {
-  const Relation* relation = ddl.catalog.find_relation({schema.name, name}, {});
-  if (ddl.catalog.find_enum({schema.name, name}, {}) != nullptr ||
-      (relation != nullptr && !relation->sequence)) {
+  if (ddl.catalog.find_type({schema.name, name}, {})) {
     throw_sql_error(SqlState::duplicate_object, "type \"{}\" already exists", name);
   }
 }

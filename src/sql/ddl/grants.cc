@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 
 namespace quorate::sql {
@@ -70,6 +71,26 @@ std::vector<const Relation*> resolve_relations(DdlContext& ddl,
   return relations;
 }
 
+std::vector<Routine> resolve_routines(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
+  std::vector<Routine> routines;
+  for (const Node* object : QUORATE_NODES(statement, objects)) {
+    if (statement.targtype != PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
+      routines.push_back(*find_owned_routine(ddl, statement.objtype, *object->object_with_args));
+      continue;
+    }
+    const Oid schema_oid = ddl.catalog.resolve_schema(get_string(*object)).oid;
+    for (const auto& [oid, routine] : ddl.catalog.get_routines()) {
+      ddl.check_limits();
+      if (routine->schema_oid == schema_oid && has_kind(*routine, statement.objtype)) {
+        require_ownership(ddl.catalog, ddl.context.role_oid, routine->access,
+                          routine->get_kind_name(), routine->name);
+        routines.push_back(*routine);
+      }
+    }
+  }
+  return routines;
+}
+
 void require_plain_grant(const PgQuery__GrantStmt& statement) {
   if (statement.grant_option != 0 || statement.grantor != nullptr) {
     throw_unsupported("GRANT OPTION or GRANTED BY");
@@ -84,6 +105,8 @@ GrantTarget get_grant_target(PgQuery__ObjectType type) {
       return GrantTarget::sequence;
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return GrantTarget::schema;
+    case PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION:
+      return GrantTarget::routine;
     default:
       throw_unsupported("a privilege on a " + get_object_type_name(type));
   }
@@ -104,13 +127,18 @@ void change_default_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statem
   auto entry = std::ranges::find_if(entries, [&](const DefaultPrivileges& defaults) {
     return defaults.schema_oid == schema_oid && defaults.target == target;
   });
+  if (target == GrantTarget::routine) {
+    require_cluster_version_4(ddl, "a default privilege on functions");
+  }
+  const AccessControl initial_access{
+      role_oid, schema_oid == 0 ? list_initial_grants(target) : std::vector<Grant>()};
   if (entry == entries.end()) {
-    entry = entries.insert(entry, {ddl.editor.allocate_oid(), schema_oid, target, {role_oid}});
+    entry = entries.insert(entry, {ddl.editor.allocate_oid(), schema_oid, target, initial_access});
   }
   const std::string kind_name = absl::AsciiStrToLower(get_object_type_name(statement.objtype));
   apply_grants(ddl, statement, entry->access,
                parse_privileges(statement, get_all_privileges(target), kind_name));
-  if (entry->access.grants.empty()) {
+  if (encode(entry->access) == encode(initial_access)) {
     entries.erase(entry);
   }
   ddl.editor.put_descriptor(std::move(role));
@@ -153,6 +181,15 @@ void drop_default_privileges(DdlContext& ddl, Oid schema_oid) {
 
 void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
   require_plain_grant(statement);
+  if (is_routine_type(statement.objtype)) {
+    const std::uint16_t privileges =
+        parse_privileges(statement, get_all_privileges(GrantTarget::routine), "function");
+    for (Routine& routine : resolve_routines(ddl, statement)) {
+      apply_grants(ddl, statement, routine.access, privileges);
+      ddl.editor.put_descriptor(std::move(routine));
+    }
+    return;
+  }
   switch (statement.objtype) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:

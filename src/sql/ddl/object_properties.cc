@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 
 namespace quorate::sql {
@@ -123,13 +124,16 @@ void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& stateme
   };
   if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
     store_with_new_owner(ddl.resolve_owned_schema(get_string(*statement.object)));
-  } else if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
-    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
-    if (const Oid owner_oid = resolve_new_owner(ddl, *statement.newowner);
-        owner_oid != enumeration.access.owner) {
-      require_owner_creation(ddl, owner_oid, enumeration.schema_oid);
-    }
-    store_with_new_owner(enumeration);
+  } else if (is_schema_object_type(statement.object_type)) {
+    std::visit(
+        [&](const auto& descriptor) {
+          if (const Oid owner_oid = resolve_new_owner(ddl, *statement.newowner);
+              owner_oid != descriptor.access.owner) {
+            require_owner_creation(ddl, owner_oid, descriptor.schema_oid);
+          }
+          store_with_new_owner(descriptor);
+        },
+        *find_owned_object(ddl, statement.object_type, *statement.object));
   } else {
     throw_unsupported(fmt::format("ALTER {} OWNER", get_object_type_name(statement.object_type)));
   }
@@ -153,10 +157,15 @@ void set_comment(DdlContext& ddl, const PgQuery__CommentStmt& statement) {
       return comment_on_index(ddl, statement);
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return store_with_comment(ddl.resolve_owned_schema(get_string(*statement.object)));
-    case PG_QUERY__OBJECT_TYPE__OBJECT_TYPE:
-      return store_with_comment(
-          ddl.resolve_owned_enum(QUORATE_NODES(*statement.object->type_name, names)));
+    case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
+      return comment_on_trigger(ddl, statement);
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT:
+      return comment_on_domain_constraint(ddl, statement);
     default:
+      if (is_schema_object_type(statement.objtype)) {
+        return std::visit(store_with_comment,
+                          *find_owned_object(ddl, statement.objtype, *statement.object));
+      }
       throw_unsupported("COMMENT ON " + get_object_type_name(statement.objtype));
   }
 }

@@ -54,7 +54,10 @@ bool is_self_contained(const ResolvedExpression& expression) {
         : node.kind == ResolvedKind::value_function
             ? get_underlying_function_name(node.get_variant<ValueFunction>())
             : std::string_view();
-    return !name.empty() && builtin_functions.get_overloads(name).empty();
+    return (!name.empty() && builtin_functions.get_overloads(name).empty()) ||
+           (node.call != nullptr && node.get_overload().routine_oid != 0) ||
+           (node.kind == ResolvedKind::cast &&
+            (node.type.domain_oid != 0 || is_composite_type(get_scalar_type(node.type))));
   });
 }
 

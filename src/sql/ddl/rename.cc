@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 
@@ -14,14 +15,6 @@ void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& 
     edited.schema_oid = schema.oid;
     edited.name = name;
   });
-}
-
-void relocate_enum(DdlContext& ddl, EnumDescriptor enumeration, const Schema& schema,
-                   const std::string& name) {
-  require_unused_type_name(ddl, schema, name);
-  enumeration.schema_oid = schema.oid;
-  enumeration.name = name;
-  ddl.editor.put_descriptor(std::move(enumeration));
 }
 
 void rename_index(DdlContext& ddl, const Relation& table, Oid index_oid, const std::string& name) {
@@ -118,12 +111,19 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
     return rename_schema(ddl, statement.subname, statement.newname);
   }
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
-    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
-    return relocate_enum(ddl, enumeration, ddl.catalog.get_schema(enumeration.schema_oid),
-                         statement.newname);
+  if (is_schema_object_type(type)) {
+    return relocate_object(ddl, *find_owned_object(ddl, type, *statement.object), {},
+                           statement.newname);
   }
-  if (!is_relation_type(type) && type != PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN &&
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER) {
+    return rename_trigger(ddl, statement);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT) {
+    return rename_domain_constraint(ddl, statement);
+  }
+  const bool is_column = type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN ||
+                         type == PG_QUERY__OBJECT_TYPE__OBJECT_ATTRIBUTE;
+  if (!is_relation_type(type) && !is_column &&
       type != PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
     throw_unsupported(fmt::format("ALTER {} RENAME", get_object_type_name(type)));
   }
@@ -139,7 +139,7 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   if (relation == nullptr) {
     return;
   }
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
+  if (is_column) {
     rename_column(ddl, *relation, statement.subname, statement.newname);
   } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT) {
     rename_constraint(ddl, *relation, statement.subname, statement.newname);
@@ -153,13 +153,9 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
 }
 
 void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement) {
-  if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
-    const EnumDescriptor& enumeration = ddl.resolve_owned_enum(get_list_items(*statement.object));
-    const Schema& schema = ddl.resolve_creation_schema(statement.newschema);
-    if (schema.oid != enumeration.schema_oid) {
-      relocate_enum(ddl, enumeration, schema, enumeration.name);
-    }
-    return;
+  if (is_schema_object_type(statement.object_type)) {
+    return relocate_object(ddl, *find_owned_object(ddl, statement.object_type, *statement.object),
+                           statement.newschema, {});
   }
   if (!is_relation_type(statement.object_type)) {
     throw_unsupported(

@@ -149,6 +149,8 @@ void require_no_dependent_objects(const Catalog& catalog, const Role& role) {
   check_descriptors(catalog.get_schemas());
   check_descriptors(catalog.get_relations());
   check_descriptors(catalog.get_enums());
+  check_descriptors(catalog.get_routines());
+  check_descriptors(catalog.get_domains());
 }
 
 }  // namespace

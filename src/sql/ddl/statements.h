@@ -20,6 +20,8 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
 void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement);
 
 // alter_table.cc
+void drop_named_column(DdlContext& ddl, const Relation& table,
+                       const PgQuery__AlterTableCmd& command);
 void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement);
 
 // drop.cc
@@ -30,7 +32,12 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement);
 // which pg_restore loads tables do not conflict. Returns false if truncate_tables() is needed.
 [[nodiscard]] bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
                                             const PgQuery__TruncateStmt& statement);
-void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement);
+// The named tables, and those that CASCADE adds.
+[[nodiscard]] std::vector<Oid> list_truncated_tables(StatementContext& context,
+                                                     UtilityClient& client,
+                                                     const PgQuery__TruncateStmt& statement);
+void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement,
+                     std::span<const Oid> table_oids);
 
 // vacuum.cc
 // Returns the command tag.
@@ -45,6 +52,34 @@ void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::
 void create_enum(DdlContext& ddl, const PgQuery__CreateEnumStmt& statement);
 void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
                 std::string_view statement_text);
+
+// composite_types.cc
+// Whether a value of `type` is, or has a part, of the type that `defining_oid` defines.
+[[nodiscard]] bool contains_type(const Catalog& catalog, Type type, Oid defining_oid);
+void create_composite_type(DdlContext& ddl, const PgQuery__CompositeTypeStmt& statement);
+void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statement);
+// Throws if the statement has changed a row type that a table stores. Call it after the last edit.
+void check_row_type_changes(DdlContext& ddl);
+
+// domains.cc
+void create_domain(DdlContext& ddl, const PgQuery__CreateDomainStmt& statement);
+void alter_domain(DdlContext& ddl, const PgQuery__AlterDomainStmt& statement);
+void rename_domain_constraint(DdlContext& ddl, const PgQuery__RenameStmt& statement);
+void comment_on_domain_constraint(DdlContext& ddl, const PgQuery__CommentStmt& statement);
+
+// routine_statements.cc
+void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
+                    std::string_view statement_text);
+void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement);
+
+// trigger_statements.cc
+void create_trigger(DdlContext& ddl, const PgQuery__CreateTrigStmt& statement);
+void drop_trigger(DdlContext& ddl, NodeList name_parts, bool if_exists);
+void rename_trigger(DdlContext& ddl, const PgQuery__RenameStmt& statement);
+void comment_on_trigger(DdlContext& ddl, const PgQuery__CommentStmt& statement);
+// Returns false unless `command` enables or disables triggers.
+[[nodiscard]] bool try_set_trigger_mode(DdlContext& ddl, const Relation& table,
+                                        const PgQuery__AlterTableCmd& command);
 
 // rename.cc
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);

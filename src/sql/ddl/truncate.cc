@@ -57,7 +57,7 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
       get_name(*statement.relations[0]->range_var), context.search_path);
   require_truncatable_table(table, context, client);
   Transaction& transaction = *context.transaction;
-  if (!table.referencing_table_oids.empty() ||
+  if (!table.referencing_table_oids.empty() || !table.triggers.empty() ||
       !is_empty_table(transaction, table, ReadIntent::uncertified)) {
     return false;
   }
@@ -67,21 +67,22 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
   return is_empty_table(transaction, table, ReadIntent::certified);
 }
 
-void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
+std::vector<Oid> list_truncated_tables(StatementContext& context, UtilityClient& client,
+                                       const PgQuery__TruncateStmt& statement) {
   std::vector<const Relation*> tables;
   const auto add_table = [&](const Relation& table) {
-    require_truncatable_table(table, ddl.context, ddl.get_client());
+    require_truncatable_table(table, context, client);
     if (std::ranges::count(tables, &table) == 0) {
       tables.push_back(&table);
     }
   };
   for (const Node* node : QUORATE_NODES(statement, relations)) {
-    add_table(ddl.catalog.resolve_relation(get_name(*node->range_var), ddl.context.search_path));
+    add_table(context.catalog->resolve_relation(get_name(*node->range_var), context.search_path));
   }
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const Relation& parent = *tables[index];
     for (const Oid child_oid : parent.referencing_table_oids) {
-      const Relation& child = ddl.catalog.get_relation(child_oid);
+      const Relation& child = context.catalog->get_relation(child_oid);
       if (std::ranges::count(tables, &child) != 0) {
         continue;
       }
@@ -93,13 +94,23 @@ void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement) {
                 fmt::format("Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
                             child.name));
       }
-      require_complete_foreign_key(ddl.context, child, parent.oid);
-      ddl.send_notice(fmt::format("truncate cascades to table \"{}\"", child.name));
+      require_complete_foreign_key(context, child, parent.oid);
+      client.send_notice({SqlState::successful_completion,
+                          fmt::format("truncate cascades to table \"{}\"", child.name)});
       add_table(child);
     }
   }
-  for (const Relation* table : tables) {
-    SchemaSession::from_context(ddl.context).run_deferred_checks(table->oid);
+  std::vector<Oid> oids;
+  std::ranges::transform(tables, std::back_inserter(oids), &Relation::oid);
+  return oids;
+}
+
+void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement,
+                     std::span<const Oid> table_oids) {
+  std::vector<const Relation*> tables;
+  for (const Oid oid : table_oids) {
+    tables.push_back(&ddl.catalog.get_relation(oid));
+    SchemaSession::from_context(ddl.context).run_deferred_checks(oid);
   }
   for (const Relation* table : tables) {
     ddl.editor.edit_relation(table->oid, [&](Relation& edited) {

@@ -14,6 +14,7 @@
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/table/table_lock.h"
+#include "sql/table/triggers.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
@@ -36,9 +37,10 @@ std::string describe_statement(const Node& node) {
 }
 
 std::string make_alter_tag(PgQuery__ObjectType type) {
-  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT
-             ? "ALTER TABLE"
-             : "ALTER " + get_object_type_name(type);
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABCONSTRAINT   ? "ALTER TABLE"
+         : type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT ? "ALTER DOMAIN"
+         : type == PG_QUERY__OBJECT_TYPE__OBJECT_ATTRIBUTE     ? "ALTER TYPE"
+                                                           : "ALTER " + get_object_type_name(type);
 }
 
 std::string make_rename_tag(const PgQuery__RenameStmt& statement) {
@@ -69,19 +71,26 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
   }
 }
 
-// Every constraint of that name in the first schema that has one.
-std::vector<const Constraint*> resolve_constraints(QualifiedName name,
-                                                   const StatementContext& context) {
+// Every constraint and constraint trigger of that name in the first schema that has one.
+std::vector<Constraint> resolve_constraints(QualifiedName name, const StatementContext& context) {
   const Catalog& catalog = *context.catalog;
   const SearchPath schema_names = name.schema.empty()
                                       ? context.search_path
                                       : SearchPath(&catalog.resolve_schema(name.schema).name, 1);
-  std::vector<const Constraint*> constraints;
+  std::vector<Constraint> constraints;
   for (const std::string& schema_name : schema_names) {
     for (const auto& [oid, table] : catalog.get_relations()) {
-      const Constraint* constraint = table->find_constraint(name.name);
-      if (constraint != nullptr && catalog.get_schema(table->schema_oid).name == schema_name) {
-        constraints.push_back(constraint);
+      if (catalog.get_schema(table->schema_oid).name != schema_name) {
+        continue;
+      }
+      if (const Constraint* constraint = table->find_constraint(name.name)) {
+        constraints.push_back(*constraint);
+      }
+      for (const Trigger& trigger : table->triggers) {
+        if (trigger.is_constraint && trigger.name == name.name) {
+          constraints.push_back(
+              {.oid = trigger.oid, .name = trigger.name, .is_deferrable = trigger.is_deferrable});
+        }
       }
     }
     if (!constraints.empty()) {
@@ -101,13 +110,13 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
   }
   std::set<Oid> named_oids;
   for (const Node* node : QUORATE_NODES(statement, constraints)) {
-    for (const Constraint* constraint : resolve_constraints(get_name(*node->range_var), context)) {
-      if (is_deferred && !constraint->is_deferrable) {
+    for (const Constraint& constraint : resolve_constraints(get_name(*node->range_var), context)) {
+      if (is_deferred && !constraint.is_deferrable) {
         throw_sql_error(SqlState::wrong_object_type, "constraint \"{}\" is not deferrable",
-                        constraint->name);
+                        constraint.name);
       }
-      timing.defers_named[constraint->oid] = is_deferred;
-      named_oids.insert(constraint->oid);
+      timing.defers_named[constraint.oid] = is_deferred;
+      named_oids.insert(constraint.oid);
     }
   }
   if (!is_deferred) {
@@ -182,7 +191,25 @@ class StatementRunner {
       case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
         return try_truncate_empty_table(context_, client_, *node.truncate_stmt)
                    ? "TRUNCATE TABLE"
-                   : run_ddl("TRUNCATE TABLE", truncate_tables, *node.truncate_stmt);
+                   : run_truncate(*node.truncate_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_FUNCTION_STMT:
+        return run_ddl(
+            node.create_function_stmt->is_procedure != 0 ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+            [&](DdlContext& ddl, const auto& syntax) {
+              create_routine(ddl, syntax, statement_.text);
+            },
+            *node.create_function_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_FUNCTION_STMT:
+        return run_ddl(make_alter_tag(node.alter_function_stmt->objtype), alter_routine,
+                       *node.alter_function_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+        return run_ddl("CREATE TRIGGER", create_trigger, *node.create_trig_stmt);
+      case PG_QUERY__NODE__NODE_COMPOSITE_TYPE_STMT:
+        return run_ddl("CREATE TYPE", create_composite_type, *node.composite_type_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
+        return run_ddl("CREATE DOMAIN", create_domain, *node.create_domain_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_DOMAIN_STMT:
+        return run_ddl("ALTER DOMAIN", alter_domain, *node.alter_domain_stmt);
       case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
         return run_ddl("CREATE SEQUENCE", create_sequence, *node.create_seq_stmt);
       case PG_QUERY__NODE__NODE_ALTER_SEQ_STMT:
@@ -241,8 +268,25 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
+    check_row_type_changes(ddl);
     preserve_text_definitions(ddl);
     ddl.editor.finish();
+    return tag;
+  }
+
+  std::string run_truncate(const PgQuery__TruncateStmt& statement) {
+    const std::vector<Oid> table_oids = list_truncated_tables(context_, client_, statement);
+    StatementTriggers triggers(context_);
+    for (const Oid oid : table_oids) {
+      if (const auto plan = create_trigger_plan(context_.catalog->get_relation(oid), context_)) {
+        triggers.begin_operation(plan, TriggerEvent::truncate);
+      }
+    }
+    std::string tag = run_ddl(
+        "TRUNCATE TABLE",
+        [&](DdlContext& ddl, const auto& syntax) { truncate_tables(ddl, syntax, table_oids); },
+        statement);
+    triggers.finish_operations();
     return tag;
   }
 

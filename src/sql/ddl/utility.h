@@ -17,6 +17,8 @@ struct PgQuery__VariableSetStmt;
 
 namespace quorate::sql {
 
+struct StatementVariables;
+
 // The connection, as utility statements use it. Methods may suspend the fiber and throw.
 class UtilityClient {
  public:
@@ -63,6 +65,8 @@ struct UtilityOptions {
   // For the query of CREATE TABLE AS or SELECT INTO. Without values, the types are ignored.
   std::span<const Type> parameter_types;
   std::span<const Value> parameters;
+  // Set within a routine.
+  std::shared_ptr<const StatementVariables> variables;
 };
 
 // Runs DDL, TRUNCATE, COPY, GRANT, COMMENT, LOCK, VACUUM, ANALYZE, SET CONSTRAINTS, CREATE TABLE AS

@@ -6,13 +6,26 @@
 
 namespace quorate::sql {
 
-// Where a relation stores a definition.
+// Where a relation stores a definition, or another part of the catalog that needs an object.
 struct DefinitionSite {
-  enum class Kind : std::uint8_t { view, column, column_rewrite, constraint, index };
+  enum class Kind : std::uint8_t {
+    view,
+    column,
+    column_rewrite,
+    constraint,
+    index,
+    // Only visit_other_dependencies() reports these.
+    column_type,
+    trigger,
+    routine,
+    domain,
+    domain_constraint
+  };
 
+  // For the last three kinds, the OID of the routine or domain.
   Oid relation_oid = 0;
   Kind kind = Kind::view;
-  // A ColumnIndex, or the OID of a constraint or an index.
+  // A ColumnIndex, or the OID of a constraint, an index or a trigger.
   Oid element = 0;
   // The type that an expression is assigned to.
   std::optional<Type> target_type;

@@ -9,6 +9,11 @@
 
 namespace quorate::sql {
 
+// Visits what column types, triggers, routines and domains need.
+void visit_other_dependencies(
+    StatementContext& context,
+    absl::FunctionRef<void(const DefinitionSite&, const ObjectReference&)> visitor);
+
 // Which definitions need each object, in one version of the catalog.
 class DependencyGraph {
  public:

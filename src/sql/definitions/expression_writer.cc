@@ -17,19 +17,26 @@ namespace {
 
 class TableExpressionWriter final : public ExpressionWriter {
  public:
-  TableExpressionWriter(const Relation& table, StatementContext& context, SqlStyle style)
-      : ExpressionWriter(context, style), table_(table) {}
+  TableExpressionWriter(const Relation& table, StatementContext& context, SqlStyle style,
+                        bool names_rows = false)
+      : ExpressionWriter(context, style), table_(table), names_rows_(names_rows) {}
 
  private:
   [[nodiscard]] std::optional<std::string> find_reference(
       const ResolvedExpression& expression) const override {
+    const std::string prefix = !names_rows_                        ? ""
+                               : expression.range == old_row_range ? "old."
+                                                                   : "new.";
     switch (expression.kind) {
       case ResolvedKind::column:
-        return quote_identifier(table_.columns[expression.index].name);
+        // The relation of a domain's check has no other kind of expression.
+        return table_.kind == RelationKind::composite_type
+                   ? "VALUE"
+                   : prefix + quote_identifier(table_.columns[expression.index].name);
       case ResolvedKind::whole_row:
-        return quote_identifier(table_.name) + ".*";
+        return names_rows_ ? prefix + "*" : quote_identifier(table_.name) + ".*";
       case ResolvedKind::table_oid:
-        return "tableoid";
+        return prefix + "tableoid";
       default:
         return std::nullopt;
     }
@@ -42,6 +49,7 @@ class TableExpressionWriter final : public ExpressionWriter {
   }
 
   const Relation& table_;
+  bool names_rows_;
 };
 
 const ResolvedExpression& skip_implicit_casts(const ResolvedExpression& expression) {
@@ -54,6 +62,13 @@ std::string print_expression(const ResolvedExpression& expression, const Relatio
                              StatementContext& context, SqlStyle style) {
   TableExpressionWriter writer(table, context, style);
   writer.write_expression(expression, ExpressionWriter::Casts::hidden);
+  return writer.take_output();
+}
+
+std::string print_trigger_condition(const ResolvedExpression& condition, const Relation& table,
+                                    StatementContext& context, SqlStyle style) {
+  TableExpressionWriter writer(table, context, style, /*names_rows=*/true);
+  writer.write_expression(condition, ExpressionWriter::Casts::hidden);
   return writer.take_output();
 }
 
@@ -103,7 +118,8 @@ void ExpressionWriter::write_list(std::span<const ResolvedPtr> expressions, Cast
 
 void ExpressionWriter::write_field(const ResolvedExpression& expression, Casts casts) {
   write_expression(expression, casts);
-  write_text(expression.kind == ResolvedKind::whole_row ? "::record" : "");
+  write_text(expression.kind == ResolvedKind::whole_row ? "::" + format_type_name(expression.type)
+                                                        : "");
 }
 
 void ExpressionWriter::write_key(const ResolvedExpression& key) {

@@ -69,6 +69,7 @@ class ExpressionWriter {
   void write_subquery(const ResolvedExpression& subquery);
 
   // write_call.cc
+  void write_routine_call(const ResolvedExpression& call);
   void write_call(const ResolvedExpression& call);
   bool try_write_keyword_call(const ResolvedExpression& call);
   void write_value_function(const ResolvedExpression& function);

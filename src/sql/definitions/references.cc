@@ -26,7 +26,14 @@ class ReferenceCollector final : public TreeVisitor {
   }
 
   bool visit_expression(const ResolvedExpression& node, std::size_t /*depth*/) override {
-    if (node.kind == ResolvedKind::column) {
+    if (node.call != nullptr && node.get_overload().routine_oid != 0) {
+      references_.insert({node.get_overload().routine_oid});
+    }
+    if (node.kind == ResolvedKind::record_columns) {
+      for (const RecordField& field : *node.record_shape) {
+        add_type(field.type);
+      }
+    } else if (node.kind == ResolvedKind::column) {
       if (const auto relation = relation_oids_.find(node.range); relation != relation_oids_.end()) {
         add_column(relation->second, node.index);
       }
@@ -68,8 +75,8 @@ class ReferenceCollector final : public TreeVisitor {
     references_.insert({relation_oid, static_cast<ColumnIndex>(index)});
   }
   void add_type(Type type) {
-    if (type.is_user_defined()) {
-      references_.insert({get_defining_oid(type.oid)});
+    if (type.get_declared_oid() >= first_user_oid) {
+      references_.insert({get_defining_oid(type.get_declared_oid())});
     }
   }
   void add_named_objects(const ResolvedExpression& constant) {
@@ -104,7 +111,7 @@ std::vector<ColumnIndex> list_read_columns(const ResolvedExpression& expression,
                                            const Relation& table) {
   std::vector<ColumnIndex> columns;
   for (const ObjectReference& reference : collect_references(expression, table)) {
-    if (reference.column) {
+    if (reference.column && reference.oid == table.oid) {
       columns.push_back(*reference.column);
     }
   }

@@ -9,8 +9,8 @@
 
 namespace quorate::sql {
 
-// An object that a definition needs: a relation or one of its columns, an index, an enum, a schema
-// or a role.
+// An object that a definition needs: a relation or one of its columns, an index, a type, a routine,
+// a schema or a role.
 struct ObjectReference {
   Oid oid = 0;
   std::optional<ColumnIndex> column;

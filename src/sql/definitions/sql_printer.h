@@ -12,6 +12,8 @@
 
 namespace quorate::sql {
 
+struct Routine;
+
 enum class SqlStyle : std::uint8_t {
   // These two follow the session's search path and settings.
   parenthesized,
@@ -26,9 +28,19 @@ enum class SqlStyle : std::uint8_t {
 [[nodiscard]] std::string print_expression(const ResolvedExpression& expression,
                                            const Relation& table, StatementContext& context,
                                            SqlStyle style);
+// Names the rows NEW and OLD.
+[[nodiscard]] std::string print_trigger_condition(const ResolvedExpression& condition,
+                                                  const Relation& table, StatementContext& context,
+                                                  SqlStyle style);
 // The leading result columns get the names of `columns`.
 [[nodiscard]] std::string print_query(const ResolvedQuery& query, std::span<const Column> columns,
                                       StatementContext& context, SqlStyle style);
+
+// Whether the search path finds the routine by its name and input types.
+[[nodiscard]] bool is_routine_visible(const Routine& routine, const StatementContext& context);
+// Quoted, and qualified unless it is visible.
+[[nodiscard]] std::string format_routine_name(const Routine& routine,
+                                              const StatementContext& context);
 
 // Whether the text has the form `name(...)`, or is a keyword such as CURRENT_DATE.
 [[nodiscard]] bool is_printed_as_call(const ResolvedExpression& expression);

@@ -2,6 +2,8 @@
 
 #include "common/codec.h"
 #include "sql/analysis/tree_codec.h"
+#include "sql/catalog/catalog.h"
+#include "sql/catalog/domain.h"
 #include "sql/definitions/version_3_text.h"
 #include "transaction/transaction.h"
 
@@ -83,6 +85,10 @@ StoredDefinition store_expression(const ResolvedExpression& expression, const Re
   return definition;
 }
 
+StoredDefinition store_references(std::vector<ObjectReference> references) {
+  return encode_header({std::move(references)});
+}
+
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context) {
   if (stores_definitions_as_text(context)) {
     return write_view_text(view, query, context);
@@ -102,6 +108,22 @@ ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& 
   } catch (const SqlError& error) {
     throw_named_error(error, table, definition);
   }
+}
+
+ResolvedPtr load_default_value(const Column& column, const Relation& table,
+                               StatementContext& context) {
+  if (!column.default_expression.empty()) {
+    return load_expression(column.default_expression, table, column.type, context);
+  }
+  const Domain* domain = context.catalog->find_domain(column.type.domain_oid);
+  if (domain == nullptr) {
+    return nullptr;
+  }
+  // NULL must satisfy the domain too.
+  return make_resolved(ResolvedKind::cast, column.type,
+                       {domain->default_expression.empty()
+                            ? make_resolved_constant({}, column.type.get_base_type())
+                            : load_expression(domain->default_expression, table, {}, context)});
 }
 
 QueryPtr load_view_query(const Relation& view, StatementContext& context) {

@@ -18,6 +18,8 @@ namespace quorate::sql {
 // Below cluster version 4, both store text, and throw 55000 if no text has the tree's meaning.
 [[nodiscard]] StoredDefinition store_expression(const ResolvedExpression& expression,
                                                 const Relation& table, StatementContext& context);
+// A definition without a tree, which serves only list_references().
+[[nodiscard]] StoredDefinition store_references(std::vector<ObjectReference> references);
 // Precondition: `view` has its columns.
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context);
 
@@ -26,6 +28,9 @@ void store_view_query(Relation& view, const ResolvedQuery& query, StatementConte
 [[nodiscard]] ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
                                           std::optional<Type> target_type,
                                           StatementContext& context);
+// The column's own default or generation, or else the default of its domain. Null means NULL.
+[[nodiscard]] ResolvedPtr load_default_value(const Column& column, const Relation& table,
+                                             StatementContext& context);
 [[nodiscard]] QueryPtr load_view_query(const Relation& view, StatementContext& context);
 
 // Whether a definition causes `error`, and not a limit or a cancellation of this statement.

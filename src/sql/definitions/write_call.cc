@@ -1,7 +1,10 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/catalog/catalog.h"
+#include "sql/catalog/routine.h"
 #include "sql/definitions/expression_writer.h"
+#include "sql/functions/registry.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -68,7 +71,41 @@ bool ExpressionWriter::try_write_keyword_call(const ResolvedExpression& call) {
   return !pattern.empty();
 }
 
+void ExpressionWriter::write_routine_call(const ResolvedExpression& call) {
+  const Routine& routine = context_.catalog->resolve_routine(call.get_overload().routine_oid);
+  write_text(format_routine_name(routine, context_), "(");
+  const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
+  std::size_t written_count = 0;
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    if (call.arguments[index]->kind != ResolvedKind::default_argument) {
+      write_text(written_count > 0 ? ", " : "",
+                 parameters[index]->mode == ParameterMode::variadic ? "VARIADIC " : "",
+                 written_count < index ? quote_identifier(parameters[index]->name) + " => " : "");
+      write_expression(*call.arguments[index]);
+      ++written_count;
+    }
+  }
+  write_text(")");
+}
+
+bool is_routine_visible(const Routine& routine, const StatementContext& context) {
+  return std::ranges::count(context.catalog->list_routines({{}, routine.name}, context.search_path),
+                            routine.oid, &Routine::oid) > 0 &&
+         std::ranges::count(context.functions->get_overloads(routine.name),
+                            routine.definition->parameter_types,
+                            &FunctionDefinition::parameter_types) == 0;
+}
+
+std::string format_routine_name(const Routine& routine, const StatementContext& context) {
+  const std::string& schema_name = context.catalog->get_schema(routine.schema_oid).name;
+  return (is_routine_visible(routine, context) ? "" : quote_identifier(schema_name) + ".") +
+         quote_identifier(routine.name);
+}
+
 void ExpressionWriter::write_call(const ResolvedExpression& call) {
+  if (call.get_overload().routine_oid != 0) {
+    return write_routine_call(call);
+  }
   if (try_write_keyword_call(call)) {
     return;
   }

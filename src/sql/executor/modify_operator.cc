@@ -1,6 +1,7 @@
 #include "sql/executor/plan_instance.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
+#include "sql/table/write_plan.h"
 
 namespace quorate::sql {
 namespace {
@@ -77,6 +78,9 @@ class ModifyOperator final : public Operator {
       instance.modifications.changed_parent_oids =
           list_changed_tables(instance.get_body(), *instance.get_context().catalog);
     }
+    if (modify_.write_plan->triggers != nullptr) [[unlikely]] {
+      begin_operations();
+    }
     has_changed_row_ = false;
     input_.open();
   }
@@ -102,6 +106,30 @@ class ModifyOperator final : public Operator {
   }
 
  private:
+  void begin_operations() {
+    for (const CommandKind command :
+         {CommandKind::insert, CommandKind::update, CommandKind::remove}) {
+      bool is_used = false;
+      std::vector<ColumnIndex> columns;
+      const auto add_action = [&](const ModifyAction& action) {
+        is_used |= action.command == command;
+        for (ColumnIndex column = 0; action.command == command && column < action.values.size();
+             ++column) {
+          if (action.values[column] != nullptr) {
+            columns.push_back(column);
+          }
+        }
+      };
+      std::ranges::for_each(modify_.actions, add_action);
+      if (modify_.conflict_action) {
+        add_action(*modify_.conflict_action);
+      }
+      if (is_used) {
+        pipeline_->begin_operation(get_trigger_event(command), columns);
+      }
+    }
+  }
+
   bool is_applicable(const ModifyAction& action) {
     return action.condition == nullptr || test_condition(*action.condition, frame);
   }
@@ -115,7 +143,7 @@ class ModifyOperator final : public Operator {
       compute_row(action, new_row_, {});
       return insert_row();
     }
-    if (may_repeat_rows_ && pipeline_->is_modified_by_statement(old_row_)) {
+    if (may_repeat_rows_ && pipeline_->is_repeated_row(old_row_)) {
       if (modify_.command == CommandKind::merge) {
         throw SqlError(SqlState::cardinality_violation,
                        "MERGE command cannot affect row a second time")
@@ -124,8 +152,7 @@ class ModifyOperator final : public Operator {
       return false;
     }
     if (action.command == CommandKind::remove) {
-      pipeline_->delete_row(old_row_);
-      return true;
+      return pipeline_->delete_row(old_row_);
     }
     compute_row(action, new_row_, old_row_);
     return update_row();
@@ -133,17 +160,15 @@ class ModifyOperator final : public Operator {
 
   bool update_row() {
     // An assignment's subquery may have run a data-modifying WITH query that changed the row.
-    if (has_writing_common_table_ && pipeline_->is_modified_by_statement(old_row_)) {
+    if (has_writing_common_table_ && pipeline_->is_repeated_row(old_row_)) {
       return false;
     }
-    pipeline_->update_row(old_row_, new_row_);
-    return true;
+    return pipeline_->update_row(old_row_, new_row_);
   }
 
   bool insert_row() {
     if (!modify_.conflict_action) {
-      pipeline_->insert_row(new_row_);
-      return true;
+      return pipeline_->insert_row(new_row_);
     }
     const ModifyAction& action = *modify_.conflict_action;
     const bool updates = action.command == CommandKind::update;
@@ -151,7 +176,7 @@ class ModifyOperator final : public Operator {
                                   updates ? old_row_ : std::span<Value>())) {
       return true;
     }
-    if (!updates) {
+    if (!updates || pipeline_->is_row_skipped()) {
       return false;
     }
     if (pipeline_->is_modified_by_statement(old_row_)) {
@@ -205,6 +230,9 @@ class ModifyOperator final : public Operator {
 }  // namespace
 
 OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance) {
+  if (std::get<ModifyNode>(node.details).view_triggers != nullptr) {
+    return make_view_modify_operator(node, instance);
+  }
   return std::make_unique<ModifyOperator>(node, instance);
 }
 

@@ -141,6 +141,7 @@ OperatorPtr make_sort_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_window_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_lock_operator(const PlanNode& node, PlanInstance& instance);
 OperatorPtr make_modify_operator(const PlanNode& node, PlanInstance& instance);
+OperatorPtr make_view_modify_operator(const PlanNode& node, PlanInstance& instance);
 // SetOperationNode, WorkTableScanNode and CommonTableScanNode.
 OperatorPtr make_set_operator(const PlanNode& node, PlanInstance& instance);
 // Every other node.

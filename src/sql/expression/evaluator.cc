@@ -183,6 +183,24 @@ Value evaluate_array_comparison(const Expression& expression, Frame& frame) {
   return junction.get_result();
 }
 
+Value evaluate_field_selection(const Expression& selection, Frame& frame) {
+  Value storage;
+  const Value& record = evaluate_in_place(*selection.arguments[0], frame, storage);
+  if (record.is_null()) {
+    return {};
+  }
+  // A routine can keep a row while it changes the row's type.
+  const std::span<const Value> fields = record.get_elements();
+  if (selection.index >= fields.size() ||
+      (!(*record.get_record_shape())[selection.index].type.is(selection.type) &&
+       !fields[selection.index].is_null() &&
+       fields[selection.index].get_kind() != get_descriptor(selection.type).value_kind)) {
+    throw_sql_error(SqlState::datatype_mismatch, "field {} of a row no longer has type {}",
+                    selection.index + 1, format_type(selection.type));
+  }
+  return fields[selection.index];
+}
+
 Value evaluate_let(const Expression& expression, Frame& frame) {
   const Value value = evaluate_expression(*expression.arguments[0], frame);
   const Value* outer_value = std::exchange(frame.let_value, &value);
@@ -229,10 +247,8 @@ Value compute_operation(const Expression& expression, Frame& frame) {
       return stack_arrays(evaluate_arguments(expression, frame), *frame.evaluation);
     case ExpressionKind::row_constructor:
       return Value::from_record(evaluate_arguments(expression, frame), expression.record_shape);
-    case ExpressionKind::field_selection: {
-      const Value record = evaluate_expression(*expression.arguments[0], frame);
-      return record.is_null() ? Value() : record.get_elements()[expression.index];
-    }
+    case ExpressionKind::field_selection:
+      return evaluate_field_selection(expression, frame);
     case ExpressionKind::subscript:
     case ExpressionKind::slice:
       return evaluate_subscript(expression, frame);

@@ -75,7 +75,8 @@ ExpressionPtr ExpressionLowering::finish_expression(ExpressionKind kind, Type ty
 
 ExpressionPtr ExpressionLowering::make_conversion(const ExpressionPtr& operand, Type type,
                                                   bool is_explicit) {
-  if (operand->type == type) {
+  if (operand->type == type &&
+      (type.domain_oid == 0 || type.domain_oid == operand->type.domain_oid)) {
     return operand;
   }
   Cast cast = resolve_cast(operand->type, type, CastContext::explicit_cast);
@@ -92,6 +93,9 @@ ExpressionPtr ExpressionLowering::widen_compared_value(const ExpressionPtr& valu
     return value;
   }
   Cast cast = resolve_cast(value->type, type, CastContext::implicit);
+  if (cast.is_identity()) {
+    return relabel_expression(value, type);
+  }
   cast.function = widen_datetime;
   return finish_expression(
       {.kind = ExpressionKind::cast, .type = type, .arguments = {value}, .cast = cast});

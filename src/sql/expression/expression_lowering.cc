@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/routine.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -27,9 +29,21 @@ ExpressionList ExpressionLowering::lower_expressions(std::span<const ResolvedPtr
 ExpressionPtr ExpressionLowering::lower_argument(const ResolvedExpression& call,
                                                  std::size_t position) {
   const ResolvedFunction& function = call.call->function;
+  if (const ResolvedExpression& argument = *call.arguments[position];
+      argument.kind == ResolvedKind::default_argument) {
+    return lower_default_argument(function.definition->routine_oid, position, argument.type);
+  }
   return function.definition->comparison
              ? lower_as_compared(*call.arguments[position], function.argument_types[position])
              : lower_expression(*call.arguments[position]);
+}
+
+ExpressionPtr ExpressionLowering::lower_default_argument(Oid routine_oid, std::size_t position,
+                                                         Type type) {
+  const RoutineParameter& parameter =
+      *context_.catalog->resolve_routine(routine_oid).list_arguments()[position];
+  return make_conversion(
+      lower_expression(*load_expression(parameter.default_expression, {}, {}, context_)), type);
 }
 
 ExpressionList ExpressionLowering::lower_arguments(const ResolvedExpression& call) {
@@ -62,6 +76,9 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::parameter:
       return make_expression(
           {.kind = ExpressionKind::parameter, .type = expression.type, .index = expression.index});
+    case ResolvedKind::default_argument:
+      // An argument of CALL, which is a result column.
+      return lower_default_argument(expression.relation_oid, expression.index, expression.type);
     case ResolvedKind::placeholder:
       return placeholders_[expression.index];
     case ResolvedKind::cast:

@@ -64,6 +64,7 @@ class ExpressionLowering {
 
  private:
   ExpressionPtr dispatch_expression(const ResolvedExpression& expression);
+  ExpressionPtr lower_default_argument(Oid routine_oid, std::size_t position, Type type);
   ExpressionPtr lower_cast(const ResolvedExpression& cast);
   ExpressionPtr lower_value_test(const ResolvedExpression& test);
   ExpressionPtr lower_simple_case(const ResolvedExpression& expression);

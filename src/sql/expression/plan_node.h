@@ -20,6 +20,7 @@
 namespace quorate::sql {
 
 class ScanLayout;
+struct TriggerPlan;
 struct WritePlan;
 
 struct Assignment {
@@ -315,7 +316,9 @@ struct ModifyAction {
 struct ModifyNode {
   CommandKind command = CommandKind::insert;
   const Relation* table = nullptr;
+  // One of these two is set. With the second, `table` is a view that has INSTEAD OF triggers.
   std::shared_ptr<const WritePlan> write_plan;
+  std::shared_ptr<const TriggerPlan> view_triggers;
   // The first slots of the two rows. For an insert, the old row is the conflicting one.
   Slot old_row_slot = 0;
   Slot new_row_slot = 0;

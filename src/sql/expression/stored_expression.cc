@@ -8,7 +8,7 @@
 namespace quorate::sql {
 namespace {
 
-// Column i of the table is in slot i.
+// Column i of the table is in slot i. The old row of a trigger follows.
 class RowExpressionLowering final : public ExpressionLowering {
  public:
   RowExpressionLowering(const Relation* table, StatementContext& context)
@@ -16,14 +16,16 @@ class RowExpressionLowering final : public ExpressionLowering {
 
  private:
   ExpressionPtr lower_reference(const ResolvedExpression& reference) override {
+    const auto first_slot =
+        static_cast<Slot>(reference.range == old_row_range ? table_->columns.size() : 0);
     if (reference.kind == ResolvedKind::column) {
-      return make_slot_reference(reference.index, reference.type);
+      return make_slot_reference(first_slot + reference.index, reference.type);
     }
     if (reference.kind == ResolvedKind::table_oid) {
       return make_constant(Value::from_integer(table_->oid), types::oid);
     }
     return make_relation_row(*table_, [&](ColumnIndex index) {
-      return make_slot_reference(index, table_->columns[index].type);
+      return make_slot_reference(first_slot + index, table_->columns[index].type);
     });
   }
 

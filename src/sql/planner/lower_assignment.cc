@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/definitions/stored_definition.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
@@ -52,12 +53,14 @@ ColumnIndex QueryLowering::ModifyTarget::get_table_column(ColumnIndex column) co
 
 ExpressionPtr QueryLowering::lower_default_value(const Relation& table, ColumnIndex column_index) {
   const Column& column = table.columns[column_index];
-  if (column.default_expression.empty() || column.generation == ColumnGeneration::stored) {
+  if ((column.default_expression.empty() && !is_domain_type(column.type)) ||
+      column.generation == ColumnGeneration::stored) {
     return make_constant({}, column.type);
   }
   ExpressionPtr& value = default_values_[&column];
   if (value == nullptr) {
-    value = lower_stored_expression(column.default_expression, table, column.type, {});
+    const ScopedAssignment forbidden(forbids_subqueries_, true);
+    value = lower_expression(*load_default_value(column, table, context_));
   }
   return value;
 }
@@ -132,6 +135,14 @@ ModifyAction QueryLowering::lower_update_action(const ResolvedAction& action,
   for (const ColumnAssignment& assignment : action.assignments) {
     try {
       lower_assignment(assignment, target, result.values);
+      // An assigned element may violate the domain of the whole array.
+      const ColumnIndex index = target.get_table_column(assignment.column);
+      if (ExpressionPtr& value = result.values[index];
+          value->kind == ExpressionKind::element_update && is_domain_type(value->type)) {
+        Expression unchecked = *value;
+        unchecked.type = value->type.get_base_type();
+        value = make_conversion(make_expression(std::move(unchecked)), value->type);
+      }
     } catch (SqlError& error) {
       error.position = get_error_position(source_text_, assignment.location);
       throw;

@@ -22,6 +22,45 @@ bool is_simple_query(const ResolvedQuery& query) {
          });
 }
 
+// Gives a function's row the fields that FROM expects. A stored query keeps those of its creation,
+// so it finds them by name once the row type has more.
+Value conform_record(const FunctionCall& call) {
+  const std::vector<RecordField>& expected = call.function.output_columns;
+  const std::vector<RecordField>& actual = *call[0].get_record_shape();
+  if (actual == expected) {
+    return call[0];
+  }
+  const bool matches_names = is_composite_type(call.function.result_type);
+  std::vector<Value> fields;
+  for (const auto& [name, type] : expected) {
+    auto field = matches_names ? std::ranges::find(actual, name, &RecordField::name) : actual.end();
+    if (field == actual.end() && actual.size() == expected.size()) {
+      field = actual.begin() + std::ssize(fields);
+    }
+    const auto cast = field != actual.end() ? find_cast(field->type, type, CastContext::assignment)
+                                            : std::nullopt;
+    if (!cast) {
+      throw SqlError(SqlState::datatype_mismatch,
+                     "function return row and query-specified return row do not match");
+    }
+    fields.push_back(cast->apply(call[0].get_elements()[field - actual.begin()], call.context));
+  }
+  return Value::from_record(std::move(fields),
+                            std::make_shared<std::vector<RecordField>>(expected));
+}
+
+ExpressionPtr make_conformed_record(Slot slot, const ResolvedExpression& expansion) {
+  static const FunctionDefinition definition{.name = "conform_record",
+                                             .options = {.volatility = Volatility::stable},
+                                             .scalar_function = conform_record};
+  return make_expression({.kind = ExpressionKind::function,
+                          .type = types::record,
+                          .arguments = {make_slot_reference(slot, expansion.type)},
+                          .function = {.definition = &definition,
+                                       .result_type = expansion.type,
+                                       .output_columns = *expansion.record_shape}});
+}
+
 // A condition that is true unless it raises an error for a JSON value that is not an object.
 ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
   static const FunctionDefinition definition{
@@ -206,15 +245,33 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
     return slot;
   };
   SetFunctionNode node;
-  for (const ResolvedPtr& call : source.calls) {
+  ProjectNode conversion;
+  ProjectNode expansion;
+  for (const ResolvedPtr& element : source.calls) {
+    const bool is_expanded = element->kind == ResolvedKind::record_columns;
+    const ResolvedPtr& call = is_expanded ? element->arguments[0] : element;
     SetFunctionCall& lowered = node.calls.emplace_back();
-    if (call->kind != ResolvedKind::set_call) {
+    if (call->kind == ResolvedKind::set_call) {
+      lowered.function = call->call->function;
+      lowered.arguments = lower_arguments(*call);
+      body_.calls_routine |= lowered.function.definition->routine_oid != 0;
+    } else {
       lowered.arguments = {lower_expression(*call)};
+    }
+    if (is_expanded) {
+      lowered.first_slot = allocate_slot(item.alias);
+      const ExpressionPtr record = make_conformed_record(lowered.first_slot, *element);
+      const ExpressionPtr stored = assign_to_new_slot(record, conversion.assignments, item.alias);
+      for (std::size_t position = 0; const RecordField& field : *element->record_shape) {
+        expansion.assignments.push_back(
+            {add_column(field.type), select_field(stored, position++, field.type)});
+      }
+      continue;
+    }
+    if (call->kind != ResolvedKind::set_call) {
       lowered.first_slot = add_column(call->type);
       continue;
     }
-    lowered.function = call->call->function;
-    lowered.arguments = lower_arguments(*call);
     lowered.first_slot = static_cast<Slot>(body_.slot_names.size());
     lowered.column_count = static_cast<std::uint32_t>(lowered.function.output_columns.size());
     for (const RecordField& field : lowered.function.output_columns) {
@@ -226,6 +283,9 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
   }
   ranges_[item.range].columns = std::move(columns);
   PlanNodePtr root = make_node(std::move(node), {make_node(SingleRowNode{})});
+  if (!conversion.assignments.empty()) {
+    root = make_node(std::move(expansion), {make_node(std::move(conversion), {root})});
+  }
   // PostgreSQL calls the function again only if an argument has changed.
   if (root->is_volatile && root->free_slots.empty()) {
     root = make_node(ProjectNode{.runs_once = true}, {root});

@@ -21,8 +21,10 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
   } else if (modification.command == CommandKind::merge) {
     input = lower_merge(modification, target);
   } else {
-    input = lower_from_clause(make_node(FilterNode{target.view_conditions},
-                                        {make_node(ScanNode{.table = target.table})}));
+    input = lower_from_clause(
+        make_node(FilterNode{target.view_conditions},
+                  {target.view_rows != nullptr ? target.view_rows
+                                               : make_node(ScanNode{.table = target.table})}));
     if (level_->query.where != nullptr) {
       input = make_node(FilterNode{lower_conjuncts(level_->query.where)}, {input});
     }
@@ -123,13 +125,19 @@ QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation
                                                         std::string_view alias,
                                                         CommandKind command) {
   require_modifiable_relation(relation);
-  if (relation.kind == RelationKind::view) {
+  const bool is_view = relation.kind == RelationKind::view;
+  if (is_view && std::ranges::none_of(relation.triggers, [command](const Trigger& trigger) {
+        return trigger.is_for_each_row && trigger.has_event(get_trigger_event(command));
+      })) {
     return lower_target_view(relation, command);
   }
   ModifyTarget target{
       .node = {.command = command,
                .table = &relation,
-               .write_plan = create_write_plan(relation, ModificationCause::statement, context_)},
+               .write_plan =
+                   is_view ? nullptr
+                           : create_write_plan(relation, ModificationCause::statement, context_),
+               .view_triggers = is_view ? create_trigger_plan(relation, context_) : nullptr},
       .old_row = make_table_range(relation, alias, /*needs_indexes=*/true),
       .new_row = make_table_range(relation, alias, /*needs_indexes=*/false),
       .relations = {{&relation, get_reading_role()}}};
@@ -140,7 +148,20 @@ QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation
   for (const ColumnIndex index : list_all_columns(relation)) {
     target.table_columns.emplace_back(index);
   }
+  if (is_view && command != CommandKind::insert) {
+    target.view_rows = lower_view_rows(relation, target.node.old_row_slot);
+  }
   return target;
+}
+
+PlanNodePtr QueryLowering::lower_view_rows(const Relation& view, Slot first_slot) {
+  LoweredQuery query = lower_query(OpenView(*this, view).get_query());
+  convert_view_columns(query.columns, view);
+  ProjectNode projection;
+  for (const ExpressionPtr& column : query.columns) {
+    projection.assignments.push_back({first_slot++, column});
+  }
+  return make_node(std::move(projection), {query.root});
 }
 
 std::vector<bool> QueryLowering::list_updatable_columns(const Relation& view) {

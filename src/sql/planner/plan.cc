@@ -45,6 +45,17 @@ bool get_boolean_option(const PgQuery__DefElem& option) {
   return value == "true" || value == "on" || value == "1";
 }
 
+void describe_procedure_call(Plan& plan, std::shared_ptr<const ProcedureCall> procedure) {
+  Plan result{.returns_rows = true};
+  for (const auto& [name, type] : procedure->function.output_columns) {
+    result.columns.push_back({name, type});
+  }
+  plan.returns_rows = false;
+  plan.procedure = std::move(procedure);
+  plan.procedure_result =
+      result.columns.empty() ? nullptr : std::make_shared<Plan>(std::move(result));
+}
+
 ExplainOptions parse_explain_options(const PgQuery__ExplainStmt& statement) {
   ExplainOptions options;
   std::optional<bool> shows_summary;
@@ -113,7 +124,8 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
                         {.parameter_type_hints = options.parameter_type_hints,
                          .allows_parameters = options.allows_parameters,
                          .source_text = options.source_text,
-                         .literal_context = options.literal_context});
+                         .literal_context = options.literal_context,
+                         .variables = options.variables.get()});
   plan->parameter_types = std::move(analyzed.parameter_types);
   plan->has_session_literals = analyzed.has_session_literals;
   plan->literal_input_types = std::move(analyzed.literal_input_types);
@@ -145,6 +157,9 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
     }
   }
   plan->returns_rows = plan->command == CommandKind::select || !plan->columns.empty();
+  if (analyzed.procedure != nullptr) {
+    describe_procedure_call(*plan, std::move(analyzed.procedure));
+  }
   plan->body = std::move(body);
   return plan;
 }

@@ -27,7 +27,9 @@ struct ResultColumn {
 };
 
 struct PlanBody;
+struct ProcedureCall;
 struct Relation;
+struct StatementVariables;
 
 // Immutable and shareable between threads. It is valid for any role and session settings, as long
 // as the catalog version and search path equal those it was created with. It does not refer to the
@@ -47,6 +49,10 @@ struct Plan {
   // would be read. Other entries are unspecified or absent.
   std::vector<Type> literal_input_types;
   std::shared_ptr<const PlanBody> body;
+  // Set for CALL, whose `columns` are the arguments.
+  std::shared_ptr<const ProcedureCall> procedure;
+  // Describes its output parameters. Null if it has none.
+  std::shared_ptr<const Plan> procedure_result;
 };
 
 // True for SELECT (but not SELECT INTO), VALUES, TABLE, INSERT, UPDATE, DELETE, MERGE and EXPLAIN.
@@ -68,6 +74,8 @@ struct PlanOptions {
   bool is_variant = false;
   // Skips the optimizer, which reads rows, so the plan cannot be executed.
   bool infers_only_types = false;
+  // Set for a statement of a routine. Its parameters are those of parameter_type_hints.
+  std::shared_ptr<const StatementVariables> variables;
 };
 
 // Analyzes and plans. Uses the catalog, functions and search path of `context`. Throws SqlError.

@@ -54,6 +54,8 @@ struct PlanBody {
   // It contains setval(), so it is a write even if its rows never lead to that call.
   bool has_setval_call = false;
   bool has_nextval_call = false;
+  // It calls a user's routine, which may read any table.
+  bool calls_routine = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;

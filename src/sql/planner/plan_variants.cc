@@ -27,7 +27,8 @@ bool has_replaced_statistics(const Plan& plan) {
 PlanVariants::PlanVariants(const PlanOptions& options)
     : text_(options.statement_text),
       parameter_type_hints_(options.parameter_type_hints.begin(),
-                            options.parameter_type_hints.end()) {
+                            options.parameter_type_hints.end()),
+      variables_(options.variables) {
   if (options.literal_context != nullptr) {
     literal_context_ = *options.literal_context;
   }
@@ -56,7 +57,8 @@ std::shared_ptr<const Plan> PlanVariants::find_or_create_plan(std::span<const Va
                                  .source_text = text_,
                                  .literal_context = literal_context_ ? &*literal_context_ : nullptr,
                                  .parameter_values = parameters,
-                                 .is_variant = true})};
+                                 .is_variant = true,
+                                 .variables = variables_})};
   // Planning has read the same rules without certification.
   std::ignore = plans.front()->body->assumptions.have_host_zone_rules(context);
   lock.lock();

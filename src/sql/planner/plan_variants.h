@@ -33,6 +33,7 @@ class PlanVariants {
 
   std::string text_;
   std::vector<Type> parameter_type_hints_;
+  std::shared_ptr<const StatementVariables> variables_;
   std::optional<EvaluationContext> literal_context_;
   std::mutex mutex_;
   // Newest first. Replaced as a whole, because testing assumptions may suspend the fiber.

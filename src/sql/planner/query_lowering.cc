@@ -50,6 +50,7 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
+      body_.calls_routine |= reference.get_overload().routine_oid != 0;
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -92,6 +93,7 @@ ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expressio
 }
 
 void QueryLowering::register_operation(Expression& operation) {
+  body_.calls_routine |= operation.calls_routine;
   if (operation.kind == ExpressionKind::function) {
     body_.has_setval_call |= operation.function.definition->name == "setval";
     body_.has_nextval_call |= operation.function.definition->name == "nextval";

@@ -65,6 +65,8 @@ class QueryLowering final : public ExpressionLowering {
     // The table's column for each column of the rows; nullopt for a computed column of a view.
     std::vector<std::optional<ColumnIndex>> table_columns;
     ExpressionList view_conditions;
+    // Assigns the old rows of a view that has INSTEAD OF triggers. Null for a table.
+    PlanNodePtr view_rows;
     // The views and the table, each with the role whose privileges it needs.
     std::vector<std::pair<const Relation*, Oid>> relations;
 
@@ -164,6 +166,7 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr lower_merge(const Modification& modification, ModifyTarget& target);
   ModifyAction lower_action(const ResolvedAction& action, const ModifyTarget& target);
   ModifyTarget lower_target(const Relation& relation, std::string_view alias, CommandKind command);
+  PlanNodePtr lower_view_rows(const Relation& view, Slot first_slot);
   ModifyTarget lower_target_view(const Relation& view, CommandKind command);
   void require_target_privilege(const ModifyTarget& target, Privilege privilege);
 

@@ -19,7 +19,7 @@ constexpr std::size_t max_examined_element_count = 32;
 }  // namespace
 
 std::optional<Value> KnownValues::try_evaluate(const Expression& expression) const {
-  if (!expression.is_invariant) {
+  if (!expression.is_invariant || expression.calls_routine) {
     return std::nullopt;
   }
   bool is_known = true;
@@ -238,7 +238,7 @@ std::optional<ExpressionList> TableSelectivity::bind_to_sample(
                                                      context_.role_oid, *table_.relation)) {
     return std::nullopt;
   }
-  bool is_testable = true;
+  bool is_testable = std::ranges::none_of(expressions, &Expression::calls_routine);
   const auto replace_operand = [&](const ExpressionPtr& part) -> ExpressionPtr {
     if (part->is_slot() && is_testable) {
       is_testable = !statistics_.is_column_wide[part->index - table_.first_slot];

@@ -52,8 +52,10 @@ class ClientChannel {
   virtual void send_portal_suspended() = 0;
   virtual void send_empty_query_response() = 0;
   virtual void send_error(const SqlError& error) = 0;
-  // `severity` is "NOTICE" or "WARNING".
+  // `severity` is, for example, "NOTICE".
   virtual void send_notice(std::string_view severity, const SqlError& notice) = 0;
+  // For a statement that may send any number of notices. Flushes as sending a row does.
+  virtual void flush_notices() {}
   virtual void send_parameter_status(std::string_view name, std::string_view value) = 0;
 
   virtual void begin_copy_in(std::size_t column_count, ValueFormat format) = 0;

@@ -230,6 +230,55 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
   return false;
 }
 
+void open_nested_cursor(SessionState& session, Portal& cursor) {
+  StatementContext& context = session.environment.get_context();
+  Transaction& transaction = *context.transaction;
+  const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
+  cursor.has_failed = true;
+  cursor.write_position = transaction.get_write_position();
+  cursor.view_statement_count = session.statement_count;
+  cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
+  {
+    const StatementFrame frame(transaction, &*cursor.view);
+    cursor.execution.emplace(plan, cursor.parameters, context);
+    if (cursor.is_scrollable || plan->is_writing) {
+      materialize_rows(cursor, context);
+    }
+  }
+  if (!cursor.execution) {
+    cursor.view.reset();
+  }
+  cursor.has_failed = false;
+}
+
+Portal& resolve_nested_cursor(SessionState& session, std::string_view name) {
+  Portal& cursor = resolve_cursor(session, name);
+  if (cursor.has_failed || !cursor.is_cursor) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state, "portal \"{}\" cannot be run",
+                    name);
+  }
+  // A retry closes only the cursors that its own statement has opened.
+  if (cursor.is_held || cursor.view_statement_count != session.statement_count) {
+    session.record_effect(Effect::session_object);
+  }
+  return cursor;
+}
+
+void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__FetchStmt& command,
+                       RowVisitor visit_row) {
+  StatementContext& context = session.environment.get_context();
+  std::optional<ReadView> view;
+  std::optional<StatementFrame> frame;
+  if (cursor.execution) {
+    frame.emplace(*context.transaction,
+                  cursor.view ? &*cursor.view
+                              : &view.emplace(*context.transaction, *cursor.write_position, false));
+  }
+  cursor.has_failed = true;
+  visit_fetched_rows(context, cursor, command, visit_row);
+  cursor.has_failed = false;
+}
+
 std::string run_close_command(SessionState& session, const PgQuery__ClosePortalStmt& command) {
   const std::string_view name = command.portalname;
   if (name.empty()) {

@@ -6,6 +6,7 @@
 #include "sql/session/session_state.h"
 
 struct PgQuery__ClosePortalStmt;
+struct PgQuery__FetchStmt;
 
 namespace quorate::sql {
 
@@ -18,6 +19,13 @@ void run_declare_command(SessionState& session, Portal& portal);
 // `has_row_limit`, stores the rows in `portal` and returns true.
 [[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);
 // Returns the command tag.
+// These three run within a routine. The first needs a new cursor that has its parameters.
+void open_nested_cursor(SessionState& session, Portal& cursor);
+// Throws unless the routine may move or close it.
+[[nodiscard]] Portal& resolve_nested_cursor(SessionState& session, std::string_view name);
+void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__FetchStmt& command,
+                       absl::FunctionRef<void(std::span<const Value>)> visit_row);
+
 [[nodiscard]] std::string run_close_command(SessionState& session,
                                             const PgQuery__ClosePortalStmt& command);
 

@@ -7,6 +7,7 @@
 #include "sql/session/monitoring/activity_views.h"
 #include "sql/session/monitoring/session_views.h"
 #include "sql/session/replay/statement_replayer.h"
+#include "sql/session/routines/session_host.h"
 #include "sql/session/session_functions.h"
 #include "sql/session/statement_environment.h"
 #include "sql/system/catalog_functions.h"
@@ -56,6 +57,7 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
       schema_service(manager, list_virtual_tables(options), &memory) {
+  schema_service.create_routine_runner = create_routine_runner;
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
   schema_service.get_change_supervisor().set_session_emulator(

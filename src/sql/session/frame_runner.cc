@@ -149,6 +149,12 @@ class FrameRunner final : public RetryController {
       handle_error(error);
       throw;
     }
+    if (const EffectSet effects = frame.get_effects();
+        effects.contains(Effect::routine_call) &&
+        (effects.contains(Effect::write) || effects.contains(Effect::lock_grant))) [[unlikely]] {
+      // The statements of routines leave this to their caller.
+      session_.environment.get_context().confirm_statement();
+    }
     force_recovery();
     if (get_attempt().is_read_committed()) [[unlikely]] {
       finish_read_committed_run();

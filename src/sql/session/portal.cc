@@ -68,7 +68,8 @@ std::set<std::string> Portal::list_table_prefixes() const {
 }
 
 bool Portal::streams_table_rows() const {
-  return !statement->is_writing && !statement->plan->body->required_privileges.empty();
+  return !statement->is_writing && (!statement->plan->body->required_privileges.empty() ||
+                                    statement->plan->body->calls_routine);
 }
 
 void Portal::rewind() {
@@ -162,7 +163,7 @@ bool PortalSet::is_relation_in_use(Oid relation_oid) {
 void PortalSet::finish_transaction(bool is_committed) {
   close_portals_if([is_committed](Portal& portal) {
     portal.is_held = portal.is_held || (portal.is_holdable && is_committed);
-    return !portal.is_held;
+    return !portal.is_held && !portal.outlasts_transaction;
   });
 }
 

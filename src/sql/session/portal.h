@@ -85,8 +85,10 @@ struct Portal {
   bool is_started = false;
   bool is_named = false;
   bool is_past_end = false;
-  // Its statement threw, so it cannot continue.
+  // Its statement is running or has thrown, so no other command can continue it.
   bool has_failed = false;
+  // Its procedure is running, and may commit.
+  bool outlasts_transaction = false;
   // Created by DECLARE, whose statement it holds.
   bool is_cursor = false;
   bool is_scrollable = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "sql/analysis/analysis.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
@@ -13,6 +14,9 @@ namespace quorate::sql {
 namespace {
 
 bool have_same_result_types(const Plan& left, const Plan& right) {
+  if (left.procedure != nullptr && right.procedure != nullptr) {
+    return left.procedure->function.output_columns == right.procedure->function.output_columns;
+  }
   return std::ranges::equal(left.columns, right.columns,
                             [](const ResultColumn& first, const ResultColumn& second) {
                               return first.name == second.name && first.type == second.type;
@@ -61,7 +65,8 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
-  if (context_.calling_role_oid == 0) {
+  context_.is_replica = settings_->is_replica;
+  if (context_.calling_role_oid == 0 && context_.defining_role_oid == 0) {
     context_.role_oid = settings_->get_current_role_oid();
   }
   context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;
@@ -90,7 +95,9 @@ std::string_view StatementEnvironment::get_role_name(Oid role_oid) const {
 }
 
 void StatementEnvironment::update_search_path() {
-  const Oid role_oid = settings_->get_current_role_oid();
+  const Oid role_oid = context_.defining_role_oid != 0 ? context_.defining_role_oid
+                                                       : settings_->get_current_role_oid();
+  context_.resolution_epoch = 0;
   search_path_.clear();
   search_path_key_.clear();
   skipped_schema_oids_.clear();
@@ -143,7 +150,8 @@ StatementPointer StatementEnvironment::parse_single_statement(std::string_view t
 
 void StatementEnvironment::cache_command(const StatementPointer& statement) {
   // DDL is rare and may hold a password.
-  if (!statement->needs_plan() && statement->kind != StatementKind::utility) {
+  if (!statement->needs_plan() && statement->kind != StatementKind::utility &&
+      statement->kind != StatementKind::do_block) {
     shard_.plan_cache.insert_statement({statement->text, statement->type_hints, search_path_key_},
                                        statement);
   }
@@ -196,7 +204,7 @@ void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement,
       replanned->plan->parameter_types != statement->plan->parameter_types) {
     throw_outdated_plan("cached plan must not change parameter type");
   }
-  if (statement->kind == StatementKind::query &&
+  if ((statement->kind == StatementKind::query || statement->kind == StatementKind::call) &&
       !have_same_result_types(*statement->plan, *replanned->plan)) {
     throw_outdated_plan("cached plan must not change result type");
   }

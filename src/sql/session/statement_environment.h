@@ -22,6 +22,8 @@ class StatementEnvironment {
   StatementEnvironment& operator=(const StatementEnvironment&) = delete;
 
   void use_settings(std::shared_ptr<const Settings> settings);
+  // Call it after a change of StatementContext::defining_role_oid.
+  void update_search_path();
   // Makes statements run in `transaction`, and loads its catalog. Call it before each statement.
   void attach_transaction(Transaction& transaction);
   void detach_transaction() { context_.transaction = nullptr; }
@@ -71,7 +73,6 @@ class StatementEnvironment {
   [[nodiscard]] EngineShard& get_shard() { return shard_; }
 
  private:
-  void update_search_path();
   // Makes the transaction depend on the privileges whose absence shortened the search path.
   void certify_skipped_schemas();
   void replan_with_fixed_types(StatementPointer& statement, bool infers_parameter_types);

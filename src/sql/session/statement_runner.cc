@@ -14,6 +14,7 @@
 #include "sql/session/prepared/binary_copy_check.h"
 #include "sql/session/prepared/prepare_commands.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/session/routines/procedure_commands.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/scoped_assignment.h"
@@ -85,6 +86,8 @@ EffectSet get_declared_effects(const CompiledStatement& statement) {
     case StatementKind::set:
     case StatementKind::show:
     case StatementKind::unlisten:
+    case StatementKind::call:
+    case StatementKind::do_block:
       return {};
     case StatementKind::utility:
       return get_utility_effects(*statement.parsed.node);
@@ -118,6 +121,8 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
   }
   if (portal.statement->kind == StatementKind::show) {
     session.send_command_complete("SHOW");
+  } else if (portal.statement->kind == StatementKind::call) {
+    session.send_command_complete("CALL");
   } else if (portal.statement->kind == StatementKind::fetch) {
     session.send_command_complete(fmt::format("FETCH {}", result.row_count));
   } else {
@@ -249,6 +254,8 @@ std::shared_ptr<const Plan> describe_result(SessionState& session,
   switch (statement.kind) {
     case StatementKind::query:
       return statement.plan->returns_rows ? statement.plan : nullptr;
+    case StatementKind::call:
+      return statement.plan->procedure_result;
     case StatementKind::show:
       return describe_show_command(*statement.parsed.node->variable_show_stmt);
     case StatementKind::execute: {
@@ -312,6 +319,20 @@ void complete_online_change(SessionState& session) {
   session.monitor.end_work();
 }
 
+std::string run_nested_utility(SessionState& session, const ParsedStatement& statement,
+                               const UtilityOptions& options) {
+  StatementContext& context = session.environment.get_context();
+  const StatementFrame frame(*context.transaction, nullptr);
+  if (get_utility_effects(*statement.node).contains(Effect::schema_change)) {
+    session.record_effect(Effect::schema_change);
+    context.transaction->keep_snapshot();
+  }
+  // A handler may roll the statement back, so no part of it can commit separately.
+  const ScopedAssignment has_savepoints(context.has_savepoints, true);
+  SessionUtilityClient client(session);
+  return execute_utility_statement(statement, context, client, options);
+}
+
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   const absl::Cleanup end_write = [&session] {
     session.environment.get_context().requires_primary = false;
@@ -351,6 +372,16 @@ void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_cou
     case StatementKind::fetch:
       if (run_fetch_command(session, portal, max_row_count != 0)) {
         send_rows(session, portal, max_row_count);
+      }
+      break;
+    case StatementKind::call:
+    case StatementKind::do_block:
+      run_procedure_command(session, portal);
+      if (portal.rows_plan) {
+        send_rows(session, portal, max_row_count);
+      } else {
+        session.send_command_complete(portal.statement->kind == StatementKind::call ? "CALL"
+                                                                                    : "DO");
       }
       break;
     case StatementKind::declare_cursor:

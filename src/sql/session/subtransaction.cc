@@ -7,6 +7,7 @@ namespace quorate::sql {
 Subtransaction::Subtransaction(SessionState& session)
     : settings_(session.transaction.get_settings().create_checkpoint()),
       constraint_timing_(session.environment.get_schema().constraint_timing),
+      fired_trigger_count_(session.environment.get_schema().fired_trigger_count),
       portal_count_(session.portals.get_created_count()) {
   if (Transaction* attempt = session.transaction.find_attempt()) {
     savepoint_ = attempt->create_savepoint();
@@ -28,6 +29,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
   session.transaction.get_settings().roll_back_to(settings_);
   SchemaSession& schema = session.environment.get_schema();
   schema.constraint_timing = constraint_timing_;
+  schema.fired_trigger_count = fired_trigger_count_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
     (attempt->*undo_writes)(savepoint_);
     session.environment.attach_transaction(*attempt);

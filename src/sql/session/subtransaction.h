@@ -40,6 +40,7 @@ class Subtransaction {
   Savepoint savepoint_;
   TransactionSettings::Checkpoint settings_;
   ConstraintTiming constraint_timing_;
+  std::uint64_t fired_trigger_count_;
   // The portals that the session had ever created.
   std::uint64_t portal_count_;
 };

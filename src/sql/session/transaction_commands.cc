@@ -23,7 +23,8 @@ void finish_transaction(SessionState& session, bool is_committed) {
 
 void check_deferred_constraints(SessionState& session) try {
   const auto run_checks = [&session] { session.environment.get_schema().run_deferred_checks(); };
-  if (session.transaction.find_attempt()->is_read_committed()) {
+  if (session.transaction.find_attempt()->is_read_committed() ||
+      session.environment.get_schema().has_deferred_triggers()) {
     run_with_snapshot(session, /*is_for_write=*/true, run_checks);
   } else {
     run_checks();

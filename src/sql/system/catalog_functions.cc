@@ -9,6 +9,7 @@
 #include "sql/system/builtin_tables.h"
 #include "sql/system/expression_nodes.h"
 #include "sql/system/function_arguments.h"
+#include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
@@ -51,7 +52,7 @@ Value get_constraint_definition(const FunctionCall& call) {
                                                              get_optional_bool(call, 1)));
     }
   }
-  return {};
+  return get_other_constraint_definition(call);
 }
 
 Value get_view_definition(const FunctionCall& call) {
@@ -108,9 +109,10 @@ Value is_class_visible(const FunctionCall& call) {
 
 Value is_type_visible(const FunctionCall& call) {
   const Catalog& catalog = get_catalog(call);
-  if (const EnumDescriptor* enumeration = catalog.find_enum(get_defining_oid(get_oid(call, 0)))) {
-    return Value::from_bool(
-        catalog.find_enum({{}, enumeration->name}, get_context(call).search_path) == enumeration);
+  if (const std::optional<CatalogName> name = catalog.find_type_name(get_oid(call, 0))) {
+    const std::optional<Type> type =
+        catalog.find_type({{}, name->name}, get_context(call).search_path);
+    return Value::from_bool(type && type->get_declared_oid() == get_defining_oid(get_oid(call, 0)));
   }
   return find_builtin_type(get_oid(call, 0)) != nullptr ? Value::from_bool(true) : Value();
 }
@@ -207,6 +209,9 @@ void register_size_functions(FunctionRegistry& registry) {
 }
 
 Value describe_function(const FunctionCall& call) {
+  if (const Routine* routine = get_catalog(call).find_routine(get_oid(call, 0))) {
+    return describe_routine(*routine, call.function.definition->name, get_context(call));
+  }
   const std::optional<BuiltinFunction> function =
       BuiltinFunction::from_oid(get_oid(call, 0), *get_context(call).functions);
   if (!function) {
@@ -235,6 +240,9 @@ void register_routine_functions(FunctionRegistry& registry) {
     registry.add_function(name, {types::oid, types::boolean}, types::text, describe_function,
                           stable_with_option);
   }
+  registry.add_function("pg_get_triggerdef", {types::oid, types::boolean}, types::text,
+                        get_trigger_definition, stable_with_option);
+  registry.add_version_4_definitions(register_user_routine_functions);
   registry.add_function("pg_function_is_visible", {types::oid}, types::boolean, describe_function,
                         stable_options);
 }
@@ -242,8 +250,7 @@ void register_routine_functions(FunctionRegistry& registry) {
 // Clients call these on rows of the empty system tables, or to learn that a feature is absent.
 void register_absent_feature_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
-  for (const char* name :
-       {"pg_get_triggerdef", "pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
+  for (const char* name : {"pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
     registry.add_function(name, {types::oid, types::boolean}, types::text, return_null,
                           stable_with_option);
   }

@@ -279,9 +279,11 @@ std::vector<bool> list_updatable_columns(StatementContext& context, const Relati
 }
 
 bool is_shown(const SystemScan& scan, const Relation& relation) {
-  return !relation.sequence && std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
-    return has_privilege(scan.catalog, scan.context.role_oid, relation.access, name.privilege);
-  });
+  return !relation.sequence && relation.kind != RelationKind::composite_type &&
+         std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
+           return has_privilege(scan.catalog, scan.context.role_oid, relation.access,
+                                name.privilege);
+         });
 }
 
 TypeDimensions get_type_dimensions(Type type) {
@@ -326,17 +328,24 @@ TypeDimensions get_type_dimensions(Type type) {
 
 void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefix) {
   const bool is_array = is_array_type(type);
-  const EnumDescriptor* enumeration = scan.catalog.find_enum(get_defining_oid(type.oid));
+  const auto find_name = [&](Oid oid) {
+    return oid >= first_user_oid ? scan.catalog.find_type_name(oid) : std::nullopt;
+  };
+  const std::optional<CatalogName> domain = find_name(is_domain_type(type) ? type.domain_oid : 0);
+  scan.set_column("domain_catalog", make_nullable_text(domain ? database_name : ""));
+  scan.set_column(
+      "domain_schema",
+      make_nullable_text(domain ? scan.catalog.get_schema(domain->schema_oid).name : ""));
+  scan.set_column("domain_name", make_nullable_text(domain ? domain->name : ""));
+  const std::optional<CatalogName> name = find_name(domain ? type.oid : type.get_declared_oid());
   scan.set_column("data_type", is_array                 ? "ARRAY"
                                : type.is_user_defined() ? "USER-DEFINED"
                                                         : get_descriptor(type).sql_name);
   scan.set_column(name_prefix + "_catalog", database_name);
   scan.set_column(name_prefix + "_schema",
-                  enumeration != nullptr ? scan.catalog.get_schema(enumeration->schema_oid).name
-                                         : "pg_catalog");
-  scan.set_column(name_prefix + "_name", enumeration != nullptr
-                                             ? (is_array ? "_" : "") + enumeration->name
-                                             : get_descriptor(type).name);
+                  name ? scan.catalog.get_schema(name->schema_oid).name : "pg_catalog");
+  scan.set_column(name_prefix + "_name", name ? (is_array ? "_" : "") + std::string(name->name)
+                                              : get_descriptor(type).name);
 }
 
 void set_dimension_columns(SystemScan& scan, Type type) {

@@ -3,9 +3,11 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/domain.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/postgresql_objects.h"
 
@@ -53,16 +55,20 @@ void scan_schemas(SystemScan& scan) {
 void emit_type(SystemScan& scan, Type type, const std::string& name, Oid schema_oid,
                Oid owner_oid) {
   set_type_functions(scan, type);
+  set_user_type_columns(scan, type);
   const TypeDescriptor& descriptor = get_descriptor(type);
-  const bool is_array = is_array_type(type);
+  const bool is_array = is_array_type(type) && !is_domain_type(type);
   const char kind = descriptor.category == TypeCategory::pseudo || type.is(types::unknown) ? 'p'
+                    : is_domain_type(type)                                                 ? 'd'
+                    : is_composite_type(type)                                              ? 'c'
                     : is_enum_type(type)                                                   ? 'e'
                                                                                            : 'b';
-  scan.emit_row({type.oid, name, schema_oid, owner_oid, descriptor.length, is_passed_by_value(type),
-                 kind, static_cast<char>(descriptor.category), descriptor.is_preferred,
-                 is_array ? get_element_type(type).oid : 0,
-                 descriptor.array_oid != 0 ? get_array_type(type).oid : 0, get_type_alignment(type),
-                 get_type_storage(type), get_type_collation(type)});
+  scan.emit_row({type.get_declared_oid(), name, schema_oid, owner_oid, descriptor.length,
+                 is_passed_by_value(type), kind, static_cast<char>(descriptor.category),
+                 descriptor.is_preferred && type.domain_oid == 0,
+                 is_array ? get_element_type(type).get_declared_oid() : 0,
+                 descriptor.array_oid != 0 ? get_array_type(type).get_declared_oid() : 0,
+                 get_type_alignment(type), get_type_storage(type), get_type_collation(type)});
 }
 
 void scan_types(SystemScan& scan) {
@@ -70,12 +76,19 @@ void scan_types(SystemScan& scan) {
     emit_type(scan, {descriptor.oid}, descriptor.name, pg_catalog_schema_oid,
               administrator_role_oid);
   }
-  for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
-    const Type type = enumeration->get_type();
-    emit_type(scan, type, enumeration->name, enumeration->schema_oid, enumeration->access.owner);
-    emit_type(scan, get_array_type(type), "_" + enumeration->name, enumeration->schema_oid,
-              enumeration->access.owner);
-  }
+  const auto scan_descriptors = [&](const auto& descriptors) {
+    for (const auto& [oid, descriptor] : descriptors) {
+      for (const Oid type_oid : {oid, oid + 1}) {
+        if (const std::optional<Type> type = scan.catalog.find_type(type_oid)) {
+          emit_type(scan, *type, (type_oid == oid ? "" : "_") + descriptor->name,
+                    descriptor->schema_oid, descriptor->access.owner);
+        }
+      }
+    }
+  };
+  scan_descriptors(scan.catalog.get_enums());
+  scan_descriptors(scan.catalog.get_domains());
+  scan_descriptors(scan.catalog.get_relations());
 }
 
 void scan_enum_labels(SystemScan& scan) {
@@ -159,6 +172,11 @@ void set_type_functions(SystemScan& scan, Type type) {
     entry.binary_input = get_function_oid(prefix + "_recv");
     entry.binary_output = get_function_oid(prefix + "_send");
     entry.subscript_handler = is_array_type(type) ? get_function_oid("array_subscript_handler") : 0;
+  }
+  if (is_domain_type(type)) {
+    entry.text_input = get_function_oid("domain_in");
+    entry.binary_input = get_function_oid("domain_recv");
+    entry.subscript_handler = 0;
   }
   scan.set_column("typinput", entry.text_input);
   scan.set_column("typoutput", entry.text_output);

@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include "sql/catalog/routine.h"
 #include "sql/system/builtin_tables.h"
 #include "sql/system/function_arguments.h"
 #include "sql/system/system_tables.h"
@@ -216,6 +217,9 @@ Value has_type_privilege(const FunctionCall& call) {
 
 Value has_function_privilege(const FunctionCall& call) {
   const Oid oid = resolve_oid(call, call.get_argument_count() - 2, types::regprocedure);
+  if (const Routine* routine = get_catalog(call).find_routine(oid)) {
+    return has_any_privilege(call, routine, get_all_privileges(GrantTarget::routine));
+  }
   return BuiltinFunction::from_oid(oid, *get_context(call).functions)
              ? has_fixed_privilege(call, {"execute"})
              : Value();

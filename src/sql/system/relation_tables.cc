@@ -4,10 +4,13 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
 #include "sql/definitions/definition_text.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/system/expression_nodes.h"
+#include "sql/system/routine_tables.h"
 #include "sql/system/statistics_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
@@ -40,7 +43,7 @@ Value make_column_numbers(std::span<const ColumnIndex> columns) {
 
 // PostgreSQL enforces foreign keys with triggers, and psql shows them only if this is true.
 bool has_triggers(const Relation& relation) {
-  return !relation.referencing_table_oids.empty() ||
+  return !relation.referencing_table_oids.empty() || !relation.triggers.empty() ||
          std::ranges::count(relation.constraints, ConstraintKind::foreign_key, &Constraint::kind) >
              0;
 }
@@ -55,6 +58,7 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
   int column_count = 0;
   visit_numbered_columns(relation, [&](const Column&, int number) { column_count = number; });
   const std::optional<double> row_count = find_row_count(relation, scan.context);
+  scan.set_column("reltype", is_composite_type(relation.get_row_type()) ? relation.oid : 0);
   scan.set_column("reltuples", Value::from_double(static_cast<float>(row_count.value_or(-1))));
   scan.emit_row(
       {relation.oid, relation.name, relation.schema_oid, relation.access.owner,
@@ -67,6 +71,7 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
            : make_access_list(scan.catalog, relation.access, get_all_privileges(relation)),
        make_nullable_array(std::move(options))});
   for (const Index& index : list_named_indexes(relation)) {
+    scan.set_column("reltype", 0);
     scan.emit_row({index.oid, index.name, relation.schema_oid, relation.access.owner,
                    btree_access_method_oid, false, 'i', index.keys.size(), 0, false, false, 'n',
                    Value(), Value()});
@@ -170,18 +175,10 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
   }
 }
 
-void scan_object_dependencies(SystemScan& scan) {
-  for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
-    scan.emit_row({pg_type_oid, oid, 0, pg_namespace_oid, enumeration->schema_oid, 0, 'n'});
-    scan.emit_row(
-        {pg_type_oid, get_array_type(enumeration->get_type()).oid, 0, pg_type_oid, oid, 0, 'i'});
-  }
-}
-
 void scan_column_dependencies(SystemScan& scan, const Relation& relation, ColumnIndex index) {
   const Column& column = relation.columns[index];
-  if (column.type.is_user_defined()) {
-    scan.emit_row({pg_class_oid, relation.oid, index + 1, pg_type_oid, column.type.oid, 0, 'n'});
+  if (const Oid type_oid = column.type.get_declared_oid(); type_oid >= first_user_oid) {
+    scan.emit_row({pg_class_oid, relation.oid, index + 1, pg_type_oid, type_oid, 0, 'n'});
   }
   if (!has_shown_default(column)) {
     return;
@@ -218,11 +215,58 @@ std::optional<ObjectAddress> find_object_address(const Catalog& catalog, Oid oid
     return key != nullptr ? ObjectAddress(pg_constraint_oid, key->oid)
                           : ObjectAddress(pg_class_oid, oid);
   }
-  if (catalog.find_relation(oid) != nullptr) {
+  if (const Relation* relation = catalog.find_relation(oid);
+      relation != nullptr && relation->kind != RelationKind::composite_type) {
     return ObjectAddress(pg_class_oid, oid);
   }
-  return catalog.find_enum(oid) != nullptr ? std::optional(ObjectAddress(pg_type_oid, oid))
-                                           : std::nullopt;
+  if (catalog.find_routine(oid) != nullptr) {
+    return ObjectAddress(pg_proc_oid, oid);
+  }
+  return catalog.find_type(oid) ? std::optional(ObjectAddress(pg_type_oid, oid)) : std::nullopt;
+}
+
+void scan_object_dependencies(SystemScan& scan) {
+  const auto scan_type = [&](Oid oid, Oid schema_oid) {
+    scan.emit_row({pg_type_oid, oid, 0, pg_namespace_oid, schema_oid, 0, 'n'});
+    scan.emit_row({pg_type_oid, oid + 1, 0, pg_type_oid, oid, 0, 'i'});
+  };
+  for (const auto& [oid, enumeration] : scan.catalog.get_enums()) {
+    scan_type(oid, enumeration->schema_oid);
+  }
+  for (const auto& [oid, domain] : scan.catalog.get_domains()) {
+    scan_type(oid, domain->schema_oid);
+    for (const Constraint& check : domain->constraints) {
+      scan.emit_row({pg_constraint_oid, check.oid, 0, pg_type_oid, oid, 0, 'a'});
+    }
+  }
+  for (const auto& [oid, relation] : scan.catalog.get_relations()) {
+    if (relation->kind == RelationKind::composite_type) {
+      scan_type(oid, relation->schema_oid);
+      scan.emit_row({pg_class_oid, oid, 0, pg_type_oid, oid, 0, 'i'});
+    } else if (is_composite_type(relation->get_row_type())) {
+      scan.emit_row({pg_type_oid, oid, 0, pg_class_oid, oid, 0, 'i'});
+      scan.emit_row({pg_type_oid, oid + 1, 0, pg_type_oid, oid, 0, 'i'});
+    }
+    for (const Trigger& trigger : relation->triggers) {
+      scan.emit_row({pg_trigger_oid, trigger.oid, 0, pg_class_oid, oid, 0, 'a'});
+    }
+  }
+  for (const auto& [oid, routine] : scan.catalog.get_routines()) {
+    scan.emit_row({pg_proc_oid, oid, 0, pg_namespace_oid, routine->schema_oid, 0, 'n'});
+  }
+  visit_other_dependencies(
+      scan.context, [&](const DefinitionSite& site, const ObjectReference& used) {
+        using enum DefinitionSite::Kind;
+        const Oid class_oid = site.kind == trigger   ? pg_trigger_oid
+                              : site.kind == routine ? pg_proc_oid
+                              : site.kind == domain  ? pg_type_oid
+                                                     : pg_constraint_oid;
+        if (const auto object = find_object_address(scan.catalog, used.oid);
+            object && site.kind != column_type) {
+          scan.emit_row({class_oid, site.element != 0 ? site.element : site.relation_oid, 0,
+                         object->first, object->second, used.column ? *used.column + 1 : 0, 'n'});
+        }
+      });
 }
 
 // pg_dump then creates each object before the definitions that need it.

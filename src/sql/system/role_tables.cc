@@ -1,6 +1,8 @@
 // The system tables that describe roles.
 
+#include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/routine.h"
 #include "sql/system/system_tables.h"
 
 namespace quorate::sql {
@@ -103,6 +105,8 @@ void scan_role_dependencies(SystemScan& scan) {
   scan_objects(scan.catalog.get_schemas(), pg_namespace_oid);
   scan_objects(scan.catalog.get_relations(), pg_class_oid);
   scan_objects(scan.catalog.get_enums(), pg_type_oid);
+  scan_objects(scan.catalog.get_domains(), pg_type_oid);
+  scan_objects(scan.catalog.get_routines(), pg_proc_oid);
 }
 
 void scan_enabled_roles(SystemScan& scan) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
+#include "sql/system/routine_tables.h"
 #include "sql/types/access_item.h"
 #include "sql/types/postgresql_objects.h"
 
@@ -49,7 +51,10 @@ std::vector<SystemRowSource> list_all_sources() {
            list_privilege_sources,
            list_relation_sources,
            list_role_sources,
+           list_routine_sources,
            list_statistics_sources,
+           list_trigger_sources,
+           list_user_type_sources,
        }) {
     std::ranges::copy(list_sources(), std::back_inserter(sources));
   }
@@ -65,7 +70,10 @@ char get_kind_code(const Relation& relation) {
     constexpr Oid first_system_view_oid = 12000;
     return relation.oid < first_system_view_oid ? 'r' : 'v';
   }
-  return relation.sequence ? 'S' : relation.kind == RelationKind::view ? 'v' : 'r';
+  return relation.kind == RelationKind::composite_type ? 'c'
+         : relation.sequence                           ? 'S'
+         : relation.kind == RelationKind::view         ? 'v'
+                                                       : 'r';
 }
 
 std::span<const Index> list_named_indexes(const Relation& relation) {
@@ -169,11 +177,26 @@ void visit_comments(const Catalog& catalog,
   for (const auto& [oid, schema] : catalog.get_schemas()) {
     visit_object(*schema, pg_namespace_oid);
   }
+  for (const auto& [oid, relation] : catalog.get_relations()) {
+    for (const Trigger& trigger : relation->triggers) {
+      visit_object(trigger, pg_trigger_oid);
+    }
+  }
+  for (const auto& [oid, routine] : catalog.get_routines()) {
+    visit_object(*routine, pg_proc_oid);
+  }
+  for (const auto& [oid, domain] : catalog.get_domains()) {
+    visit_object(*domain, pg_type_oid);
+    for (const Constraint& check : domain->constraints) {
+      visit_object(check, pg_constraint_oid);
+    }
+  }
   for (const auto& [oid, enumeration] : catalog.get_enums()) {
     visit_object(*enumeration, pg_type_oid);
   }
   for (const auto& [oid, relation] : catalog.get_relations()) {
-    visit_object(*relation, pg_class_oid);
+    visit_object(*relation,
+                 relation->kind == RelationKind::composite_type ? pg_type_oid : pg_class_oid);
     for (std::size_t column = 0; column < relation->columns.size(); ++column) {
       if (!relation->columns[column].comment.empty()) {
         visitor(oid, pg_class_oid, static_cast<int>(column + 1), relation->columns[column].comment);

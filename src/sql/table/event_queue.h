@@ -16,7 +16,8 @@ struct ForeignKey;
 
 // Work that waits for the end of the statement.
 struct ForeignKeyEvent {
-  enum class Kind : std::uint8_t { missing_parent, parent_deleted, parent_updated };
+  // A trigger's event has no other field: it gives the next one of StatementTriggers its turn.
+  enum class Kind : std::uint8_t { missing_parent, parent_deleted, parent_updated, trigger };
 
   Kind kind;
   const ForeignKey* foreign_key;

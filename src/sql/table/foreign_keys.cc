@@ -266,11 +266,15 @@ class ActionRunner {
     const ScopedAssignment caller(context_.calling_role_oid, context_.role_oid);
     const ScopedAssignment owner(context_.role_oid, event.foreign_key->child->access.owner);
     const Constraint& constraint = *event.foreign_key->constraint;
+    const bool deletes =
+        action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted;
+    pipeline_.begin_operation(deletes ? TriggerEvent::remove : TriggerEvent::update,
+                              constraint.columns);
     finder_.visit_children(event.key, context_, [&](const Row& row) {
       if (constraint.pending_validation == PendingValidation::drop_on_failure) {
         retry_after_pending_change(context_, *event.foreign_key->child, constraint.oid);
       }
-      if (action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted) {
+      if (deletes) {
         pipeline_.delete_row(row);
       } else {
         Row new_row = make_updated_row(event, row);
@@ -430,6 +434,10 @@ void process_foreign_key_events(EventQueue& events, StatementModifications& stat
   std::map<std::pair<Oid, ReferentialAction>, ActionRunner> runners;
   while (std::optional<ForeignKeyEvent> event = events.pop_event()) {
     context.check_interrupts();
+    if (event->kind == EventKind::trigger) {
+      statement.get_triggers(context).fire_queued_trigger();
+      continue;
+    }
     const ReferentialAction action = get_action(*event);
     if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
       check_event(*event, context);

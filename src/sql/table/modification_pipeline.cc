@@ -4,29 +4,133 @@
 
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
+#include "sql/types/comparison.h"
+#include "sql/types/user_types.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
+namespace {
+
+bool has_called_routine(const StatementContext& context) {
+  return context.transaction->get_statement_effects().contains(Effect::routine_call);
+}
+
+[[noreturn]] void throw_nested_change(const Relation& table) {
+  throw SqlError(SqlState::triggered_data_change_violation,
+                 fmt::format("a row of \"{}\" that the statement changes was already modified by a "
+                             "trigger or function that it called",
+                             table.name))
+      .with_hint("Change other rows in an AFTER trigger.");
+}
+
+}  // namespace
+
+StatementTriggers& StatementModifications::get_triggers(StatementContext& context) {
+  if (!triggers_) {
+    triggers_ = std::make_unique<StatementTriggers>(context);
+    events_ = events_ ? std::move(events_) : std::make_unique<EventQueue>();
+  }
+  return *triggers_;
+}
+
+void StatementModifications::record_nested_writes(const Transaction& transaction) {
+  if (const WritePosition position = transaction.get_write_position();
+      position.write_count != own_write_end_.write_count) {
+    nested_writes_.emplace_back(std::exchange(own_write_end_, position), position);
+  }
+}
 
 void StatementModifications::finish_statement(StatementContext& context) {
   if (!events_) {
     return;
   }
   process_foreign_key_events(*events_, *this, context);
+  if (triggers_) {
+    triggers_->finish_operations();
+  }
   if (context.is_in_block) {
     context.transaction->get_locks().lock_referenced_rows();
   }
 }
 
-void ModificationPipeline::insert_row(std::span<Value> row) {
+void ModificationPipeline::begin_operation(TriggerEvent event,
+                                           std::span<const ColumnIndex> updated_columns) {
+  if (plan_.triggers == nullptr) {
+    return;
+  }
+  if (event == TriggerEvent::update) {
+    updated_columns_.assign(updated_columns.begin(), updated_columns.end());
+  }
+  statement_.get_triggers(context_).begin_operation(plan_.triggers, event, updated_columns);
+}
+
+inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
+                                                       std::span<Value> new_row) {
+  return plan_.triggers == nullptr ||
+         statement_.get_triggers(context_).fire_row_triggers(
+             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
+}
+
+bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {
+  if (!writer_.is_modified_by_statement(row)) {
+    return false;
+  }
+  if (has_called_routine(context_)) {
+    const Transaction& transaction = *context_.transaction;
+    statement_.record_nested_writes(transaction);
+    std::string key;
+    encode_row_key(key, *plan_.table, row);
+    const auto interval =
+        std::ranges::partition_point(statement_.nested_writes_, [&](const auto& other) {
+          return !transaction.is_written_by_current_statement(key, other.second);
+        });
+    if (interval != statement_.nested_writes_.end() &&
+        !transaction.is_written_by_current_statement(key, interval->first)) {
+      throw_nested_change(*plan_.table);
+    }
+  }
+  return true;
+}
+
+void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
+  if (!has_called_routine(context_)) [[likely]] {
+    return;
+  }
+  statement_.record_nested_writes(*context_.transaction);
+  if (!writer_.is_modified_by_statement(old_row)) {
+    return;
+  }
+  // A referential action has read the statement's own changes.
+  std::string key;
+  encode_row_key(key, *plan_.table, old_row);
+  std::string value;
+  if (!context_.transaction->get(key, value, constraint_read_mode)) {
+    throw_nested_change(*plan_.table);
+  }
+  Row current_row(old_row.size());
+  plan_.decoder.decode_row(key, value, current_row);
+  if (!std::ranges::equal(current_row, old_row, are_values_identical)) {
+    throw_nested_change(*plan_.table);
+  }
+}
+
+bool ModificationPipeline::insert_row(std::span<Value> row) {
+  if (!fire_before_triggers({}, row)) {
+    return false;
+  }
   prepare_row(plan_, row, context_);
   writer_.insert_row(row);
   record_change({}, row);
+  return true;
 }
 
 bool ModificationPipeline::try_insert_row(std::span<Value> row,
                                           std::span<const Index* const> arbiters,
                                           std::span<Value> existing_row) {
+  is_row_skipped_ = !fire_before_triggers({}, row);
+  if (is_row_skipped_) {
+    return false;
+  }
   prepare_row(plan_, row, context_);
   const bool is_inserted = writer_.try_insert_row(row, arbiters, existing_row);
   if (is_inserted) {
@@ -35,15 +139,27 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
   return is_inserted;
 }
 
-void ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
+bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
+  if (!fire_before_triggers(old_row, new_row)) {
+    return false;
+  }
   prepare_row(plan_, new_row, context_);
+  require_current_row(old_row);
   writer_.update_row(old_row, new_row);
+  statement_.own_write_end_ = context_.transaction->get_write_position();
   record_change(old_row, new_row);
+  return true;
 }
 
-void ModificationPipeline::delete_row(std::span<const Value> old_row) {
+bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
+  if (!fire_before_triggers(old_row, {})) {
+    return false;
+  }
+  require_current_row(old_row);
   writer_.delete_row(old_row);
+  statement_.own_write_end_ = context_.transaction->get_write_position();
   record_change(old_row, {});
+  return true;
 }
 
 void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context) {
@@ -51,6 +167,11 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
     plan.generated_columns->complete_row(row, *context.evaluation);
   }
   const Relation& table = *plan.table;
+  for (const ColumnIndex column : plan.domain_columns) {
+    if (row[column].is_null()) {
+      check_domain_constraints(row[column], table.columns[column].type, *context.evaluation);
+    }
+  }
   for (const ColumnIndex column : plan.not_null_columns) {
     if (row[column].is_null()) [[unlikely]] {
       const std::string& column_name = table.columns[column].name;
@@ -78,11 +199,23 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
   }
 }
 
-void ModificationPipeline::record_change(std::span<const Value> old_row,
-                                         std::span<const Value> new_row) {
-  if (plan_.incoming_foreign_keys.empty() && plan_.outgoing_foreign_keys.empty()) {
-    return;
+void ModificationPipeline::record_change(std::span<const Value> old_row, std::span<Value> new_row) {
+  // As in PostgreSQL, where triggers enforce them.
+  if ((!plan_.incoming_foreign_keys.empty() || !plan_.outgoing_foreign_keys.empty()) &&
+      !context_.is_replica) {
+    queue_foreign_key_events(old_row, new_row);
   }
+  if (plan_.triggers != nullptr) [[unlikely]] {
+    for (std::size_t count = statement_.get_triggers(context_).record_change(
+             {*plan_.table, updated_columns_, old_row, new_row});
+         count > 0; --count) {
+      statement_.events_->push_event({.kind = ForeignKeyEvent::Kind::trigger}, context_);
+    }
+  }
+}
+
+void ModificationPipeline::queue_foreign_key_events(std::span<const Value> old_row,
+                                                    std::span<const Value> new_row) {
   if (!statement_.events_) {
     statement_.events_ = std::make_unique<EventQueue>();
   }

@@ -2,7 +2,7 @@
 
 // Every change of a row passes these stages, as far as its WritePlan has them:
 //
-//   1. Generated columns are computed.
+//   1. BEFORE triggers may change or skip the row. Then generated columns are computed.
 //   2. NOT NULL and CHECK constraints are tested.
 //   3. RowWriter stores the row and its index entries, and enforces uniqueness.
 //   4. The change queues its events, which run after the statement's last change, and may cause
@@ -16,10 +16,12 @@
 
 #include "sql/table/event_queue.h"
 #include "sql/table/row_writer.h"
+#include "sql/table/triggers.h"
+#include "transaction/options.h"
 
 namespace quorate::sql {
 
-// Stages 1 and 2.
+// The rest of stage 1, and stage 2.
 void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context);
 
 // What the pipelines of one statement share. Not thread-safe.
@@ -28,14 +30,24 @@ class StatementModifications {
   // Runs the events in the order of the changes. Call once, after the statement's last change.
   void finish_statement(StatementContext& context);
 
+  [[nodiscard]] StatementTriggers& get_triggers(StatementContext& context);
+
   // The tables whose referenced keys the statement may change or delete, if that is known.
   std::vector<Oid> changed_parent_oids;
 
  private:
   friend class ModificationPipeline;
 
-  // Null until a table with a foreign key changes.
+  // Call it before an update or a delete.
+  void record_nested_writes(const Transaction& transaction);
+
+  // Null until a table with a foreign key or a trigger changes.
   std::unique_ptr<EventQueue> events_;
+  std::unique_ptr<StatementTriggers> triggers_;
+  // After the statement's last update or delete.
+  WritePosition own_write_end_;
+  // The intervals between those, in which a routine may have written.
+  std::vector<std::pair<WritePosition, WritePosition>> nested_writes_;
 };
 
 // Changes one table's rows for one statement. The caller checks privileges, and supplies rows with
@@ -48,31 +60,49 @@ class ModificationPipeline {
                        StatementContext& context)
       : plan_(plan), statement_(statement), context_(context), writer_(plan, context) {}
 
+  // Call it before the first change of each kind, even if there may be none.
+  void begin_operation(TriggerEvent event, std::span<const ColumnIndex> updated_columns = {});
+
+  // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
+  // routine has changed the row since it was read.
+
   // Assigns the generated columns, and the row identifier if the table has one.
-  void insert_row(std::span<Value> row);
+  bool insert_row(std::span<Value> row);
   // INSERT ... ON CONFLICT: as insert_row(), but see RowWriter::try_insert_row().
   [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
                                     std::span<Value> existing_row);
+  // Whether a trigger, and not a conflict, has stopped the last try_insert_row().
+  [[nodiscard]] bool is_row_skipped() const { return is_row_skipped_; }
   // Assigns the generated columns. `new_row` carries the old row identifier.
-  void update_row(std::span<const Value> old_row, std::span<Value> new_row);
-  void delete_row(std::span<const Value> old_row);
+  bool update_row(std::span<const Value> old_row, std::span<Value> new_row);
+  bool delete_row(std::span<const Value> old_row);
   // For the conflicting row that ON CONFLICT DO UPDATE leaves unchanged.
   void retain_row(std::span<const Value> row) { writer_.retain_row(row); }
 
   // True if this statement has inserted, updated or deleted the row with the clustered key of
-  // `row`. UPDATE and DELETE skip such a row; ON CONFLICT DO UPDATE raises 21000.
+  // `row`. ON CONFLICT DO UPDATE then raises 21000.
   [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row) {
     return writer_.is_modified_by_statement(row);
   }
+  // The same for UPDATE and DELETE, which skip such a row. Throws 27000 if a routine has changed
+  // it.
+  [[nodiscard]] bool is_repeated_row(std::span<const Value> row);
 
  private:
+  [[nodiscard]] bool fire_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
+  void require_current_row(std::span<const Value> old_row);
   // Stage 4. `old_row` is empty for an insert, and `new_row` for a delete.
-  void record_change(std::span<const Value> old_row, std::span<const Value> new_row);
+  void record_change(std::span<const Value> old_row, std::span<Value> new_row);
+
+  void queue_foreign_key_events(std::span<const Value> old_row, std::span<const Value> new_row);
 
   const WritePlan& plan_;
   StatementModifications& statement_;
   StatementContext& context_;
   RowWriter writer_;
+  // Empty without triggers.
+  std::vector<ColumnIndex> updated_columns_;
+  bool is_row_skipped_ = false;
 };
 
 }  // namespace quorate::sql

@@ -30,6 +30,10 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
     } else if (column.is_not_null || is_becoming_not_null(table, index)) {
       plan.not_null_columns.push_back(index);
     }
+    if (is_domain_type(column.type) &&
+        (cause == ModificationCause::copy || cause == ModificationCause::referential_action)) {
+      plan.domain_columns.push_back(index);
+    }
     if (changes_rows && column.is_visible() && column.generation == ColumnGeneration::stored) {
       generated_columns.push_back(index);
     }
@@ -53,6 +57,9 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
     plan.mirror = std::make_unique<const RowMirror>(table, context);
   }
   if (changes_rows) {
+    plan.triggers = create_trigger_plan(table, context);
+  }
+  if (changes_rows && !table.ignores_foreign_keys) {
     plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
     plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
   }

@@ -9,6 +9,7 @@
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_mirror.h"
+#include "sql/table/triggers.h"
 
 namespace quorate::sql {
 
@@ -48,6 +49,10 @@ struct WritePlan {
 
   std::vector<ForeignKey> outgoing_foreign_keys;
   std::vector<ForeignKey> incoming_foreign_keys;
+  // Null if none can fire.
+  std::shared_ptr<const TriggerPlan> triggers;
+  // Those of a domain, if the cause can supply a NULL that no conversion has checked.
+  std::vector<ColumnIndex> domain_columns;
 };
 
 // Binds the table's expressions. `table` belongs to context.catalog, or outlives the result.

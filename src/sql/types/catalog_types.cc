@@ -69,7 +69,12 @@ std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext&
 std::vector<Oid> list_routine_oids(std::string_view text, Type reference_type,
                                    const EvaluationContext& context) {
   const RoutineReference reference = parse_routine_reference(text, reference_type, context);
-  return list_builtin_routine_oids(reference, reference_type, context);
+  std::vector<Oid> oids = list_builtin_routine_oids(reference, reference_type, context);
+  if (context.catalog != nullptr && (reference_type.is(types::regproc) ||
+                                     (reference_type.is(types::regprocedure) && oids.empty()))) {
+    std::ranges::copy(context.catalog->list_routine_oids(reference), std::back_inserter(oids));
+  }
+  return oids;
 }
 
 }  // namespace

@@ -20,6 +20,7 @@
 namespace quorate::sql {
 
 class VolatileCallHandler;
+struct RoutineReference;
 
 struct EnumLabel {
   std::string name;
@@ -35,6 +36,10 @@ class TypeCatalog {
   virtual ~TypeCatalog() = default;
   // A user-defined type or its array type.
   [[nodiscard]] virtual std::optional<Type> find_type(Oid oid) const = 0;
+  [[nodiscard]] virtual std::vector<Oid> list_routine_oids(
+      const RoutineReference& /*reference*/) const {
+    return {};
+  }
   // Null if there is no such composite type.
   [[nodiscard]] virtual RecordShape find_record_shape(Oid /*type_oid*/) const { return nullptr; }
   // Throws unless `value`, which may be NULL, satisfies the constraints of the domain.
@@ -116,13 +121,21 @@ class EvaluationContext {
     services_.emplace_back(&ServiceKey<Service>::key, service);
   }
 
-  // Throws 0A000 if the service is not set.
+  // Null if the service is not set.
+  template <typename Service>
+  [[nodiscard]] Service* find_service() const {
+    for (const auto& [key, pointer] : services_) {
+      if (key == &ServiceKey<Service>::key) {
+        return static_cast<Service*>(pointer);
+      }
+    }
+    return nullptr;
+  }
+  // Throws 0A000 instead.
   template <typename Service>
   [[nodiscard]] Service& get_service() const {
-    for (const auto& [key, pointer] : services_) {
-      if (key == &ServiceKey<Service>::key && pointer != nullptr) {
-        return *static_cast<Service*>(pointer);
-      }
+    if (auto* service = find_service<Service>()) {
+      return *service;
     }
     throw_unsupported("calling a session or catalog function in this context");
   }

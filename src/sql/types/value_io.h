@@ -34,7 +34,7 @@ void append_sized_binary_value(std::string& output, const Value& value, Type typ
 // The type as which a string literal is read before it is converted to `target_type`. Only an
 // interval's modifier changes the meaning of text: '1' is one day for INTERVAL DAY.
 [[nodiscard]] inline Type get_literal_input_type(Type target_type) {
-  return target_type.is(types::interval) ? target_type : target_type.drop_typmod();
+  return target_type.is(types::interval) ? target_type.get_base_type() : target_type.drop_typmod();
 }
 
 // Whether parsing a literal of `type` can depend on the time zone, the clock or the catalog.

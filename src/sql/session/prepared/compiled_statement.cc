@@ -13,35 +13,6 @@ namespace {
 
 constexpr std::size_t max_display_character_count = 1024;
 
-StatementKind get_statement_kind(const Node& node) {
-  switch (node.node_case) {
-    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
-      return StatementKind::transaction_control;
-    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
-      return StatementKind::set;
-    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
-      return StatementKind::show;
-    case PG_QUERY__NODE__NODE_PREPARE_STMT:
-      return StatementKind::prepare;
-    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
-      return StatementKind::execute;
-    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
-      return StatementKind::deallocate;
-    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
-      return StatementKind::declare_cursor;
-    case PG_QUERY__NODE__NODE_FETCH_STMT:
-      return StatementKind::fetch;
-    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
-      return StatementKind::close_cursor;
-    case PG_QUERY__NODE__NODE_DISCARD_STMT:
-      return StatementKind::discard;
-    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
-      return StatementKind::unlisten;
-    default:
-      return is_plannable_statement(node) ? StatementKind::query : StatementKind::utility;
-  }
-}
-
 // Serves until the plan knows. Decides whether an error of planning is confirmed, and whether a
 // node outside the primary component answers 25006 or 57P03.
 bool is_writing_statement(const Node& node, StatementKind kind) {
@@ -86,6 +57,39 @@ bool has_parameterized_query(const Node& utility) {
 }
 
 }  // namespace
+
+StatementKind get_statement_kind(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_TRANSACTION_STMT:
+      return StatementKind::transaction_control;
+    case PG_QUERY__NODE__NODE_VARIABLE_SET_STMT:
+      return StatementKind::set;
+    case PG_QUERY__NODE__NODE_VARIABLE_SHOW_STMT:
+      return StatementKind::show;
+    case PG_QUERY__NODE__NODE_PREPARE_STMT:
+      return StatementKind::prepare;
+    case PG_QUERY__NODE__NODE_EXECUTE_STMT:
+      return StatementKind::execute;
+    case PG_QUERY__NODE__NODE_DEALLOCATE_STMT:
+      return StatementKind::deallocate;
+    case PG_QUERY__NODE__NODE_DECLARE_CURSOR_STMT:
+      return StatementKind::declare_cursor;
+    case PG_QUERY__NODE__NODE_FETCH_STMT:
+      return StatementKind::fetch;
+    case PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT:
+      return StatementKind::close_cursor;
+    case PG_QUERY__NODE__NODE_DISCARD_STMT:
+      return StatementKind::discard;
+    case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
+      return StatementKind::unlisten;
+    case PG_QUERY__NODE__NODE_CALL_STMT:
+      return StatementKind::call;
+    case PG_QUERY__NODE__NODE_DO_STMT:
+      return StatementKind::do_block;
+    default:
+      return is_plannable_statement(node) ? StatementKind::query : StatementKind::utility;
+  }
+}
 
 SharedCharge::~SharedCharge() {
   if (QueryMemoryPool* pool = pool_) {

@@ -30,6 +30,8 @@ enum class StatementKind : std::uint8_t {
   close_cursor,
   discard,
   unlisten,
+  call,  // has the plan of its arguments
+  do_block,
 };
 
 // The bytes of a pool that one object holds, however many sessions keep it. Thread-safe.
@@ -86,7 +88,7 @@ struct CompiledStatement {
 
   [[nodiscard]] bool needs_plan() const {
     return kind == StatementKind::query || kind == StatementKind::declare_cursor ||
-           is_parameterized_utility;
+           kind == StatementKind::call || is_parameterized_utility;
   }
   [[nodiscard]] std::span<const Type> get_parameter_types() const {
     return plan ? plan->parameter_types : type_hints;
@@ -105,6 +107,8 @@ using StatementPointer = std::shared_ptr<const CompiledStatement>;
 [[nodiscard]] inline std::size_t estimate_compiled_size(std::string_view text) {
   return 2048 + 64 * text.size();
 }
+
+[[nodiscard]] StatementKind get_statement_kind(const PgQuery__Node& node);
 
 // Returns an unplanned statement. `text` parses to `parsed`, whose node is null if there is none.
 [[nodiscard]] StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,

@@ -174,9 +174,12 @@ void set_setting(SessionState& session, std::string_view setting_name,
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   check_memory_for_settings_copy(session);
   if (name == "role" || name == "session_authorization") {
-    if (session.environment.get_context().calling_role_oid != 0) {
-      throw_sql_error(SqlState::insufficient_privilege,
-                      "cannot set parameter \"{}\" within a referential action", name);
+    if (const StatementContext& context = session.environment.get_context();
+        context.calling_role_oid != 0 || context.defining_role_oid != 0) {
+      throw_sql_error(
+          SqlState::insufficient_privilege,
+          "cannot set parameter \"{}\" within a security-definer function or a referential action",
+          name);
     }
     (name == "role" ? set_role : set_session_authorization)(session, canonical_value, is_local);
     return;
@@ -229,7 +232,7 @@ void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStm
   if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI || name == "role" ||
       name == "session_authorization" ||
       (definition != nullptr && definition->access == SettingAccess::transaction)) {
-    throw_unsupported(fmt::format("ALTER ROLE ... SET {}", command.name));
+    throw_unsupported(fmt::format("SET {} for a role or a routine", command.name));
   }
   if (!is_permitted(name)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",

@@ -243,7 +243,11 @@ std::vector<SettingDefinition> list_constant_settings() {
       mark_reported({"standard_conforming_strings", "on", boolean, default_only, single_value}),
       set_choices("hex|escape", {"bytea_output", "hex", enumeration, default_only, single_value}),
       set_choices("origin|replica|local",
-                  {"session_replication_role", "origin", enumeration, default_only, single_value}),
+                  {"session_replication_role", "origin", enumeration, superuser,
+                   "Selects the triggers that fire. replica also disables foreign keys.",
+                   [](Settings& settings, std::string_view value) {
+                     settings.is_replica = value == "replica";
+                   }}),
       set_choices("safe_encoding|on|off",
                   {"backslash_quote", "safe_encoding", enumeration, default_only, single_value}),
       set_choices("scram-sha-256|md5", {"password_encryption", "scram-sha-256", enumeration,

@@ -57,6 +57,8 @@ struct Settings {
   // For tests, which compare a session's results with and without it. It only costs time. See
   // journal/statement-frames.md.
   ForcedRetry forced_retry = ForcedRetry::off;
+  // session_replication_role.
+  bool is_replica = false;
   bool sends_notices = true;
   bool sends_warnings = true;
 

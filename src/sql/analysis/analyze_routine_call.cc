@@ -1,0 +1,260 @@
+#include <algorithm>
+#include <deque>
+
+#include "sql/analysis/expression_analyzer.h"
+#include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/routine.h"
+#include "sql/functions/overload_resolution.h"
+#include "sql/functions/registry.h"
+
+// Calls of users' functions and procedures.
+
+namespace quorate::sql {
+namespace {
+
+// A routine as one call would use it.
+struct Candidate {
+  const Routine* routine = nullptr;
+  // For each argument, an index into Routine::list_arguments().
+  std::vector<std::size_t> parameter_indexes;
+  bool packs_array = false;
+  bool is_ambiguous = false;
+  // Has a parameter for each argument.
+  FunctionDefinition signature;
+};
+
+std::string_view get_argument_name(const Node& argument) {
+  return argument.node_case == PG_QUERY__NODE__NODE_NAMED_ARG_EXPR ? argument.named_arg_expr->name
+                                                                   : "";
+}
+
+// Returns nullopt unless the number and the names of the arguments fit.
+std::optional<Candidate> match_arguments(const Routine& routine, const PgQuery__FuncCall& call) {
+  const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
+  Candidate candidate{&routine};
+  std::vector<bool> are_passed(parameters.size());
+  for (std::size_t position = 0; position < call.n_args; ++position) {
+    const std::string_view name = get_argument_name(*call.args[position]);
+    std::size_t index = position;
+    if (!name.empty()) {
+      index = std::ranges::find(parameters, name, &RoutineParameter::name) - parameters.begin();
+    }
+    candidate.packs_array = !parameters.empty() && index + 1 >= parameters.size() &&
+                            parameters.back()->mode == ParameterMode::variadic &&
+                            call.func_variadic == 0;
+    if (candidate.packs_array ? !name.empty() : index >= parameters.size() || are_passed[index]) {
+      return std::nullopt;
+    }
+    index = std::min(index, parameters.size() - 1);
+    are_passed[index] = true;
+    candidate.parameter_indexes.push_back(index);
+    const Type type = parameters[index]->type;
+    candidate.signature.parameter_types.push_back(
+        candidate.packs_array ? get_variadic_element_type(type) : type);
+  }
+  for (std::size_t index = 0; index < parameters.size(); ++index) {
+    if (!are_passed[index] && parameters[index]->default_expression.empty()) {
+      return std::nullopt;
+    }
+  }
+  return candidate;
+}
+
+bool have_same_declared_types(std::span<const Type> left, std::span<const Type> right) {
+  return std::ranges::equal(left, right, {}, &Type::get_declared_oid, &Type::get_declared_oid);
+}
+
+// Of the routines that would get the same types, keeps the one of the earliest schema, and in it
+// one that is not variadic.
+std::deque<Candidate> list_candidates(const std::vector<const Routine*>& routines,
+                                      const PgQuery__FuncCall& call) {
+  std::deque<Candidate> candidates;
+  for (const Routine* routine : routines) {
+    std::optional<Candidate> candidate = match_arguments(*routine, call);
+    if (!candidate) {
+      continue;
+    }
+    const auto rival = std::ranges::find_if(candidates, [&](const Candidate& other) {
+      return have_same_declared_types(other.signature.parameter_types,
+                                      candidate->signature.parameter_types);
+    });
+    if (rival == candidates.end()) {
+      candidates.push_back(std::move(*candidate));
+    } else if (rival->routine->schema_oid == routine->schema_oid) {
+      rival->is_ambiguous |= rival->packs_array == candidate->packs_array;
+      if (rival->packs_array && !candidate->packs_array) {
+        *rival = std::move(*candidate);
+      }
+    }
+  }
+  return candidates;
+}
+
+void require_argument_order(const PgQuery__FuncCall& call) {
+  std::vector<std::string_view> names;
+  for (const Node* argument : QUORATE_NODES(call, args)) {
+    const std::string_view name = get_argument_name(*argument);
+    if (name.empty() && !names.empty()) {
+      throw SqlError(SqlState::syntax_error, "positional argument cannot follow named argument");
+    }
+    if (std::ranges::count(names, name) > 0) {
+      throw_sql_error(SqlState::syntax_error, "argument name \"{}\" used more than once", name);
+    }
+    if (!name.empty()) {
+      names.push_back(name);
+    }
+  }
+}
+
+[[noreturn]] void throw_unresolved_call(const PgQuery__FuncCall& call,
+                                        const ResolvedList& arguments, bool is_procedure,
+                                        bool is_ambiguous, const Coercer& coercer) {
+  std::vector<std::string> descriptions;
+  for (const ResolvedPtr& argument : arguments) {
+    const std::string_view name = get_argument_name(*call.args[descriptions.size()]);
+    descriptions.push_back(fmt::format("{}{}{}", name, name.empty() ? "" : " => ",
+                                       coercer.describe_type(argument->type)));
+  }
+  throw_sql_error(is_ambiguous ? SqlState::ambiguous_function : SqlState::undefined_function,
+                  "{} {}({}) {}", is_procedure ? "procedure" : "function",
+                  fmt::join(get_strings(QUORATE_NODES(call, funcname)), "."),
+                  fmt::join(descriptions, ", "), is_ambiguous ? "is not unique" : "does not exist");
+}
+
+// Gives `arguments` one converted value for each parameter.
+ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arguments,
+                                   Coercer& coercer) {
+  const Routine& routine = *candidate.routine;
+  const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
+  ResolvedList arranged(parameters.size());
+  for (std::size_t position = 0; position < arguments.size(); ++position) {
+    arranged[candidate.parameter_indexes[position]] = arguments[position];
+  }
+  if (candidate.packs_array) {
+    const Type element_type =
+        instantiate_function(candidate.signature, get_types(arguments)).argument_types.back();
+    ResolvedList elements;
+    for (const ResolvedPtr& element : std::span(arguments).subspan(parameters.size() - 1)) {
+      elements.push_back(coercer.coerce(element, element_type));
+    }
+    arranged.back() = make_resolved(ResolvedKind::array_constructor, get_array_type(element_type),
+                                    std::move(elements));
+  }
+  for (std::size_t index = 0; index < arranged.size(); ++index) {
+    if (arranged[index] == nullptr) {
+      arranged[index] =
+          make_resolved(ResolvedKind::default_argument, parameters[index]->default_type, {});
+    }
+  }
+  if (select_overloads(std::array{routine.definition.get()}, get_types(arranged)).empty()) {
+    throw_sql_error(SqlState::datatype_mismatch,
+                    "the polymorphic arguments of {} do not fit its default values", routine.name);
+  }
+  ResolvedFunction function = instantiate_routine(routine, get_types(arranged));
+  for (std::size_t index = 0; index < arranged.size(); ++index) {
+    const Type type = function.argument_types[index];
+    arranged[index] = arranged[index]->kind == ResolvedKind::default_argument
+                          ? make_resolved(ResolvedKind::default_argument, type, {})
+                          : coercer.coerce(arranged[index], type);
+  }
+  arguments = std::move(arranged);
+  return function;
+}
+
+}  // namespace
+
+ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
+    const PgQuery__FuncCall& call, bool is_procedure) {
+  const NodeList parts = QUORATE_NODES(call, funcname);
+  const QualifiedName name{parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "",
+                           get_string(*parts.back())};
+  const Catalog& catalog = *context_.catalog;
+  std::span<const FunctionDefinition* const> builtins =
+      context_.functions->get_overloads(name.name);
+  if (options_.stored_text_rules != nullptr ||
+      (!is_procedure && !builtins.empty() && !catalog.has_routine_name(name.name))) [[likely]] {
+    return {};
+  }
+  require_argument_order(call);
+  const std::vector<const Routine*> routines = catalog.list_routines(name, context_.search_path);
+  const std::deque<Candidate> candidates = list_candidates(routines, call);
+  if (!is_procedure && (routines.empty() || (candidates.empty() && !builtins.empty()))) {
+    return {};
+  }
+
+  ResolvedList arguments;
+  bool is_positional = call.func_variadic == 0;
+  for (const Node* node : QUORATE_NODES(call, args)) {
+    is_positional &= get_argument_name(*node).empty();
+    arguments.push_back(
+        analyze_expression(get_argument_name(*node).empty() ? *node : *node->named_arg_expr->arg));
+  }
+  const std::vector<Type> types = get_types(arguments);
+  builtins = builtins.first(is_positional && name.schema.empty() ? builtins.size() : 0);
+  Overloads overloads(builtins.begin(), builtins.end());
+  for (const Candidate& candidate : candidates) {
+    if (find_exact_overload(builtins, candidate.signature.parameter_types) == nullptr) {
+      // The first exact match wins, and a domain matches its base type too.
+      overloads.insert(have_same_declared_types(candidate.signature.parameter_types, types)
+                           ? overloads.begin()
+                           : overloads.end(),
+                       &candidate.signature);
+    }
+  }
+  const Overloads matches = select_overloads(overloads, types);
+  const auto chosen = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
+    return matches.size() == 1 && &candidate.signature == matches[0];
+  });
+  if (matches.size() != 1 || (chosen != candidates.end() && chosen->is_ambiguous)) {
+    throw_unresolved_call(call, arguments, is_procedure, !matches.empty(), coercer_);
+  }
+  if ((chosen != candidates.end() && chosen->routine->is_procedure) != is_procedure) {
+    throw SqlError(SqlState::wrong_object_type,
+                   fmt::format("{} is {}a procedure", name.name, is_procedure ? "not " : ""))
+        .with_hint("CALL runs a procedure, and SELECT a function.");
+  }
+  if (chosen == candidates.end()) {
+    return {std::move(arguments)};
+  }
+  if (!name.schema.empty()) {
+    coercer_.record_used_schema(chosen->routine->schema_oid);
+  }
+  ResolvedFunction function = arrange_arguments(*chosen, arguments, coercer_);
+  FunctionDefinition signature = *function.definition;
+  signature.output_columns = chosen->routine->list_result_fields();
+  std::vector<RecordField> fields =
+      instantiate_function(signature, function.argument_types).output_columns;
+  return {std::move(arguments), std::move(function),
+          fields.empty() ? nullptr : std::make_shared<std::vector<RecordField>>(std::move(fields))};
+}
+
+AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__FuncCall& call) {
+  const NestedScope scope(names_);
+  scope->clause = {.name = "CALL arguments"};
+  auto [arguments, function, outputs] = analyze_routine_call(call, /*is_procedure=*/true);
+  ProcedureCall procedure{*function};
+  const Routine& routine = context_.catalog->resolve_routine(function->definition->routine_oid);
+  for (const ResolvedPtr& argument : *arguments) {
+    if (contains_kind(*argument, ResolvedKind::subquery)) {
+      throw SqlError(SqlState::feature_not_supported, "cannot use subquery in CALL argument");
+    }
+    if (routine.parameters[scope->query->column_count++].is_output()) {
+      const ResolvedExpression& value =
+          argument->is_implicit_cast() ? *argument->arguments[0] : *argument;
+      procedure.function.output_columns = *outputs;
+      procedure.output_parameters.push_back(
+          value.kind == ResolvedKind::parameter ? std::optional(value.index) : std::nullopt);
+    }
+    ResolvedExpression column = *argument;
+    if (column.kind == ResolvedKind::default_argument) {
+      column.relation_oid = routine.oid;
+      column.index = static_cast<std::uint32_t>(scope->query->targets.size());
+    }
+    scope->query->targets.push_back({"argument", make_resolved(std::move(column))});
+  }
+  AnalyzedStatement statement = coercer_.finish_statement(scope->query);
+  statement.procedure = std::make_shared<const ProcedureCall>(std::move(procedure));
+  return statement;
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,104 @@
+#include <algorithm>
+
+#include "sql/ddl/alter_column.h"
+#include "sql/ddl/drop.h"
+#include "sql/ddl/schema_objects.h"
+#include "sql/ddl/statements.h"
+#include "sql/ddl/table_elements.h"
+
+// Composite types, and the rules that they share with the row types of tables and views.
+
+namespace quorate::sql {
+namespace {
+
+void append_attribute(DdlContext& ddl, Relation& type, const PgQuery__ColumnDef& definition) {
+  append_column(type,
+                {.name = definition.colname, .type = resolve_column_type(definition, ddl.context)});
+}
+
+}  // namespace
+
+bool contains_type(const Catalog& catalog, Type type, Oid defining_oid) {
+  std::vector<Type> parts = {type};
+  std::set<Oid> visited_oids;
+  while (!parts.empty()) {
+    const Oid oid = get_defining_oid(parts.back().get_declared_oid());
+    parts.pop_back();
+    if (oid == defining_oid) {
+      return true;
+    }
+    if (oid < first_user_oid || !visited_oids.insert(oid).second) {
+      continue;
+    }
+    if (const Domain* domain = catalog.find_domain(oid)) {
+      parts.push_back(domain->base_type);
+    } else if (const Relation* relation = catalog.find_relation(oid)) {
+      std::ranges::transform(relation->columns, std::back_inserter(parts), &Column::type);
+    }
+  }
+  return false;
+}
+
+void create_composite_type(DdlContext& ddl, const PgQuery__CompositeTypeStmt& statement) {
+  require_cluster_version_4(ddl, "a composite type");
+  const QualifiedName name = get_name(*statement.typevar);
+  require_unused_type_name(ddl, ddl.resolve_creation_schema(name.schema), name.name);
+  Relation type = *ddl.make_relation(*statement.typevar, RelationKind::composite_type, false);
+  type.access.grants.clear();
+  for (const Node* node : QUORATE_NODES(statement, coldeflist)) {
+    append_attribute(ddl, type, *node->column_def);
+  }
+  ddl.editor.put_descriptor(std::move(type));
+}
+
+void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
+  const Relation& named = *ddl.find_owned_relation(get_name(*statement.relation), false);
+  require_relation_kind(named, RelationKind::composite_type);
+  for (const Node* node : QUORATE_NODES(statement, cmds)) {
+    ddl.check_limits();
+    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    Relation type = ddl.catalog.get_relation(named.oid);
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
+      drop_named_column(ddl, type, command);
+      continue;
+    }
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
+      append_attribute(ddl, type, *command.def->column_def);
+    } else {
+      const ColumnIndex index = resolve_column(type, command.name);
+      type.columns[index].type = resolve_column_type(*command.def->column_def, ddl.context);
+      require_retypable_column(ddl, type, index, type.columns[index].type);
+    }
+    ddl.editor.put_descriptor(std::move(type));
+  }
+}
+
+void check_row_type_changes(DdlContext& ddl) {
+  for (const Oid oid : ddl.editor.get_changed_oids()) {
+    const Relation* before = ddl.editor.get_old_catalog().find_relation(oid);
+    const Relation* after = ddl.catalog.find_relation(oid);
+    if (before == nullptr || after == nullptr ||
+        (!after->column_rewrite && *before->make_row_shape() == *after->make_row_shape())) {
+      continue;
+    }
+    for (const Relation* user : ddl.list_user_relations()) {
+      for (const Column& column : user->columns) {
+        if (!is_composite_type(get_scalar_type(column.type)) ||
+            (user->kind != RelationKind::table && user != after) ||
+            !contains_type(ddl.catalog, column.type, oid)) {
+          continue;
+        }
+        if (user == after) {
+          throw_sql_error(SqlState::invalid_table_definition,
+                          "composite type {} cannot be made a member of itself", after->name);
+        }
+        // A stored value has the names and types of its fields.
+        throw_sql_error(SqlState::feature_not_supported,
+                        R"(cannot alter {} "{}" because column "{}.{}" uses its row type)",
+                        after->get_kind_name(), after->name, user->name, column.name);
+      }
+    }
+  }
+}
+
+}  // namespace quorate::sql

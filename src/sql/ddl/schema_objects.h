@@ -1,0 +1,47 @@
+#pragma once
+
+#include <variant>
+
+#include "sql/ddl/ddl_context.h"
+
+// What the statements about types and routines have in common.
+
+namespace quorate::sql {
+
+// The Relation is a composite type.
+using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
+
+// FUNCTION, PROCEDURE and ROUTINE.
+[[nodiscard]] bool is_routine_type(PgQuery__ObjectType type);
+[[nodiscard]] inline bool has_kind(const Routine& routine, PgQuery__ObjectType type) {
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
+         routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
+}
+// Those, TYPE and DOMAIN.
+[[nodiscard]] bool is_schema_object_type(PgQuery__ObjectType type);
+
+// Returns a copy of the descriptor, and requires its ownership. Nullopt, after a notice, if there
+// is no such object and `if_exists` is set.
+[[nodiscard]] std::optional<SchemaObject> find_owned_object(DdlContext& ddl,
+                                                            PgQuery__ObjectType type,
+                                                            const Node& object,
+                                                            bool if_exists = false);
+[[nodiscard]] std::optional<SchemaObject> find_owned_type(DdlContext& ddl, PgQuery__ObjectType type,
+                                                          NodeList name_parts,
+                                                          bool if_exists = false);
+[[nodiscard]] const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
+                                                const PgQuery__ObjectWithArgs& signature,
+                                                bool if_exists = false);
+
+// The routine of `schema` with that name and the inputs of `routine`, or null.
+[[nodiscard]] const Routine* find_same_signature(const DdlContext& ddl, const Routine& routine,
+                                                 const Schema& schema, std::string_view name);
+
+// An empty `schema_name` or `name` keeps the present one.
+void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view schema_name,
+                     std::string_view name);
+
+// Throws 55000 while a node of the cluster may be unable to decode `feature`.
+void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
+
+}  // namespace quorate::sql

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <vector>
+
+#include "sql/catalog/routine.h"
+#include "sql/catalog/routine_runner.h"
+#include "sql/routines/prepared_fragment.h"
+
+namespace quorate::sql {
+
+// A routine's program with the types of one kind of call, and the plans that its calls have needed.
+// The fibers of one thread share it.
+class CompiledRoutine {
+ public:
+  // `call_types` are those of the arguments. `trigger` may be null. Throws SqlError.
+  CompiledRoutine(Routine descriptor, std::span<const Type> call_types, const TriggerCall* trigger,
+                  StatementContext& context);
+
+  // `values` are those of the variables. The result is valid until the fiber is suspended.
+  [[nodiscard]] const PreparedPointer& prepare_fragment(FragmentIndex index,
+                                                        std::span<const Value> values,
+                                                        bool allows_expression,
+                                                        StatementContext& context) {
+    for (const PreparedPointer& prepared : prepared_fragments_[index]) {
+      if (prepared->try_reuse(values, context)) [[likely]] {
+        return prepared;
+      }
+    }
+    return add_prepared_fragment(index, values, allows_expression, context);
+  }
+
+  Routine routine;
+  ResolutionStamp stamp;
+  std::vector<Type> argument_types;
+  Oid trigger_oid = 0;
+  Program program;
+  std::vector<Type> variable_types;
+  std::vector<VariableIndex> argument_variables;
+  std::vector<VariableIndex> output_variables;
+  Type result_type;
+  // Null unless the result is a row with known fields.
+  RecordShape result_shape;
+  // As the context of an error names it.
+  std::string description;
+  decltype(StatementVariables::tables) transition_tables;
+
+ private:
+  void resolve_types(const TriggerCall* trigger, StatementContext& context);
+  const PreparedPointer& add_prepared_fragment(FragmentIndex index, std::span<const Value> values,
+                                               bool allows_expression, StatementContext& context);
+
+  // By FragmentIndex, newest first.
+  std::vector<std::vector<PreparedPointer>> prepared_fragments_;
+};
+
+using CompiledPointer = boost::local_shared_ptr<CompiledRoutine>;
+
+// Null unless `statement` is DO.
+[[nodiscard]] CompiledPointer try_compile_block(const PgQuery__Node& statement,
+                                                StatementContext& context);
+
+// Uses this thread's cache. Checks the privilege to call the routine, unless a trigger does.
+[[nodiscard]] CompiledPointer load_routine(Oid oid, std::span<const Type> argument_types,
+                                           const TriggerCall* trigger, StatementContext& context);
+
+}  // namespace quorate::sql

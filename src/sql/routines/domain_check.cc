@@ -1,0 +1,81 @@
+#include <absl/container/flat_hash_map.h>
+#include <boost/smart_ptr/make_local_shared.hpp>
+
+#include "sql/analysis/statement_limits.h"
+#include "sql/catalog/domain.h"
+#include "sql/expression/stored_expression.h"
+#include "sql/routines/resolution_stamp.h"
+#include "sql/routines/routine_runtime.h"
+#include "sql/types/user_types.h"
+
+// The constraints of domains, which are users' code too.
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_cached_domain_count = 256;
+
+struct BoundDomain {
+  BoundDomain(Oid oid, StatementContext& context) : stamp(context) {
+    const CatalogReadRecorder recorder(context, stamp.reads);
+    const Domain* found = context.catalog->find_domain(oid);
+    if (found == nullptr) {
+      throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", oid);
+    }
+    domain = *found;
+    for (const Constraint& constraint : domain.constraints) {
+      checks.push_back(bind_table_expression(constraint.check_expression, context,
+                                             domain.make_value_relation(), types::boolean));
+    }
+  }
+
+  ResolutionStamp stamp;
+  Domain domain;
+  // One for each constraint.
+  std::vector<StandaloneExpression> checks;
+};
+
+boost::local_shared_ptr<BoundDomain> load_domain(Oid oid, StatementContext& context) {
+  static thread_local absl::flat_hash_map<Oid, boost::local_shared_ptr<BoundDomain>> domains;
+  if (const auto entry = domains.find(oid);
+      entry != domains.end() && entry->second->stamp.try_reuse(context)) {
+    return entry->second;
+  }
+  auto bound = boost::make_local_shared<BoundDomain>(oid, context);
+  if (domains.size() == max_cached_domain_count) {
+    domains.clear();
+  }
+  return domains[oid] = std::move(bound);
+}
+
+}  // namespace
+
+void RoutineRuntime::check_domain_value(const Value& value, Oid domain_oid) {
+  check_stack_space();
+  const boost::local_shared_ptr<BoundDomain> bound = load_domain(domain_oid, context);
+  const Domain& domain = bound->domain;
+  const auto throw_violation = [&](SqlError error, const std::string& constraint_name) {
+    error.schema_name = context.catalog->get_schema(domain.schema_oid).name;
+    error.data_type_name = domain.name;
+    error.constraint_name = constraint_name;
+    throw SqlError(std::move(error));
+  };
+  if (domain.is_not_null && value.is_null()) {
+    throw_violation({SqlState::not_null_violation,
+                     fmt::format("domain {} does not allow null values", domain.name)},
+                    "");
+  }
+  check_domain_constraints(value, domain.base_type, *context.evaluation);
+  for (std::size_t index = 0; index < bound->checks.size(); ++index) {
+    const Value result = bound->checks[index].evaluate({&value, 1}, *context.evaluation);
+    if (!result.is_null() && !result.get_bool()) {
+      const std::string& name = domain.constraints[index].name;
+      throw_violation(
+          {SqlState::check_violation,
+           fmt::format("value for domain {} violates check constraint \"{}\"", domain.name, name)},
+          name);
+    }
+  }
+}
+
+}  // namespace quorate::sql

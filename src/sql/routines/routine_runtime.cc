@@ -1,0 +1,114 @@
+#include "sql/routines/routine_runtime.h"
+
+#include <algorithm>
+
+#include "sql/catalog/schema_session.h"
+#include "sql/context/value_log.h"
+#include "sql/planner/plan_body.h"
+#include "sql/routines/activation.h"
+
+namespace quorate::sql {
+namespace {
+
+class LoggedValueGenerator final : public RowGenerator {
+ public:
+  explicit LoggedValueGenerator(std::shared_ptr<ValueLog> values) : values_(std::move(values)) {}
+
+  bool generate_row(std::span<Value> row) override {
+    if (next_index_ == values_->get_size()) {
+      return false;
+    }
+    row[0] = values_->read_value(next_index_++);
+    return true;
+  }
+
+ private:
+  std::shared_ptr<ValueLog> values_;
+  std::size_t next_index_ = 0;
+};
+
+}  // namespace
+
+RoutineRuntime& RoutineRuntime::from_context(const EvaluationContext& evaluation) {
+  return static_cast<RoutineRuntime&>(evaluation.get_service<SchemaSession>().get_routine_runner());
+}
+
+Value RoutineRuntime::call_function(const FunctionCall& call) {
+  Activation callee(*this, call.function, call.arguments);
+  callee.run_body();
+  return callee.take_result();
+}
+
+std::unique_ptr<RowGenerator> RoutineRuntime::call_set_function(const FunctionCall& call) {
+  Activation callee(*this, call.function, call.arguments);
+  callee.run_body();
+  return std::make_unique<LoggedValueGenerator>(callee.get_result_set());
+}
+
+Value RoutineRuntime::call_trigger(TriggerCall call) {
+  Activation callee(*this, call);
+  callee.run_body();
+  return callee.take_result();
+}
+
+int RoutineRuntime::count_running_triggers() const {
+  // PostgreSQL implements a referential action as a trigger.
+  int count = context.calling_role_oid != 0 ? 1 : 0;
+  for (const Activation* level = activation; level != nullptr; level = level->get_caller()) {
+    count += level->get_trigger() != nullptr ? 1 : 0;
+  }
+  return count;
+}
+
+std::unique_ptr<RowGenerator> RoutineRuntime::read_transition_table(bool is_new) const {
+  const TriggerCall* trigger = activation != nullptr ? activation->get_trigger() : nullptr;
+  if (trigger == nullptr || (is_new ? trigger->new_rows : trigger->old_rows) == nullptr) {
+    throw_unsupported("reading a transition table outside its trigger function");
+  }
+  return std::make_unique<LoggedValueGenerator>(is_new ? trigger->new_rows : trigger->old_rows);
+}
+
+void RoutineRuntime::require_write_access(bool is_volatile) const {
+  if (!is_volatile) {
+    throw SqlError(
+        SqlState::feature_not_supported,
+        "a statement that writes, locks or sets is not allowed in a non-volatile function");
+  }
+  if (context.catalog_edit_id != 0) {
+    throw_unsupported("writing in a function that a schema change calls");
+  }
+  host->require_client();
+}
+
+std::vector<Oid> RoutineRuntime::list_used_relations() const {
+  std::vector<Oid> oids;
+  for (const Plan* plan : running_plans) {
+    append_used_relations(oids, *plan);
+  }
+  for (const Activation* level = activation; level != nullptr; level = level->get_caller()) {
+    if (const TriggerCall* trigger = level->get_trigger()) {
+      oids.push_back(trigger->table.oid);
+    }
+  }
+  return oids;
+}
+
+void append_used_relations(std::vector<Oid>& oids, const Plan& plan) {
+  std::vector<const Relation*> relations = list_plan_relations(plan);
+  for (std::size_t index = 0; index < relations.size(); ++index) {
+    const Relation& relation = *relations[index];
+    oids.push_back(relation.oid);
+    if (!plan.is_writing) {
+      continue;
+    }
+    std::ranges::transform(relation.constraints, std::back_inserter(oids),
+                           &Constraint::referenced_table_oid);
+    for (const Oid child_oid : relation.referencing_table_oids) {
+      if (std::ranges::count(relations, child_oid, &Relation::oid) == 0) {
+        relations.push_back(&plan.body->catalog->get_relation(child_oid));
+      }
+    }
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,202 @@
+#include "sql/session/routines/session_host.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+#include "sql/catalog/catalog_store.h"
+#include "sql/ddl/utility.h"
+#include "sql/parser/nodes.h"
+#include "sql/routines/routine_runtime.h"
+#include "sql/session/cursor_commands.h"
+#include "sql/session/session_state.h"
+#include "sql/session/settings/setting_commands.h"
+#include "sql/session/statement_runner.h"
+#include "sql/types/scoped_assignment.h"
+#include "sql/types/text.h"
+
+namespace quorate::sql {
+namespace {
+
+class SessionHost final : public RoutineHost {
+ public:
+  explicit SessionHost(SessionState& session)
+      : RoutineHost(session.environment.get_context()), session_(session) {}
+
+  void require_client() const override {}
+
+  [[nodiscard]] bool has_own_settings(const Routine& routine) const override {
+    return routine.is_security_definer || !routine.settings.empty();
+  }
+
+  void run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) override {
+    if (routine.settings.empty()) {
+      return run_body();
+    }
+    TransactionSettings& settings = session_.transaction.get_settings();
+    const TransactionSettings::Checkpoint before = settings.create_checkpoint();
+    absl::Cleanup restore_settings = [&] { settings.restore_checkpoint(before); };
+    settings.change_settings(/*is_local=*/true, [&](Settings& changed) {
+      for (const auto& [name, value] : routine.settings) {
+        assign_setting(changed, convert_to_lower_case(name), value);
+      }
+    });
+    const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
+    run_body();
+    const TransactionSettings::Checkpoint after = settings.create_checkpoint();
+    if (after.current == applied.current) {
+      return;
+    }
+    // What the body has set without LOCAL outlasts the call.
+    settings.change_settings(/*is_local=*/true, [&](Settings& changed) {
+      for (const auto& entry : routine.settings) {
+        const std::string name = convert_to_lower_case(entry.first);
+        const auto lasting_value = find_setting_value(*after.post_commit, name);
+        const bool is_lasting = lasting_value != find_setting_value(*applied.post_commit, name);
+        assign_setting(
+            changed, name,
+            (is_lasting ? lasting_value : find_setting_value(*before.current, name)).value_or(""));
+      }
+    });
+    std::move(restore_settings).Cancel();
+  }
+
+  void update_search_path() override { session_.environment.update_search_path(); }
+
+  [[nodiscard]] bool is_setting_off(std::string_view name) const override {
+    const auto value = find_setting_value(session_.environment.get_settings(), name);
+    return value == "off" || value == "false";
+  }
+
+  void send_notice(NoticeLevel level, const SqlError& notice) override {
+    constexpr std::array severities = {"DEBUG", "LOG", "INFO", "NOTICE", "WARNING"};
+    const Settings& settings = session_.environment.get_settings();
+    const std::string_view lowest_level = *find_setting_value(settings, "client_min_messages");
+    if (level == NoticeLevel::log) {
+      spdlog::info("a routine raised a log message: message={:?}", notice.message);
+    }
+    if (level == NoticeLevel::info || lowest_level.starts_with("debug") ||
+        (level == NoticeLevel::log && lowest_level == "log") ||
+        (level == NoticeLevel::notice && settings.sends_notices) ||
+        (level == NoticeLevel::warning && settings.sends_warnings)) {
+      session_.channel.send_notice(severities.at(static_cast<std::size_t>(level)), notice);
+      session_.channel.flush_notices();
+    }
+  }
+
+  [[nodiscard]] std::function<void()> create_savepoint() override {
+    return
+        [this, subtransaction = Subtransaction(session_)] { subtransaction.roll_back(session_); };
+  }
+
+  std::uint64_t run_command(const Command& command, std::vector<Oid> used_oids) override {
+    const Node& node = *command.parsed.node;
+    const ScopedAssignment is_grouped(session_.has_multiple_statements, true);
+    switch (get_statement_kind(node)) {
+      case StatementKind::utility:
+        return run_utility(command, std::move(used_oids));
+      case StatementKind::set:
+        std::ignore = run_set_command(session_, *node.variable_set_stmt);
+        return 0;
+      default:
+        throw_unsupported(
+            fmt::format("{:?} within a routine", trim_whitespace(command.parsed.text)));
+    }
+  }
+
+  std::string open_cursor(std::optional<std::string_view> name, const Command& query,
+                          bool is_scrollable) override {
+    const std::string cursor_name =
+        name ? std::string(*name) : fmt::format("<unnamed portal {}>", ++unnamed_cursor_count_);
+    if (cursor_name.empty()) {
+      throw SqlError(SqlState::invalid_cursor_name, "invalid cursor name: must not be empty");
+    }
+    Portal& cursor = session_.portals.create_portal(
+        cursor_name, std::make_shared<CompiledStatement>(
+                         CompiledStatement{.text = std::string(query.parsed.text),
+                                           .kind = StatementKind::query,
+                                           .plan = query.plan}));
+    cursor.is_cursor = cursor.is_started = true;
+    cursor.is_scrollable = is_scrollable;
+    cursor.parameters.assign(query.parameters.begin(), query.parameters.end());
+    open_nested_cursor(session_, cursor);
+    return cursor_name;
+  }
+
+  std::shared_ptr<const Plan> fetch_rows(std::string_view name, FetchDirection direction,
+                                         std::int64_t count, RowVisitor visit_row) override {
+    constexpr std::array directions = {
+        PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD, PG_QUERY__FETCH_DIRECTION__FETCH_BACKWARD,
+        PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE, PG_QUERY__FETCH_DIRECTION__FETCH_RELATIVE};
+    PgQuery__FetchStmt command{};
+    command.direction = directions.at(static_cast<std::size_t>(direction));
+    command.how_many = count;
+    Portal& cursor = resolve_nested_cursor(session_, name);
+    fetch_nested_rows(session_, cursor, command, visit_row);
+    return cursor.statement->plan;
+  }
+
+  void close_cursor(std::string_view name) override {
+    std::ignore = resolve_nested_cursor(session_, name);
+    session_.portals.close_portal(name);
+  }
+
+ private:
+  std::uint64_t run_utility(const Command& command, std::vector<Oid> used_oids) {
+    if (command.parsed.node->node_case == PG_QUERY__NODE__NODE_COPY_STMT) {
+      throw_unsupported("COPY within a routine");
+    }
+    Transaction& transaction = *context_.transaction;
+    const std::shared_ptr<const Catalog> old_catalog =
+        session_.environment.get_schema().get_uncertified_catalog();
+    const std::string tag = run_nested_utility(session_, command.parsed,
+                                               {.parameter_types = command.parameter_types,
+                                                .parameters = command.parameters,
+                                                .variables = command.variables});
+    session_.environment.attach_transaction(transaction);
+    require_unchanged_relations(*old_catalog, std::move(used_oids));
+    std::uint64_t row_count = 0;
+    std::from_chars(tag.data() + (tag.rfind(' ') + 1), tag.data() + tag.size(), row_count);
+    return row_count;
+  }
+
+  // A running statement goes on with the indexes, constraints and triggers of its plan.
+  void require_unchanged_relations(const Catalog& old_catalog, std::vector<Oid> used_oids) const {
+    session_.portals.visit_portals([&](const Portal& portal) {
+      if (portal.has_failed && portal.execution) {
+        append_used_relations(used_oids, *portal.statement->plan);
+      } else if (portal.has_failed && portal.statement->kind == StatementKind::utility) {
+        for (const auto& entry : old_catalog.get_relations()) {
+          used_oids.push_back(entry.first);
+        }
+      }
+    });
+    const Catalog& catalog = session_.environment.get_catalog();
+    for (const Oid oid : used_oids) {
+      if (const Relation* relation = old_catalog.find_relation(oid);
+          relation != nullptr && relation != catalog.find_relation(oid) &&
+          encode_descriptor(old_catalog, oid) != encode_descriptor(catalog, oid)) {
+        throw_sql_error(
+            SqlState::object_in_use,
+            "cannot change \"{}\" because it is being used by active queries in this session",
+            relation->name);
+      }
+    }
+  }
+
+  SessionState& session_;
+  std::uint64_t unnamed_cursor_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) {
+  auto* session = context.evaluation->find_service<SessionState>();
+  return std::make_unique<RoutineRuntime>(context, session != nullptr
+                                                       ? std::make_unique<SessionHost>(*session)
+                                                       : std::make_unique<RoutineHost>(context));
+}
+
+}  // namespace quorate::sql

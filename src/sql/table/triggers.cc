@@ -1,0 +1,230 @@
+#include "sql/table/triggers.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "sql/catalog/routine_runner.h"
+#include "sql/catalog/schema_session.h"
+#include "sql/definitions/stored_definition.h"
+
+namespace quorate::sql {
+namespace {
+
+Value make_record(const TriggerPlan& plan, std::span<const Value> row) {
+  if (row.empty()) {
+    return {};
+  }
+  std::vector<Value> fields;
+  fields.reserve(plan.visible_columns.size());
+  for (const ColumnIndex column : plan.visible_columns) {
+    fields.push_back(row[column]);
+  }
+  return Value::from_record(std::move(fields), plan.row_shape);
+}
+
+// The trigger may be dropped before the commit, so it is resolved again.
+void defer_trigger(Oid table_oid, Oid trigger_oid, TriggerEvent event, const Value& old_row,
+                   const Value& new_row, SchemaSession& session) {
+  const auto fire_trigger = [=, &session](StatementContext& context) {
+    const Relation* table = context.catalog->find_relation(table_oid);
+    const std::shared_ptr<const Catalog> owner = context.catalog->make_shared_copy();
+    for (const Trigger& trigger : table != nullptr ? table->triggers : std::span<const Trigger>()) {
+      if (trigger.oid == trigger_oid) {
+        session.get_routine_runner().call_trigger({*table, trigger, event, old_row, new_row});
+      }
+    }
+  };
+  session.defer_check({.constraint_oid = trigger_oid,
+                       .child_table_oid = table_oid,
+                       .run_check = fire_trigger,
+                       .is_trigger = true});
+}
+
+}  // namespace
+
+std::shared_ptr<const TriggerPlan> create_trigger_plan(const Relation& relation,
+                                                       StatementContext& context) {
+  if (relation.triggers.empty()) {
+    return nullptr;
+  }
+  TriggerPlan plan{context.catalog->make_shared_copy(), &relation, relation.make_row_shape()};
+  for (const RecordField& field : *plan.row_shape) {
+    plan.visible_columns.push_back(*relation.find_column(field.name));
+  }
+  for (const Trigger& trigger : relation.triggers) {
+    TriggerPlan::BoundTrigger bound{.trigger = &trigger, .columns = trigger.columns};
+    if (!trigger.condition.empty()) {
+      bound.condition = lower_standalone_expression(
+          *load_expression(trigger.condition, relation, types::boolean, context), &relation,
+          context);
+    }
+    for (const ColumnIndex index : trigger.columns) {
+      if (const Column& column = relation.columns[index];
+          column.generation == ColumnGeneration::stored) {
+        const ResolvedPtr value =
+            load_expression(column.default_expression, relation, column.type, context);
+        std::ranges::copy(list_read_columns(*value, relation), std::back_inserter(bound.columns));
+      }
+    }
+    plan.triggers.push_back(std::move(bound));
+  }
+  return std::make_shared<const TriggerPlan>(std::move(plan));
+}
+
+void StatementTriggers::begin_operation(const std::shared_ptr<const TriggerPlan>& plan,
+                                        TriggerEvent event,
+                                        std::span<const ColumnIndex> updated_columns) {
+  for (Operation& operation : operations_) {
+    if (operation.plan->relation->oid == plan->relation->oid && operation.event == event) {
+      for (const ColumnIndex column : updated_columns) {
+        if (std::ranges::count(operation.updated_columns, column) == 0) {
+          operation.updated_columns.push_back(column);
+        }
+      }
+      return;
+    }
+  }
+  const auto create_table = [&](std::string Trigger::* name) {
+    return std::ranges::any_of(plan->relation->triggers,
+                               [&](const Trigger& trigger) {
+                                 return trigger.has_event(event) && !(trigger.*name).empty();
+                               })
+               ? std::make_shared<ValueLog>()
+               : nullptr;
+  };
+  operations_.push_back({operations_.size(),
+                         plan,
+                         event,
+                         {updated_columns.begin(), updated_columns.end()},
+                         create_table(&Trigger::old_table_name),
+                         create_table(&Trigger::new_table_name)});
+  fire_statement_triggers(operations_.back(), TriggerTiming::before);
+}
+
+StatementTriggers::Operation& StatementTriggers::get_operation(const Change& change) {
+  const TriggerEvent event = change.old_row.empty()   ? TriggerEvent::insert
+                             : change.new_row.empty() ? TriggerEvent::remove
+                                                      : TriggerEvent::update;
+  const auto operation = std::ranges::find_if(operations_, [&](const Operation& candidate) {
+    return candidate.plan->relation->oid == change.relation.oid && candidate.event == event;
+  });
+  QUORATE_ASSERT(operation != operations_.end(), "{} of relation {} precedes begin_operation()",
+                 get_keywords(event), change.relation.oid);
+  return *operation;
+}
+
+// `change` is null for statement triggers.
+bool StatementTriggers::is_selected(const TriggerPlan::BoundTrigger& bound,
+                                    const Operation& operation, TriggerTiming timing,
+                                    const Change* change) const {
+  const Trigger& trigger = *bound.trigger;
+  if (trigger.timing != timing || trigger.is_for_each_row != (change != nullptr) ||
+      !trigger.has_event(operation.event) ||
+      (trigger.mode != TriggerMode::always &&
+       trigger.mode != (context_.is_replica ? TriggerMode::replica : TriggerMode::origin))) {
+    return false;
+  }
+  if (operation.event == TriggerEvent::update && !bound.columns.empty() &&
+      std::ranges::find_first_of(
+          bound.columns, change != nullptr ? change->updated_columns : operation.updated_columns) ==
+          bound.columns.end()) {
+    return false;
+  }
+  if (!bound.condition) {
+    return true;
+  }
+  const std::ptrdiff_t column_count = std::ssize(operation.plan->relation->columns);
+  std::vector<Value> rows(2 * column_count);
+  if (change != nullptr) {
+    std::ranges::copy(change->new_row, rows.begin());
+    std::ranges::copy(change->old_row, rows.begin() + column_count);
+  }
+  return bound.condition->evaluate(rows, *context_.evaluation).is_true();
+}
+
+Value StatementTriggers::call_trigger(const Operation& operation, const Trigger& trigger,
+                                      Value old_row, Value new_row) {
+  return SchemaSession::from_context(context_).get_routine_runner().call_trigger(
+      {*operation.plan->relation, trigger, operation.event, std::move(old_row), std::move(new_row),
+       operation.old_rows, operation.new_rows});
+}
+
+void StatementTriggers::fire_statement_triggers(const Operation& operation, TriggerTiming timing) {
+  for (const TriggerPlan::BoundTrigger& bound : operation.plan->triggers) {
+    if (is_selected(bound, operation, timing, nullptr)) {
+      call_trigger(operation, *bound.trigger, {}, {});
+    }
+  }
+}
+
+bool StatementTriggers::fire_row_triggers(TriggerTiming timing, const Change& change) {
+  const Operation& operation = get_operation(change);
+  const TriggerPlan& plan = *operation.plan;
+  for (const TriggerPlan::BoundTrigger& bound : plan.triggers) {
+    if (!is_selected(bound, operation, timing, &change)) {
+      continue;
+    }
+    const Value result = call_trigger(operation, *bound.trigger, make_record(plan, change.old_row),
+                                      make_record(plan, change.new_row));
+    if (result.is_null()) {
+      return false;
+    }
+    for (std::size_t index = 0; !change.new_row.empty() && index < plan.visible_columns.size();
+         ++index) {
+      change.new_row[plan.visible_columns[index]] = result.get_elements()[index];
+    }
+  }
+  return true;
+}
+
+std::size_t StatementTriggers::record_change(const Change& change) {
+  const Operation& operation = get_operation(change);
+  const TriggerPlan& plan = *operation.plan;
+  if (operation.old_rows != nullptr) {
+    operation.old_rows->append_value(make_record(plan, change.old_row), context_);
+  }
+  if (operation.new_rows != nullptr) {
+    operation.new_rows->append_value(make_record(plan, change.new_row), context_);
+  }
+  std::size_t queued_count = 0;
+  for (std::int64_t index = 0; index < std::ssize(plan.triggers); ++index) {
+    if (is_selected(plan.triggers[index], operation, TriggerTiming::after, &change)) {
+      queue_.append_value(Value::from_integer(static_cast<std::int64_t>(operation.index)),
+                          context_);
+      queue_.append_value(Value::from_integer(index), context_);
+      queue_.append_value(make_record(plan, change.old_row), context_);
+      queue_.append_value(make_record(plan, change.new_row), context_);
+      ++queued_count;
+    }
+  }
+  return queued_count;
+}
+
+void StatementTriggers::fire_queued_trigger() {
+  const auto read_next = [this] { return queue_.read_value(queue_position_++); };
+  const Operation& operation = operations_[read_next().get_integer()];
+  const Trigger& trigger = *operation.plan->triggers[read_next().get_integer()].trigger;
+  Value old_row = read_next();
+  Value new_row = read_next();
+  if (SchemaSession& session = SchemaSession::from_context(context_);
+      trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
+    defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
+                  session);
+  } else {
+    call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
+  }
+}
+
+void StatementTriggers::finish_operations() {
+  // The operations of MERGE and of ON CONFLICT end in the reverse order of their start.
+  for (std::size_t begin = 0, end = 0; begin < operations_.size(); begin = end) {
+    while (end < operations_.size() && operations_[end].plan == operations_[begin].plan) {
+      ++end;
+    }
+    for (std::size_t index = end; index-- > begin;) {
+      fire_statement_triggers(operations_[index], TriggerTiming::after);
+    }
+  }
+}
+
+}  // namespace quorate::sql
