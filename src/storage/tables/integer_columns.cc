@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <numeric>
 #include <optional>
 #include <ranges>
 
@@ -27,6 +28,12 @@ std::uint64_t make_mask(unsigned bit_width) {
 
 std::size_t make_header(unsigned bit_width, const Prediction& prediction) {
   return bit_width + bit_width_count * (prediction.source_column + 1);
+}
+
+// The greatest common divisor, but fast if that is `divisor`.
+std::uint64_t include_in_divisor(std::uint64_t divisor, std::uint64_t number) {
+  return divisor == 1 || (divisor > 1 && number % divisor == 0) ? divisor
+                                                                : std::gcd(divisor, number);
 }
 
 using SampleRows = absl::InlinedVector<const std::uint64_t*, 32>;
@@ -71,14 +78,30 @@ std::uint64_t measure_residual_span(const SampleRows& rows, const Prediction& pr
 
 }  // namespace
 
+IntegerColumnsBuilder::Packing::Packing(std::uint64_t span, std::uint64_t common_divisor)
+    : step(common_divisor), bit_width(choose_bit_width(step > 1 ? span / step : span)) {
+  if (__builtin_mul_overflow(make_mask(bit_width), step, &max_span)) {
+    max_span = make_mask(64);
+  }
+}
+
+std::uint64_t IntegerColumnsBuilder::get_distance(std::size_t column) const {
+  const std::int64_t least = ranges_[column].min;
+  return IntegerRange{least, least}
+      .extend_to(residuals_[row_count_ * ranges_.size() + column])
+      .get_span();
+}
+
 void IntegerColumnsBuilder::begin_matrix(std::size_t column_count) {
   if (column_count != ranges_.size()) {
     predictions_.clear();
     matrix_count_ = 0;
     proposed_ranges_.resize(column_count);
-    max_spans_.resize(column_count);
+    proposed_packings_.resize(column_count);
   }
   ranges_.assign(column_count, {});
+  packings_.assign(column_count, {});
+  scaled_columns_.clear();
   row_count_ = 0;
 }
 
@@ -93,30 +116,38 @@ std::size_t IntegerColumnsBuilder::propose_row(std::uint64_t* values) {
     values[prediction.column] -= prediction.predict_value(values);
   }
   std::uint64_t* residuals = &residuals_[row_count_ * column_count];
-  std::uint64_t excess_bits = 0;
+  bool is_wider = row_count_ == 0;
   for (std::size_t index = first_stored_column; index < column_count; ++index) {
     residuals[index] = values[index];
     const IntegerRange range = ranges_[index].extend_to(residuals[index]);
     proposed_ranges_[index] = range;
-    excess_bits |= range.get_span() & ~max_spans_[index];
+    is_wider |= range.get_span() > packings_[index].max_span;
+  }
+  for (const std::size_t column : scaled_columns_) {
+    is_wider |= get_distance(column) % packings_[column].step != 0;
   }
   add_predictions(predictions_, values);
-  is_proposal_wider_ = excess_bits != 0 || row_count_ == 0;
-  proposed_formula_ = is_proposal_wider_ ? compute_size_formula() : formula_;
+  is_proposal_wider_ = is_wider;
+  proposed_formula_ = is_wider ? propose_packings() : formula_;
   return proposed_formula_.fixed_size +
          compute_packed_size(row_count_ + 1, proposed_formula_.row_bit_count);
 }
 
-IntegerColumnsBuilder::SizeFormula IntegerColumnsBuilder::compute_size_formula() const {
+IntegerColumnsBuilder::SizeFormula IntegerColumnsBuilder::propose_packings() {
   SizeFormula formula;
-  for (const IntegerRange range : std::span(proposed_ranges_).subspan(first_stored_column)) {
-    const unsigned bit_width = choose_bit_width(range.get_span());
-    // The base may fall without a change of the width, and the remainders end in a partial byte.
+  for (std::size_t index = first_stored_column; index < ranges_.size(); ++index) {
+    const IntegerRange range = proposed_ranges_[index];
+    Packing& packing = proposed_packings_[index] = packings_[index];
+    if (range.get_span() > packing.max_span || packing.step > 1) {
+      packing = {range.get_span(), include_in_divisor(packing.step, get_distance(index))};
+    }
+    // The base may fall without a change of the packing.
     const auto max_base = static_cast<std::uint64_t>(range.max);
-    formula.fixed_size += compute_varint_size(encode_zigzag(max_base) | make_mask(bit_width) |
-                                              encode_zigzag(max_base - make_mask(bit_width))) +
-                          (bit_width % 8 != 0 ? 2 : 1);
-    formula.row_bit_count += bit_width;
+    formula.fixed_size += 1 + compute_varint_size(encode_zigzag(max_base) | packing.max_span |
+                                                  encode_zigzag(max_base - packing.max_span));
+    // The step counts may end in a partial byte.
+    formula.fixed_size += packing.bit_width > 0 ? compute_varint_size(packing.step) + 1 : 0;
+    formula.row_bit_count += packing.bit_width;
   }
   for (const Prediction& prediction : predictions_) {
     formula.fixed_size += compute_varint_size(make_header(64, prediction)) - 1 +
@@ -130,14 +161,18 @@ void IntegerColumnsBuilder::commit_row() {
   ++row_count_;
   if (is_proposal_wider_) {
     formula_ = proposed_formula_;
+    packings_.swap(proposed_packings_);
+    scaled_columns_.clear();
     for (std::size_t index = first_stored_column; index < ranges_.size(); ++index) {
-      max_spans_[index] = make_mask(choose_bit_width(ranges_[index].get_span()));
+      if (packings_[index].step > 1) {
+        scaled_columns_.push_back(index);
+      }
     }
   }
 }
 
-void IntegerColumnsBuilder::append_remainders(std::string& output, std::size_t column,
-                                              unsigned bit_width) const {
+void IntegerColumnsBuilder::append_step_counts(std::string& output, std::size_t column) const {
+  const auto [step, bit_width, max_span] = packings_[column];
   const std::size_t offset = output.size();
   const std::size_t size = compute_packed_size(row_count_, bit_width);
   output.resize(offset + size + sizeof(std::uint64_t));
@@ -149,7 +184,7 @@ void IntegerColumnsBuilder::append_remainders(std::string& output, std::size_t c
   std::uint64_t word = 0;
   unsigned bit_count = 0;
   for (const std::uint64_t* row = residuals_.data(); row != end; row += column_count) {
-    word |= (row[column] - base) << bit_count;
+    word |= (step > 1 ? (row[column] - base) / step : row[column] - base) << bit_count;
     store_word(position, word);
     bit_count += bit_width;
     position += bit_count / 8;
@@ -164,7 +199,7 @@ void IntegerColumnsBuilder::append_matrix(std::string& output) {
   Encoder encoder(output);
   auto prediction = predictions_.begin();
   for (std::size_t index = first_stored_column; index < ranges_.size(); ++index) {
-    const unsigned bit_width = choose_bit_width(ranges_[index].get_span());
+    const unsigned bit_width = packings_[index].bit_width;
     if (prediction != predictions_.end() && prediction->column == index) {
       encoder(make_header(bit_width, *prediction), prediction->slope);
       ++prediction;
@@ -173,7 +208,8 @@ void IntegerColumnsBuilder::append_matrix(std::string& output) {
     }
     encoder(ranges_[index].min);
     if (bit_width > 0) {
-      append_remainders(output, index, bit_width);
+      encoder(packings_[index].step);
+      append_step_counts(output, index);
     }
   }
   if (matrix_count_++ % matrices_per_choice == 0) {
@@ -199,8 +235,12 @@ void IntegerColumnsBuilder::choose_predictions() {
   absl::InlinedVector<Extremes, max_source_count + 1> sources;
   for (std::uint32_t column = 0; !rows.empty() && column < ranges_.size(); ++column) {
     const Extremes extremes(rows, column);
+    std::uint64_t step = 0;
+    for (const std::uint64_t* row : rows) {
+      step = include_in_divisor(step, row[column] - extremes.min_row[column]);
+    }
     // A prediction must save two bits.
-    std::uint64_t best_span = extremes.get_span() / 4;
+    std::uint64_t best_span = extremes.get_span() / std::max<std::uint64_t>(step, 1) / 4;
     std::optional<Prediction> best;
     for (auto source = sources.begin(); source != sources.end() && best_span > 0; ++source) {
       const Prediction line = fit_line(*source, column);
@@ -240,8 +280,9 @@ void IntegerColumnsBuilder::choose_predictions() {
     }
     values[index] = decode_zigzag(input.read_varint());
     if (header != 0) {
+      const std::uint64_t step = bit_width > 0 ? input.read_varint() : 0;
       columns_.push_back({input.read_raw(compute_packed_size(row_count, bit_width)).data(),
-                          values[index], make_mask(bit_width), index, bit_width});
+                          values[index], step, make_mask(bit_width), index, bit_width});
     }
   }
   decoder = input;

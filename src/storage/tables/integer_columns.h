@@ -1,8 +1,8 @@
 #pragma once
 
 // A matrix of 64-bit integers, stored by column, in which any row can be read alone. A value is the
-// sum of its column's base, of a bit-packed remainder, and optionally of a prediction from an
-// earlier column of the same row. Arithmetic is modulo 2^64.
+// sum of its column's base, of a bit-packed number of that column's steps, and optionally of a
+// prediction from an earlier column of the same row. Arithmetic is modulo 2^64.
 
 #include <algorithm>
 #include <cstdint>
@@ -78,8 +78,21 @@ class IntegerColumnsBuilder {
     std::size_t row_bit_count = 0;
   };
 
-  [[nodiscard]] SizeFormula compute_size_formula() const;
-  void append_remainders(std::string& output, std::size_t column, unsigned bit_width) const;
+  struct Packing {
+    Packing() = default;
+    Packing(std::uint64_t span, std::uint64_t common_divisor);
+
+    // Divides the differences of all residuals. Zero while they are equal.
+    std::uint64_t step = 0;
+    unsigned bit_width = 0;
+    // The greatest span that these two hold.
+    std::uint64_t max_span = 0;
+  };
+
+  // Of the proposed row's residual from the least one so far.
+  [[nodiscard]] std::uint64_t get_distance(std::size_t column) const;
+  SizeFormula propose_packings();
+  void append_step_counts(std::string& output, std::size_t column) const;
   void choose_predictions();
 
   // Ascending by column.
@@ -89,12 +102,15 @@ class IntegerColumnsBuilder {
   // The values minus their predictions, by row. It may be longer than the rows.
   std::vector<std::uint64_t> residuals_;
   std::size_t row_count_ = 0;
-  // Of each column's residuals, and the greatest span that its present bit width holds.
+  // Of each column's residuals.
   std::vector<IntegerRange> ranges_;
-  std::vector<std::uint64_t> max_spans_;
+  std::vector<Packing> packings_;
+  // Those with a step above one.
+  std::vector<std::size_t> scaled_columns_;
   SizeFormula formula_;
   // With the proposed row.
   std::vector<IntegerRange> proposed_ranges_;
+  std::vector<Packing> proposed_packings_;
   SizeFormula proposed_formula_;
   bool is_proposal_wider_ = false;
 };
@@ -109,15 +125,17 @@ class IntegerColumnsReader {
     values[row_index_column] = row_index;
     for (const Column& column : columns_) {
       values[column.index] =
-          column.base + (load_bits(column.remainders, row_index * column.bit_width) & column.mask);
+          column.base +
+          column.step * (load_bits(column.step_counts, row_index * column.bit_width) & column.mask);
     }
     add_predictions(predictions_, values);
   }
 
  private:
   struct Column {
-    const char* remainders;
+    const char* step_counts;
     std::uint64_t base;
+    std::uint64_t step;
     std::uint64_t mask;
     std::uint32_t index;
     std::uint32_t bit_width;

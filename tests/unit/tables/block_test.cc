@@ -60,7 +60,8 @@ class RowGenerator {
   std::vector<OwnedRow> make_rows() {
     std::map<std::string, OwnedRow> rows;
     for (const char* table : {"a", "b", "c"}) {
-      irregular_percent_ = random_.draw_percent(50) ? 1 : random_.draw_below(50);
+      irregular_percent_ = random_.draw_below(random_.draw_percent(50) ? 2 : 50);
+      step_ = random_.draw_percent(50) ? 1 : random_.draw_bits() >> random_.draw_below(64);
       const std::uint64_t shape = random_.draw_bits();
       const std::uint64_t field_count = random_.draw_below(random_.draw_percent(10) ? 200 : 8);
       for (auto count = random_.draw_between(1, 6000 / (field_count + 4)); count > 0; --count) {
@@ -84,7 +85,7 @@ class RowGenerator {
       last_number_ = std::uint64_t{1} << random_.draw_below(64);
       last_number_ = random_.draw_percent(50) ? last_number_ : 0 - last_number_;
     }
-    return last_number_ + random_.draw_below(5) - 2;
+    return last_number_ + step_ * (random_.draw_below(5) - 2);
   }
   std::string mutate_bytes(std::string bytes) {
     if (!bytes.empty() && is_irregular()) {
@@ -127,6 +128,7 @@ class RowGenerator {
   simulation::Random random_;
   std::uint64_t irregular_percent_ = 0;
   std::uint64_t last_number_ = 0;
+  std::uint64_t step_ = 1;
 };
 
 TEST(BlockTest, AnyBytesSurviveCompression) {

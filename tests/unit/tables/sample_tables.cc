@@ -15,6 +15,7 @@ using sql::Value;
 
 constexpr std::int64_t start_time = 1'800'000'000'000'000;
 constexpr std::int64_t hour = 3'600'000'000;
+constexpr std::int64_t deadline_step = 10'000'000;
 
 class Generator {
  public:
@@ -98,7 +99,7 @@ std::vector<SampleTable> make_sample_tables(std::size_t byte_count) {
         index, {make_id(index / 12), random.draw_integer(9000), Value::from_integer(16 * time)},
         {random.draw_integer(300), random.draw_integer(8),
          Value::from_integer(time - 946'684'800'000'000)},
-        WallTime(Duration(time + hour)));
+        WallTime(Duration(time - time % deadline_step + hour)));
   });
   add_table("parcels", [&](std::int64_t index) {
     return random.make_row(
