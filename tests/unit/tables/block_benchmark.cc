@@ -6,7 +6,6 @@
 
 #include "block_list.h"
 #include "common/assert.h"
-#include "dictionary_block.h"
 
 namespace quorate::tables {
 namespace {
@@ -22,14 +21,13 @@ double measure_nanoseconds(const auto& function) {
   return least.count();
 }
 
-void measure_encoding(const SampleTable& table, std::string_view name, const auto& make_builder,
-                      const auto& make_reader) {
+void measure_encoding(const SampleTable& table, bool allows_compression) {
   constexpr int read_count = 20'000;
   const auto row_count = static_cast<double>(table.rows.size());
-  const BlockList list(table.rows, make_builder());
-  const double write_time = measure_nanoseconds([&] { BlockList(table.rows, make_builder()); });
+  const BlockList list(table.rows, allows_compression);
+  const double write_time = measure_nanoseconds([&] { BlockList(table.rows, allows_compression); });
   const double scan_time = measure_nanoseconds([&] {
-    auto reader = make_reader();
+    BlockReader reader;
     std::size_t count = 0;
     for (const std::string& block : list.blocks) {
       reader.open_block(block);
@@ -47,7 +45,7 @@ void measure_encoding(const SampleTable& table, std::string_view name, const aut
       const std::size_t index = random() % std::min<std::size_t>(list.blocks.size() - 8, 32) + 8;
       const std::size_t* bounds = &list.first_row_indexes[index];
       const OwnedRow& row = table.rows[bounds[0] + random() % (bounds[1] - bounds[0])];
-      auto reader = make_reader();
+      BlockReader reader;
       reader.open_block(list.blocks[index]);
       QUORATE_ASSERT(reader.find_row(row.key, &value) == row.version && value == row.value,
                      "block index={} has a wrong row", index);
@@ -56,24 +54,9 @@ void measure_encoding(const SampleTable& table, std::string_view name, const aut
   fmt::print(
       "table={:12} encoding={:8} bytes={:<7.1f} pages={:.2f} write_ns={:<7.0f} scan_ns={:<7.1f} "
       "find_ns={:.0f}\n",
-      table.name, name, static_cast<double>(list.file_size) / row_count, list.count_touched_pages(),
+      table.name, allows_compression ? "columns" : "rows",
+      static_cast<double>(list.file_size) / row_count, list.count_touched_pages(),
       write_time / row_count, scan_time / row_count, read_time / read_count);
-}
-
-void measure_table(const SampleTable& table) {
-  for (const bool allows_compression : {false, true}) {
-    measure_encoding(
-        table, allows_compression ? "columns" : "rows",
-        [&] { return BlockBuilder(sample_prefix_rule, allows_compression); },
-        [] { return BlockReader(); });
-  }
-  const BlockList samples(table.rows, BlockBuilder(sample_prefix_rule, false));
-  for (const int level : {-1, 1, 3}) {
-    const Dictionary dictionary(samples.blocks, level);
-    measure_encoding(
-        table, fmt::format("zstd{:+}", level), [&] { return DictionaryBlockBuilder(dictionary); },
-        [&] { return DictionaryBlockReader(dictionary); });
-  }
 }
 
 }  // namespace
@@ -82,7 +65,8 @@ void measure_table(const SampleTable& table) {
 int main(int argument_count, char** arguments) {
   for (const auto& table : quorate::tables::make_sample_tables(8 << 20U)) {
     if (argument_count < 2 || table.name == arguments[1]) {
-      quorate::tables::measure_table(table);
+      quorate::tables::measure_encoding(table, /*allows_compression=*/false);
+      quorate::tables::measure_encoding(table, /*allows_compression=*/true);
     }
   }
 }

@@ -11,8 +11,8 @@ namespace quorate::tables {
 
 // The blocks that a file would have for some rows.
 struct BlockList {
-  // `builder` has the methods of BlockBuilder.
-  BlockList(std::span<const OwnedRow> rows, auto builder) {
+  BlockList(std::span<const OwnedRow> rows, bool allows_compression) {
+    BlockBuilder builder(sample_prefix_rule, allows_compression);
     const auto finish_block = [&] {
       file_size += blocks.emplace_back(builder.finish_block()).size() + checksum_size;
     };

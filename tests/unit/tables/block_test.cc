@@ -11,7 +11,7 @@ namespace quorate::tables {
 namespace {
 
 BlockList compress_rows(std::span<const OwnedRow> rows) {
-  return {rows, BlockBuilder(sample_prefix_rule, /*allows_compression=*/true)};
+  return {rows, /*allows_compression=*/true};
 }
 
 bool are_rows_equal(const StoredRow& row, const OwnedRow& expected) {
@@ -150,7 +150,7 @@ TEST(BlockTest, SqlRowsShrinkAndMostBlocksTakeOnePage) {
   for (const auto& [name, rows] : make_sample_tables(500'000)) {
     SCOPED_TRACE(name);
     const BlockList list = compress_rows(rows);
-    const BlockList uncompressed(rows, BlockBuilder(sample_prefix_rule, false));
+    const BlockList uncompressed(rows, /*allows_compression=*/false);
     EXPECT_LT(static_cast<double>(list.file_size) / static_cast<double>(uncompressed.file_size),
               max_ratios.at(name));
     EXPECT_LT(list.count_touched_pages(), name == "text" || name == "json" ? 2 : 1.15);
