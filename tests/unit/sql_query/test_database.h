@@ -81,6 +81,7 @@ class TestClient : private ClientChannel {
     return finish_request();
   }
 
+  void preview_binds(absl::FunctionRef<bool(const BindRequest&)> /*visit*/) override {}
   void send_parameter_description(std::span<const Type> parameter_types) override {
     result_.parameter_types.assign(parameter_types.begin(), parameter_types.end());
   }
