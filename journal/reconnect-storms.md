@@ -42,3 +42,17 @@ with a timeout of 2 s reconnect without pause. The figures are logins in 10 s, o
 This machine's OpenSSL configuration prefers P-384. Merely preferring X25519 would change nothing, because
 OpenSSL 3.0 accepts any permitted group for which the client has sent a key. So the SQL port permits only
 X25519 and P-256, and such a client pays one more round trip.
+
+## The other queues
+
+Every other queue was read for work that is done for a requester who has gone.
+
+| Queue | Finding |
+|---|---|
+| Administrative calls | **Fixed.** A connection was not watched during its call, so 64 clients that timed out took all slots, and a queued password reset still ran. Both now end with the connection |
+| A donor's log reads | **Fixed.** Behind a slow disk, every repeated fetch added a read. Only a joiner's latest three now run |
+| Chunks of snapshots and backups | They wait in the transfer budget, which drops those of a restarted joiner or a closed connection |
+| Statements, with their waits for locks and admission | Cancelled one second after the disconnect |
+| Replays on the sequencer | Bounded, and declined after their deadline |
+| Submissions on the sequencer | Bounded per origin, and their outcome is unknown to a client that has left |
+| HTTP | No queue; the oldest of 256 connections is closed |

@@ -104,9 +104,9 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
     return;
   }
   Pin& pin = pins_[joiner];
-  pin.fetch_sequence_numbers.push_back(first_sequence_number);
-  if (pin.fetch_sequence_numbers.size() > max_outstanding_fetch_count) {
-    pin.fetch_sequence_numbers.pop_front();
+  pin.fetches.push_back(std::make_shared<const FetchRequest>(request));
+  if (pin.fetches.size() > max_outstanding_fetch_count) {
+    pin.fetches.pop_front();
   }
   pin.last_request_time = parts_.thread.current_time;
 
@@ -125,10 +125,15 @@ void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
   }
   parts_.thread.run_async(
       parts_.background_executor,
-      [=, &log = parts_.log] {
-        return read_log_range(log, first_sequence_number, last_sequence_number, max_byte_count);
+      [=, &log = parts_.log, fetch = std::weak_ptr(pin.fetches.back())] {
+        return fetch.expired() ? absl::CancelledError()
+                               : read_log_range(log, first_sequence_number, last_sequence_number,
+                                                max_byte_count);
       },
       [this, joiner, request](absl::StatusOr<SharedBytes> bytes) {
+        if (absl::IsCancelled(bytes.status())) {
+          return;
+        }
         // A log stays verified until the next promise, so what was read in between is that epoch's.
         if (!is_verified_in(request.epoch) || absl::IsAborted(bytes.status())) {
           send_batches(joiner, request, {});
@@ -183,7 +188,9 @@ std::optional<SequenceNumber> Donor::update_pins() {
   });
   std::optional<SequenceNumber> pinned_sequence_number;
   for (const auto& [joiner, pin] : pins_) {
-    lower_pin(pinned_sequence_number, std::ranges::min(pin.fetch_sequence_numbers));
+    for (const auto& fetch : pin.fetches) {
+      lower_pin(pinned_sequence_number, fetch->first_sequence_number);
+    }
   }
   return pinned_sequence_number;
 }

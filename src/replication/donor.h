@@ -52,8 +52,9 @@ class Donor {
 
  private:
   struct Pin {
-    // The starts of the latest fetches. The reply to any of them may still be lost.
-    std::deque<SequenceNumber> fetch_sequence_numbers;
+    // The latest fetches. The reply to any of them may still be lost, and the joiner awaits no
+    // other.
+    std::deque<std::shared_ptr<const FetchRequest>> fetches;
     CatchUpPriority priority;
     FetchSizeLimiter fetch_size;
     MonotonicTime last_request_time;

@@ -112,6 +112,14 @@ void AdminService::run_blocking(AdminResponder responder, auto operation) {
   });
 }
 
+void AdminService::run_for_client(AdminConnectionToken connection, AdminResponder responder,
+                                  auto operation) {
+  run_blocking(std::move(responder),
+               [connection = std::move(connection), operation = std::move(operation)] {
+                 return connection.expired() ? absl::CancelledError() : operation();
+               });
+}
+
 void AdminService::handle_request(const std::string& bytes, const AdminConnectionToken& connection,
                                   AdminResponder responder) {
   AdminRequest request;
@@ -129,8 +137,7 @@ void AdminService::handle_request(const std::string& bytes, const AdminConnectio
   }
   std::visit(
       [&]<typename Request>(const Request& alternative) {
-        if constexpr (std::is_same_v<Request, BeginBackupRequest> ||
-                      std::is_same_v<Request, ReadBackupRequest>) {
+        if constexpr (requires { serve_request(alternative, connection, std::move(responder)); }) {
           serve_request(alternative, connection, std::move(responder));
         } else {
           serve_request(alternative, std::move(responder));
@@ -144,28 +151,32 @@ void AdminService::serve_request(const StatusRequest& /*request*/, AdminResponde
 }
 
 // The cluster and its catalog are created in two steps, so a repeated request finishes the second.
-void AdminService::serve_request(const InitializeRequest& request, AdminResponder responder) {
-  node_.replica.initialize_cluster(
-      [this, request, responder = std::move(responder)](const absl::Status& status) mutable {
-        if (!status.ok() &&
-            !(absl::IsAlreadyExists(status) && node_.replica.get_state() == NodeState::synced)) {
-          responder(status);
-          return;
-        }
-        run_blocking(std::move(responder), [this, request] {
-          return create_catalog(node_.transaction_manager, request.admin_password);
-        });
-      });
+void AdminService::serve_request(const InitializeRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  node_.replica.initialize_cluster([this, request, connection, responder = std::move(responder)](
+                                       const absl::Status& status) mutable {
+    if (!status.ok() &&
+        !(absl::IsAlreadyExists(status) && node_.replica.get_state() == NodeState::synced)) {
+      responder(status);
+      return;
+    }
+    run_for_client(connection, std::move(responder), [this, request] {
+      return create_catalog(node_.transaction_manager, request.admin_password);
+    });
+  });
 }
 
-void AdminService::serve_request(const ResetPasswordRequest& request, AdminResponder responder) {
-  run_blocking(std::move(responder), [this, request] {
+void AdminService::serve_request(const ResetPasswordRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  run_for_client(connection, std::move(responder), [this, request] {
     return reset_password(node_.transaction_manager, request.admin_password);
   });
 }
 
-void AdminService::serve_request(const ResumeExpiryRequest& /*request*/, AdminResponder responder) {
-  run_blocking(std::move(responder), [this] { return resume_expiry(node_.transaction_manager); });
+void AdminService::serve_request(const ResumeExpiryRequest& /*request*/,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  run_for_client(connection, std::move(responder),
+                 [this] { return resume_expiry(node_.transaction_manager); });
 }
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,
@@ -280,8 +291,10 @@ void AdminService::serve_request(const UpdateBackupRequest& request, AdminRespon
       });
 }
 
-void AdminService::serve_request(const ReadLogRequest& request, AdminResponder responder) {
-  run_blocking(std::move(responder), [this, request] { return backup_source_.read_log(request); });
+void AdminService::serve_request(const ReadLogRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  run_for_client(connection, std::move(responder),
+                 [this, request] { return backup_source_.read_log(request); });
 }
 
 }  // namespace quorate

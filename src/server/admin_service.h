@@ -38,9 +38,12 @@ class AdminService {
 
  private:
   void serve_request(const StatusRequest& request, AdminResponder responder) const;
-  void serve_request(const InitializeRequest& request, AdminResponder responder);
-  void serve_request(const ResetPasswordRequest& request, AdminResponder responder);
-  void serve_request(const ResumeExpiryRequest& request, AdminResponder responder);
+  void serve_request(const InitializeRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
+  void serve_request(const ResetPasswordRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
+  void serve_request(const ResumeExpiryRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
   void serve_request(const BarrierRequest& request, AdminResponder responder) const;
   void serve_request(const StartVerifyRequest& request, AdminResponder responder) const;
   void serve_request(const ChecksumRequest& request, AdminResponder responder) const;
@@ -52,10 +55,13 @@ class AdminService {
   void serve_request(const ReadBackupRequest& request, const AdminConnectionToken& connection,
                      AdminResponder responder);
   void serve_request(const UpdateBackupRequest& request, AdminResponder responder);
-  void serve_request(const ReadLogRequest& request, AdminResponder responder);
+  void serve_request(const ReadLogRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
 
   // Responds with the absl::StatusOr that `operation` returns on the service's thread.
   void run_blocking(AdminResponder responder, auto operation);
+  // The same, unless the client has gone by then. It would take the request for failed.
+  void run_for_client(AdminConnectionToken connection, AdminResponder responder, auto operation);
   void schedule_cleanup();
 
   Dependencies node_;
