@@ -1,7 +1,7 @@
 find_package(CLI11 REQUIRED)
 find_package(OpenSSL REQUIRED)
 
-quorate_add_module(quorate_server OpenSSL::Crypto)
+quorate_add_module(quorate_server quorate_sql_salvage OpenSSL::Crypto)
 
 add_executable(quorate main.cc)
 target_link_libraries(quorate PRIVATE quorate_cli CLI11::CLI11)

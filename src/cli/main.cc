@@ -19,6 +19,7 @@ namespace {
 struct Arguments {
   std::string node_name;
   std::string directory;
+  std::string report_directory;
   bool is_json = false;
   std::optional<int> wait_seconds;
   bool exits_when_current = false;
@@ -205,12 +206,14 @@ class CommandLine {
         &app_, "recover", "Continue from one stopped node after losing a majority; may lose data",
         [this](const auto& configuration) {
           force_recovery(configuration, arguments_.node_name, arguments_.directory,
-                         arguments_.confirmation);
+                         arguments_.report_directory, arguments_.confirmation);
         });
     recover
         ->add_option("--log", arguments_.directory,
                      "A quarantined log, or another node's, with later entries")
         ->check(CLI::ExistingDirectory);
+    recover->add_option("--salvage", arguments_.report_directory,
+                        "Give up unreadable rows, and list them in this new directory");
     require_node(recover)->add_option("--confirm", arguments_.confirmation,
                                       "The cluster's name, instead of the prompt");
   }

@@ -16,7 +16,10 @@
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "server/small_files.h"
 #include "sql/ddl/change_supervisor.h"
+#include "sql/salvage/table_repair.h"
+#include "storage/checkpoint_files.h"
 #include "storage/expiry_history.h"
 
 namespace quorate {
@@ -140,6 +143,15 @@ void require_no_primary_component(Configuration configuration, const View& old_v
   require_no_primary_component(configuration, old_view.cluster_id);
 }
 
+void publish_salvage_report(FileSystem& files, const std::string& summary) {
+  for (const DirectoryEntry& entry : require_value(files.list_files())) {
+    require_ok(sync_path(files.get_path(entry.name)));
+  }
+  write_file_atomically(files, "summary.txt", summary);
+  fmt::print("{}This summary is in {}, beside the files that it names.\n\n", summary,
+             files.get_path("summary.txt"));
+}
+
 }  // namespace
 
 void restore_backup(const Configuration& configuration, const std::string& node_name,
@@ -212,6 +224,7 @@ void resume_row_expiry(const Configuration& configuration) {
 
 void force_recovery(const Configuration& configuration, const std::string& node_name,
                     const std::filesystem::path& log_path,
+                    const std::filesystem::path& report_directory,
                     const std::optional<std::string>& confirmation) {
   const NodeConfiguration& node = configuration.get_node(node_name);
   require_no_primary_component(configuration);
@@ -224,6 +237,15 @@ void force_recovery(const Configuration& configuration, const std::string& node_
                          node.data_directory.string());
   }
   const NodeResources resources = compute_offline_resources(configuration, node);
+  std::unique_ptr<FileSystem> report_files;
+  std::vector<LostRange> lost_ranges;
+  if (!report_directory.empty()) {
+    report_files = require_value(open_posix_file_system(report_directory));
+    if (!std::filesystem::is_empty(report_directory)) {
+      throw OperationError("--salvage={} is not empty", report_directory.string());
+    }
+    lost_ranges = data_directory.begin_salvage();
+  }
   RecoverableState state = data_directory.inspect_stores(resources);
   if (log_path.empty()) {
     for (const std::filesystem::path& path : data_directory.list_quarantined_logs()) {
@@ -238,6 +260,12 @@ void force_recovery(const Configuration& configuration, const std::string& node_
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
   }
   require_no_primary_component(configuration, state.view);
+  if (report_files) {
+    Storage& storage = data_directory.replay_salvaged_storage(resources, state);
+    const std::string summary =
+        require_value(sql::repair_tables(storage, lost_ranges, report_directory));
+    publish_salvage_report(*report_files, summary);
+  }
   if (!state.damage.empty()) {
     fmt::print("The log is damaged, and will move to quarantine: {}\n", state.damage);
   }
@@ -265,7 +293,11 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   if (!confirmation) {
     require_no_primary_component(configuration, state.view);
   }
-  data_directory.replay_stores(resources, state);
+  if (report_files) {
+    data_directory.finish_salvage(resources, state);
+  } else {
+    data_directory.replay_stores(resources, state);
+  }
   start_new_cluster(configuration, node, data_directory);
 }
 

@@ -27,9 +27,11 @@ void resume_row_expiry(const Configuration& configuration);
 
 // Continues from a surviving node's data after the permanent loss of a majority. Asks on standard
 // input for the cluster's name, unless `confirmation` holds it. log_path, unless it is empty, is
-// another log of the cluster, whose later entries are recovered too.
+// another log of the cluster, whose later entries are recovered too. With a report_directory, the
+// unreadable rows are given up and listed there.
 void force_recovery(const Configuration& configuration, const std::string& node_name,
                     const std::filesystem::path& log_path,
+                    const std::filesystem::path& report_directory,
                     const std::optional<std::string>& confirmation);
 
 }  // namespace quorate

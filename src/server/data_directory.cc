@@ -1,5 +1,6 @@
 #include "server/data_directory.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "common/read_error.h"
@@ -9,7 +10,9 @@
 #include "server/small_files.h"
 #include "sql/table/row_codec.h"
 #include "storage/checkpoint_files.h"
+#include "storage/database_directory.h"
 #include "storage/disk_storage.h"
+#include "storage/tables/salvage.h"
 
 namespace quorate {
 namespace {
@@ -24,6 +27,10 @@ const char* get_flag_file_name(DirectoryFlag flag) {
                                    "restore-incomplete"};
   return names[static_cast<std::size_t>(flag)];
 }
+
+constexpr const char* salvage_directory_name = "salvaged-storage";
+constexpr std::string_view salvage_hint =
+    ". `quorate recover --salvage` continues without the unreadable rows";
 
 absl::Status make_refusal(std::string_view damage, std::string_view alternative = {}) {
   return absl::DataLossError(fmt::format(
@@ -47,6 +54,10 @@ std::size_t get_table_prefix_size(std::string_view key) {
   std::string_view remainder = key;
   sql::read_storage_prefix(remainder);
   return key.size() - remainder.size();
+}
+
+KeyPrefixRule make_key_prefix_rule() {
+  return {sql::first_column_rule_name, sql::get_first_column_prefix_size, get_table_prefix_size};
 }
 
 }  // namespace
@@ -108,6 +119,8 @@ void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy pol
     require_ok(make_refusal(
         fmt::format("{} is missing or empty", log_location_.get_path().string()), recovery_hint));
   }
+  // A salvage that was not confirmed leaves its copy.
+  require_ok(remove_tree(path_ / salvage_directory_name));
   const auto prepare_repair = [this, policy](const LogRepair& repair) {
     return policy == DamagePolicy::refuse ? make_refusal(repair.damage, recovery_hint)
                                           : quarantine_log_files(repair);
@@ -130,8 +143,9 @@ RecoverableState DataDirectory::inspect_stores(const NodeResources& resources) {
     applied = read_disk_storage_state(options);
     has_unrecoverable_flush_ = true;
   }
-  require_ok(absl::IsDataLoss(applied.status()) ? make_refusal(get_message(applied.status()))
-                                                : applied.status());
+  require_ok(absl::IsDataLoss(applied.status())
+                 ? make_refusal(get_message(applied.status()), salvage_hint)
+                 : applied.status());
   // The storage may need the entries before a missing segment, rather than those after it.
   if (is_log_damaged &&
       applied->position.sequence_number < log_->get_base_position().sequence_number) {
@@ -183,14 +197,54 @@ void DataDirectory::replay_stores(const NodeResources& resources, const Recovera
   open_storage(std::move(options), DamagePolicy::refuse);
   storage_->stop_waiting_for_disk_space();
   set_flag(DirectoryFlag::recovery_incomplete);
+  replay_logs_through(state.position);
+  open_recovered_log(state);
+}
+
+std::vector<LostRange> DataDirectory::begin_salvage() {
+  const std::filesystem::path database = find_current_database(storage_path_);
+  storage_path_ = path_ / salvage_directory_name;
+  require_ok(remove_tree(storage_path_));
+  return require_value(tables::copy_readable_rows(database, storage_path_ / database.filename(),
+                                                  make_key_prefix_rule()));
+}
+
+Storage& DataDirectory::replay_salvaged_storage(const NodeResources& resources,
+                                                const RecoverableState& state) {
+  open_storage(make_storage_options(resources), DamagePolicy::refuse);
+  storage_->stop_waiting_for_disk_space();
+  replay_logs_through(state.position);
+  return *storage_;
+}
+
+void DataDirectory::finish_salvage(const NodeResources& resources, const RecoverableState& state) {
+  require_ok(storage_->flush());
+  storage_.reset();
+  const std::filesystem::path copy_path = std::exchange(storage_path_, path_ / "storage");
+  quarantine_database_files(find_current_database(storage_path_));
+  set_flag(DirectoryFlag::recovery_incomplete);
+  if (renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, storage_path_.c_str(), RENAME_EXCHANGE) !=
+      0) {
+    require_ok(make_file_error(errno, "replace", storage_path_));
+  }
+  require_ok(sync_path(path_));
+  require_ok(remove_tree(copy_path));
+  open_storage(make_storage_options(resources), DamagePolicy::refuse);
+  storage_->stop_waiting_for_disk_space();
+  open_recovered_log(state);
+}
+
+void DataDirectory::replay_logs_through(LogPosition position) {
   require_ok(recovery_log_ ? replay_logs(*log_, *recovery_log_, *storage_)
                            : replay_log(*log_, *storage_));
-  if (const LogPosition position = storage_->get_applied_state().position;
-      position != state.position) {
-    throw OperationError("the log was readable through position {}, but now through {}",
-                         state.position, position);
+  if (const LogPosition reached = storage_->get_applied_state().position; reached != position) {
+    throw OperationError("the log was readable through position {}, but now through {}", position,
+                         reached);
   }
   require_ok(storage_->flush());
+}
+
+void DataDirectory::open_recovered_log(const RecoverableState& state) {
   if (!state.damage.empty()) {
     quarantine_directory(log_location_.get_path());
   }
@@ -212,14 +266,13 @@ DiskStorageOptions DataDirectory::make_storage_options(const NodeResources& reso
   const LogState log_state = log_->get_state();
   const RetainedEntries retained_entries{log_state.base_position.sequence_number,
                                          log_state.last_position.sequence_number};
-  return {.directory = path_ / "storage",
+  return {.directory = storage_path_,
           .memory_budget = resources.get_storage_memory(),
           .page_cache_size = resources.page_cache_size,
           .background_thread_count = static_cast<int>(resources.storage_thread_count),
           .reserved_disk_size =
               DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
-          .key_prefix_rule = {sql::first_column_rule_name, sql::get_first_column_prefix_size,
-                              get_table_prefix_size},
+          .key_prefix_rule = make_key_prefix_rule(),
           .allows_format_v2 = has_reached_version_4,
           .measure_free_memory =
               [budget = resources.memory_budget] { return measure_free_memory(budget); },
@@ -236,7 +289,7 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
   auto storage = open_disk_storage(options);
   if (absl::IsDataLoss(storage.status())) {
     if (policy != DamagePolicy::rebuild) {
-      require_ok(make_refusal(get_message(storage.status())));
+      require_ok(make_refusal(get_message(storage.status()), salvage_hint));
     }
     spdlog::error("storage is damaged and will be rebuilt: error={:?}",
                   get_message(storage.status()));

@@ -10,6 +10,7 @@
 #include "replication/offline_recovery.h"
 #include "server/log_location.h"
 #include "server/resources.h"
+#include "storage/lost_ranges.h"
 #include "storage/storage.h"
 #include "storage/storage_options.h"
 
@@ -58,6 +59,12 @@ class DataDirectory {
   // to quarantine. Sets recovery_incomplete.
   void replay_stores(const NodeResources& resources, const RecoverableState& state);
   [[nodiscard]] FileSystem& get_root_files() const { return *root_files_; }
+  // A forced recovery that gives up the unreadable rows. The first precedes inspect_stores(), and
+  // copies the readable rows. The second applies the log to that copy. Only the third, which
+  // replaces replay_stores(), changes the node's stores; it keeps the damaged files in quarantine.
+  std::vector<LostRange> begin_salvage();
+  Storage& replay_salvaged_storage(const NodeResources& resources, const RecoverableState& state);
+  void finish_salvage(const NodeResources& resources, const RecoverableState& state);
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
 
@@ -83,6 +90,8 @@ class DataDirectory {
   void write_identity(FileSystem& files) const;
   // Writes the identity if it is missing.
   void check_identity(FileSystem& files) const;
+  void replay_logs_through(LogPosition position);
+  void open_recovered_log(const RecoverableState& state);
   void open_log(const LogOptions& options);
   [[nodiscard]] DiskStorageOptions make_storage_options(const NodeResources& resources) const;
   void open_storage(DiskStorageOptions options, DamagePolicy policy);
@@ -91,6 +100,8 @@ class DataDirectory {
   static void quarantine_directory(const std::filesystem::path& path);
 
   std::filesystem::path path_;
+  // The copy, during a salvage.
+  std::filesystem::path storage_path_ = path_ / "storage";
   std::string owner_;
   std::unique_ptr<FileSystem> root_files_;
   // Null without a log_directory.

@@ -18,7 +18,24 @@ namespace fs = std::filesystem;
 constexpr std::string_view database_prefix = "database-";
 constexpr std::string_view temporary_prefix = "temporary-";
 
+// Zero for any other name.
+std::uint64_t parse_database_name(const std::string& name) {
+  std::uint64_t number = 0;
+  return name.starts_with(database_prefix) &&
+                 absl::SimpleAtoi(name.substr(database_prefix.size()), &number)
+             ? number
+             : 0;
+}
+
 }  // namespace
+
+fs::path find_current_database(const fs::path& directory) {
+  std::uint64_t number = 0;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    number = std::max(number, parse_database_name(entry.path().filename()));
+  }
+  return directory / fmt::format("{}{}", database_prefix, number);
+}
 
 DatabaseDirectory::DatabaseDirectory(const DiskStorageOptions& options,
                                      std::shared_ptr<DatabaseEngine> engine,
@@ -40,12 +57,10 @@ absl::StatusOr<std::vector<fs::path>> DatabaseDirectory::list_databases() {
     for (const fs::directory_entry& entry :
          fs::exists(path_) ? fs::directory_iterator(path_) : fs::directory_iterator()) {
       const std::string name = entry.path().filename();
-      std::uint64_t number = 0;
+      const std::uint64_t number = parse_database_name(name);
       if (name.starts_with(temporary_prefix) && DirectoryCheckpoint::has_lease(entry.path())) {
         leased_paths_.push_back(entry.path());
-      } else if (name.starts_with(temporary_prefix) ||
-                 (name.starts_with(database_prefix) &&
-                  absl::SimpleAtoi(name.substr(database_prefix.size()), &number))) {
+      } else if (name.starts_with(temporary_prefix) || number > 0) {
         database_number_ = std::max(database_number_, number);
         paths.push_back(entry.path());
       }

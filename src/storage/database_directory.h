@@ -13,6 +13,9 @@
 
 namespace quorate {
 
+// The `database-N` in `directory` with the highest N. Throws std::filesystem::filesystem_error.
+[[nodiscard]] std::filesystem::path find_current_database(const std::filesystem::path& directory);
+
 // The storage's directory. The current database is the subdirectory `database-N` with the highest
 // N, so one rename replaces it atomically, and the old one stays readable until it is closed.
 class DatabaseDirectory {

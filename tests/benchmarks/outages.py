@@ -19,7 +19,7 @@ from preload_libraries import SLOW_SYNC_LIBRARY_SOURCE, compile_library
 from transfers import QUIET_SECONDS, edit_endpoints, exclude_clients, summarize_seconds
 
 STORM_CLIENT_COUNT = 10_200
-STORM_PROCESS_COUNT = 8
+STORM_PROCESS_COUNT = 24
 CONNECT_TIMEOUT_SECONDS = 2
 # A slow part may harm the other nodes' clients for this long.
 REACTION_SECONDS = 5
@@ -77,7 +77,7 @@ def run_storm_process(addresses, identifiers):
 
     # The established clients must not wait for these, which would have machines of their own.
     os.sched_setaffinity(0, measure.PROCESSORS)
-    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    os.nice(10)
     _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     return asyncio.run(run_clients())

@@ -15,6 +15,15 @@
 
 namespace quorate::sql {
 
+std::string_view get_clustered_key(const Index& index, std::string_view entry_key,
+                                   std::string_view entry_value) {
+  std::string_view remaining = strip_storage_prefix(entry_key);
+  for (const IndexKey& key : index.keys) {
+    skip_key(remaining, key.order);
+  }
+  return remaining.empty() ? entry_value : remaining;
+}
+
 IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                      StatementContext& context)
     : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {

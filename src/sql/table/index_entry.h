@@ -26,6 +26,10 @@ enum class EntryKind : std::uint8_t {
   return kind == EntryKind::unique ? clustered_key : std::string_view();
 }
 
+// Of the row that an entry of the secondary `index` refers to.
+[[nodiscard]] std::string_view get_clustered_key(const Index& index, std::string_view entry_key,
+                                                 std::string_view entry_value);
+
 // Computes the entries of one secondary index. Immutable and thread-safe.
 class IndexEntryEncoder {
  public:

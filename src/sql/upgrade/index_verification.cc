@@ -24,11 +24,8 @@ struct IndexProgress {
 
 void remove_stale_entry(Transaction& transaction, InheritedIndex& rows, const Index& index,
                         const Cursor& entry) {
-  std::string_view clustered_key = strip_storage_prefix(entry.get_key());
-  for (const IndexKey& key : index.keys) {
-    skip_key(clustered_key, key.order);
-  }
-  clustered_key = clustered_key.empty() ? entry.get_value() : clustered_key;
+  const std::string_view clustered_key =
+      get_clustered_key(index, entry.get_key(), entry.get_value());
   if (!rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::uncertified) &&
       !rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::certified)) {
     transaction.remove(entry.get_key());

@@ -21,15 +21,17 @@ def remove_damage_marker(cluster):
         path.unlink()
 
 
-def recover_from_first_node(cluster):
+def recover_from_first_node(cluster, *options):
     remove_damage_marker(cluster)
-    run_command(cluster, "recover", "--node", cluster.nodes[0]["name"], "--confirm", "dev")
+    run_command(
+        cluster, "recover", "--node", cluster.nodes[0]["name"], "--confirm", "dev", *options
+    )
     remove_damage_marker(cluster)
     for node in range(len(cluster.nodes)):
         restart_node(cluster, node)
 
 
-def lose_majority_and_recover(start_cluster, is_damaged):
+def lose_majority_and_recover(start_cluster, is_damaged, *options):
     """With is_damaged, the survivor has a damaged block of table bulk. Table t is intact."""
     cluster = start_cluster(memory_budget_mib=256)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
@@ -39,20 +41,18 @@ def lose_majority_and_recover(start_cluster, is_damaged):
         invert_table_file_byte(cluster, 0)
     for node in (1, 2):
         shutil.rmtree(get_data_directory(cluster, node))
-    recover_from_first_node(cluster)
+    recover_from_first_node(cluster, *options)
     return cluster
 
 
-@pytest.mark.known_bug("a snapshot needs every file of its donor to be intact")
 @pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged_block", "control"])
-def test_undamaged_table_survives_recover_from_damaged_node(start_cluster, is_damaged):
-    cluster = lose_majority_and_recover(start_cluster, is_damaged)
+def test_undamaged_table_survives_recover_from_damaged_node(start_cluster, tmp_path, is_damaged):
+    cluster = lose_majority_and_recover(start_cluster, is_damaged, "--salvage", tmp_path / "report")
     assert wait_until_synced(cluster, range(3), 30), cluster.get_states()
     assert select_ids(cluster, 1) == [1]
 
 
 def test_cluster_grows_again_once_the_damaged_table_is_dropped(start_cluster):
-    """Follows "Damaged files" in docs/operations.md."""
     cluster = lose_majority_and_recover(start_cluster, is_damaged=True)
     assert poll_until(lambda: "cannot donate" in get_log_path(cluster, 0).read_text(), 60)
     cluster.run_dev("down")

@@ -1,0 +1,325 @@
+#include "sql/salvage/table_repair.h"
+
+#include <algorithm>
+#include <set>
+
+#include "sql/catalog/catalog.h"
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_store.h"
+#include "sql/ddl/change_supervisor.h"
+#include "sql/salvage/offline_database.h"
+#include "sql/salvage/row_file.h"
+#include "sql/table/index_entry.h"
+#include "sql/table/row_codec.h"
+#include "sql/types/key_encoding.h"
+#include "storage/expiry_history.h"
+#include "transaction/snapshot_reads.h"
+
+namespace quorate::sql {
+namespace {
+
+// No staged transaction survives a recovery, so the fragments' keys can sort the lost ones.
+constexpr KeyRange scratch_range{{&fragment_key_prefix, 1}, key_space_end};
+
+void visit_rows(const Snapshot& snapshot, KeyRange range,
+                absl::FunctionRef<void(const StoredRow&)> visit_row) {
+  const auto rows = snapshot.scan(range, ScanDirection::forward);
+  while (const StoredRow* row = read_next_row(*rows)) {
+    visit_row(*row);
+  }
+}
+
+// The keys of one index, and the lost ranges among them.
+struct IndexDamage {
+  IndexDamage(const Index& index, std::span<const LostRange> all_ranges)
+      : prefix(make_storage_prefix(index.storage_id)), prefix_end(get_prefix_end(prefix)) {
+    for (const LostRange& range : all_ranges) {
+      if (range.begin < prefix_end && prefix < range.end) {
+        ranges.push_back({std::max(range.begin, prefix), std::min(range.end, prefix_end),
+                          range.may_be_outdated});
+      }
+    }
+    std::ranges::sort(ranges, {}, &LostRange::begin);
+    for (const LostRange& range : ranges) {
+      if (disjoint_ranges.empty() || disjoint_ranges.back().end < range.begin) {
+        disjoint_ranges.push_back({range.begin});
+      }
+      disjoint_ranges.back().end = std::max(disjoint_ranges.back().end, range.end);
+    }
+  }
+
+  [[nodiscard]] bool contains_key(std::string_view key) const {
+    const auto range = std::ranges::upper_bound(disjoint_ranges, key, {}, &LostRange::end);
+    return range != disjoint_ranges.end() && range->begin <= key;
+  }
+
+  std::string prefix;
+  std::string prefix_end;
+  std::vector<LostRange> ranges;
+  // Their union, ascending.
+  std::vector<LostRange> disjoint_ranges;
+};
+
+class TableRepair {
+ public:
+  TableRepair(OfflineDatabase& database, const Relation& table, std::span<const LostRange> ranges,
+              std::filesystem::path report_directory)
+      : database_(database),
+        table_(table),
+        all_ranges_(ranges),
+        report_directory_(std::move(report_directory)) {}
+
+  [[nodiscard]] bool has_lost_rows() const { return !row_damage_.ranges.empty(); }
+
+  // Returns the table's lines of the summary.
+  std::string repair_table() {
+    remove_outdated_rows();
+    describe_lost_ranges();
+    for (const Index& index : std::span(table_.indexes).subspan(1)) {
+      if (has_lost_rows()) {
+        remove_dangling_entries(index);
+      }
+      rebuild_lost_entries(index);
+    }
+    if (has_lost_rows()) {
+      write_lost_keys();
+    }
+    return summary_;
+  }
+
+ private:
+  RowFile make_row_file(std::string_view suffix, std::vector<ColumnIndex> columns) const {
+    return {report_directory_ / fmt::format("{}-{}.csv", table_.oid, suffix), table_,
+            std::move(columns), *context_.evaluation};
+  }
+
+  void record_lost_key(std::string_view clustered_key) {
+    database_.write_key(std::string(scratch_range.begin).append(clustered_key), "");
+  }
+
+  void remove_outdated_rows() {
+    std::vector<ColumnIndex> columns = list_all_columns(table_);
+    std::erase_if(columns, [&](ColumnIndex column) {
+      return !table_.columns[column].is_visible() ||
+             table_.columns[column].generation == ColumnGeneration::stored;
+    });
+    RowFile file = make_row_file("outdated-rows", std::move(columns));
+    for (const LostRange& range : row_damage_.ranges) {
+      visit_rows(*database_.take_snapshot(), {range.begin, range.end},
+                 [&](const StoredRow& stored) {
+                   if (range.may_be_outdated(stored.key, stored.version.sequence_number)) {
+                     decoder_.decode_row(stored.key, stored.value, row_);
+                     file.append_row(row_);
+                     record_lost_key(strip_storage_prefix(stored.key));
+                     database_.write_key(stored.key, std::nullopt);
+                   }
+                 });
+    }
+    if (const std::uint64_t row_count = file.close_file(); row_count > 0) {
+      summary_ += fmt::format(
+          "  {} rows are removed, because a lost update or deletion may have replaced them; {} has "
+          "their last known versions\n",
+          row_count, file.get_name());
+    }
+  }
+
+  void describe_lost_ranges() {
+    if (!has_lost_rows()) {
+      return;
+    }
+    if (table_.find_primary_key() == nullptr) {
+      summary_ += "  rows may be missing; the table has no primary key to name them\n";
+      return;
+    }
+    const IndexEntryEncoder primary_key(table_, table_.get_clustered_index(), context_);
+    const auto snapshot = database_.take_snapshot();
+    const auto describe_first_row = [&](KeyRange range, ScanDirection direction,
+                                        std::string_view otherwise) {
+      const auto rows = snapshot->scan(range, direction);
+      const StoredRow* stored = read_next_row(*rows);
+      if (stored == nullptr) {
+        return std::string(otherwise);
+      }
+      decoder_.decode_row(stored->key, stored->value, row_);
+      return fmt::format("{:?}", primary_key.describe_key(row_, *context_.evaluation));
+    };
+    for (const LostRange& range : row_damage_.disjoint_ranges) {
+      summary_ += fmt::format("  rows between {} and {} may be missing\n",
+                              describe_first_row({row_damage_.prefix, range.begin},
+                                                 ScanDirection::reverse, "the start"),
+                              describe_first_row({range.end, row_damage_.prefix_end},
+                                                 ScanDirection::forward, "the end"));
+    }
+  }
+
+  void remove_dangling_entries(const Index& index) {
+    const std::string prefix = make_storage_prefix(index.storage_id);
+    const auto snapshot = database_.take_snapshot();
+    visit_rows(*snapshot, {prefix, get_prefix_end(prefix)}, [&](const StoredRow& entry) {
+      const std::string_view clustered_key = get_clustered_key(index, entry.key, entry.value);
+      const std::string row_key = row_damage_.prefix + std::string(clustered_key);
+      if (row_damage_.contains_key(row_key) &&
+          !snapshot->get(row_key, nullptr).value().is_present()) {
+        record_lost_key(clustered_key);
+        database_.write_key(entry.key, std::nullopt);
+      }
+    });
+  }
+
+  void rebuild_lost_entries(const Index& index) {
+    const IndexDamage damage(index, all_ranges_);
+    if (damage.ranges.empty()) {
+      are_all_keys_known_ |= index.is_ready && index.predicate.empty();
+      return;
+    }
+    for (const LostRange& range : damage.disjoint_ranges) {
+      database_.discard_range({range.begin, range.end});
+    }
+    // Its build is cancelled.
+    if (!index.is_ready) {
+      return;
+    }
+    const IndexEntryEncoder encoder(table_, index, context_);
+    std::string key;
+    visit_rows(
+        *database_.take_snapshot(), {row_damage_.prefix, row_damage_.prefix_end},
+        [&](const StoredRow& stored) {
+          decoder_.decode_row(stored.key, stored.value, row_);
+          const std::string_view clustered_key = strip_storage_prefix(stored.key);
+          const EntryKind kind = encoder.encode_key(key, row_, clustered_key, *context_.evaluation);
+          if (kind != EntryKind::absent && damage.contains_key(key)) {
+            database_.write_key(key, get_entry_value(kind, clustered_key), stored.version.expiry);
+          }
+        });
+    summary_ += fmt::format("  index {:?} is rebuilt from the rows\n", index.name);
+  }
+
+  void write_lost_keys() {
+    std::vector<ColumnIndex> columns;
+    for (const IndexKey& key : table_.get_clustered_index().keys) {
+      if (is_key_decodable(key.type)) {
+        columns.push_back(key.column.value());
+      } else {
+        summary_ +=
+            fmt::format("  the lost keys omit column {:?}, whose values only the rows hold\n",
+                        table_.columns[key.column.value()].name);
+      }
+    }
+    RowFile file = make_row_file("lost-keys", columns);
+    visit_rows(*database_.take_snapshot(), scratch_range, [&](const StoredRow& stored) {
+      std::string_view bytes = stored.key.substr(scratch_range.begin.size());
+      for (const IndexKey& key : table_.get_clustered_index().keys) {
+        if (is_key_decodable(key.type)) {
+          row_[key.column.value()] = read_key(bytes, key.order);
+        } else {
+          skip_key(bytes, key.order);
+        }
+      }
+      file.append_row(row_);
+    });
+    database_.discard_range(scratch_range);
+    const std::uint64_t key_count = file.close_file();
+    if (key_count > 0) {
+      summary_ +=
+          fmt::format("  {} has the keys of {} lost or removed rows\n", file.get_name(), key_count);
+    }
+    summary_ += are_all_keys_known_ ? "  an intact index shows that no other row is missing\n"
+                                    : "  no intact index shows which other rows are missing\n";
+  }
+
+  OfflineDatabase& database_;
+  const Relation& table_;
+  std::span<const LostRange> all_ranges_;
+  std::filesystem::path report_directory_;
+  StatementContext& context_ = database_.get_context();
+  const IndexDamage row_damage_{table_.get_clustered_index(), all_ranges_};
+  const RowDecoder decoder_{table_, list_all_columns(table_)};
+  Row row_ = Row(table_.columns.size());
+  bool are_all_keys_known_ = false;
+  std::string summary_;
+};
+
+// Returns the table's lines of the summary.
+std::string invalidate_foreign_keys(OfflineDatabase& database, Relation table,
+                                    const std::set<Oid>& incomplete_table_oids) {
+  std::string summary;
+  for (Constraint& constraint : table.constraints) {
+    if (constraint.is_validated &&
+        incomplete_table_oids.contains(constraint.referenced_table_oid)) {
+      constraint.is_validated = false;
+      summary +=
+          fmt::format("  foreign key {:?} is now NOT VALID, because rows may refer to lost ones\n",
+                      constraint.name);
+    }
+  }
+  if (!summary.empty()) {
+    database.write_key(make_descriptor_key(table.oid), encode(StoredDescriptor(table)));
+  }
+  return summary;
+}
+
+bool affects_catalog(const LostRange& range) {
+  return range.begin < make_storage_prefix(StorageId{1}) ||
+         (range.begin < scratch_range.begin &&
+          range.end > std::string_view(&expiry_history_prefix, 1));
+}
+
+// Its second copy of the rows cannot be cancelled like other changes.
+bool is_reclustering_affected(const Relation& table, std::span<const LostRange> ranges) {
+  return std::ranges::count(table.list_pending_oids(), table.oid) > 0 &&
+         std::ranges::any_of(table.indexes, [&](const Index& index) {
+           return !IndexDamage(index, ranges).ranges.empty() ||
+                  (index.next_storage_id &&
+                   !IndexDamage({.storage_id = index.next_storage_id}, ranges).ranges.empty());
+         });
+}
+
+}  // namespace
+
+absl::StatusOr<std::string> repair_tables(Storage& storage, std::span<const LostRange> ranges,
+                                          const std::filesystem::path& report_directory) {
+  if (std::ranges::any_of(ranges, affects_catalog)) {
+    return absl::DataLossError(
+        "the damage affects the catalog, the sequences or the history of ttl changes, without "
+        "which no row can be trusted; restore a backup");
+  }
+  OfflineDatabase database(storage);
+  database.discard_range(scratch_range);
+  const Catalog& catalog = *database.get_context().catalog;
+  std::map<Oid, std::string> summaries;
+  std::set<Oid> incomplete_table_oids;
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    if (table->kind != RelationKind::table) {
+      continue;
+    }
+    if (is_reclustering_affected(*table, ranges)) {
+      return absl::DataLossError(fmt::format(
+          "table {:?} was damaged while ADD PRIMARY KEY was rewriting it; restore a backup",
+          table->name));
+    }
+    TableRepair repair(database, *table, ranges, report_directory);
+    summaries[oid] = repair.repair_table();
+    if (repair.has_lost_rows()) {
+      incomplete_table_oids.insert(oid);
+    }
+  }
+  std::string summary;
+  for (auto& [oid, lines] : summaries) {
+    const Relation& table = *catalog.find_relation(oid);
+    lines += invalidate_foreign_keys(database, table, incomplete_table_oids);
+    if (!lines.empty()) {
+      summary += fmt::format("Table {:?}.{:?}:\n{}", catalog.find_schema(table.schema_oid)->name,
+                             table.name, lines);
+    }
+  }
+  // What an online change has built or checked so far may be lost.
+  std::string cancellations;
+  append_change_cancellations(cancellations, *database.take_snapshot());
+  for (const Mutation mutation : MutationReader(cancellations)) {
+    database.write_key(mutation.key, mutation.value);
+  }
+  std::ignore = database.take_snapshot();
+  return summary.empty() ? "No row is lost.\n" : summary;
+}
+
+}  // namespace quorate::sql
