@@ -4,6 +4,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/descriptor_reserve.h"
 #include "common/random.h"
 #include "group/quorum.h"
 #include "runtime/background_tasks.h"
@@ -340,6 +341,9 @@ NodeReport Node::collect_report() const {
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {
   if (thread_watchdog_.has_stalled_thread()) {
     return {.status_code = 503, .body = "stalled\n"};
+  }
+  if (const DescriptorReserve reserve; reserve.count_client_descriptors() == 0) {
+    return {.status_code = 503, .body = reserve.describe_shortage() + "\n"};
   }
   if (is_draining_) {
     return {.status_code = draining_status_code, .body = "draining\n"};

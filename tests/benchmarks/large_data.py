@@ -49,9 +49,9 @@ def change_rows(node, keys):
 def measure_keys(options):
     file_count = -(-options.key_count // ROWS_PER_FILE)
     last_id = file_count * ROWS_PER_FILE
-    keys = random.Random(1).sample(range(1, last_id + 1), 90_000)
+    keys = random.Random(1).sample(range(1, last_id + 1), 30_000)
     results = {"row_count": last_id + 1}
-    settings = {"memory_budget": options.memory_budget or "2GiB", "background_thread_count": 8}
+    settings = {"memory_budget": options.memory_budget or "2GiB", "background_thread_count": 6}
     with measure.create_directory() as directory, Cluster(directory, 1, settings) as cluster:
         (node,) = cluster.initialize_cluster().nodes
         with record_duration(results, "write_files"):

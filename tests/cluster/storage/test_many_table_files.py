@@ -73,3 +73,7 @@ def test_table_files_count_against_the_open_file_limit(create_cluster):
             connections.append(stack.enter_context(node.open_connection()))
     assert len(connections) >= 20
     assert "max_connections is lowered to" in node.read_log()
+
+    resource.prlimit(node.process.pid, resource.RLIMIT_NOFILE, (1400, 1400))
+    status_code, body = node.fetch_http("/ready")
+    assert status_code == 503 and "leaves 0 descriptors" in body
