@@ -79,7 +79,7 @@ would write 200 files of 75 kB.
 
 **The whole manifest, twice.** An edit log has valid prefixes, which is [how RocksDB lost every file](startup-validation.md).
 With 8,000 files, about as many as 400 GB need, the manifest has 440 kB and a commit takes 7 to 11 ms of CPU, for a step
-that writes 32 to 128 MB. Opening that store took 91 to 139 ms. The files were tiny and their inodes cached.
+that writes 32 to 128 MB. Opening that store took 91 to 139 ms. The files were tiny and their inodes cached. [Edits came later](many-files.md).
 
 **Filters in planes.** Ten bits for each of 224 million keys are 280 MB, and all caches together had 150 MB. A Bloom
 filter cannot shrink once it is built, and paging it in costs the read that it was to prevent. A homogeneous Ribbon
@@ -104,7 +104,7 @@ took 4.3 and 4.6 s for 0.8 GB of narrow rows, where one took 11.0 and 13.5 s, al
 RocksDB during the conversion would have kept both engines in the program.
 
 **No compression.** The files take 10 GB for 12 GB of rows. By their sizes, parcels are about five sixths of the flushed bytes, so packing
-events into columns would hardly lower the writes. LZ4 was not tried, and is the next thing to try for them.
+events into columns would hardly lower the writes. [It came later](compression.md), for the disk space.
 
 ## Each parameter by itself
 
