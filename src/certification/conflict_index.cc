@@ -36,7 +36,10 @@ class LastWriteFilter {
       : lines_(std::bit_floor(
             std::clamp<std::size_t>(memory_limit / sizeof(Line), 1, max_filter_line_count))) {}
 
-  void record(std::uint64_t key_hash, SequenceNumber sequence_number) {
+  void record(std::string_view key, std::uint64_t key_hash, SequenceNumber sequence_number) {
+    if (key.starts_with(catalog_key_prefix)) {
+      last_catalog_write_ = sequence_number;
+    }
     const Position position = locate_key(key_hash);
     Line& line = lines_[position.line_index];
     line.first[position.first_index] = line.second[position.second_index] = sequence_number;
@@ -46,6 +49,7 @@ class LastWriteFilter {
     const Line& line = lines_[position.line_index];
     return std::min(line.first[position.first_index], line.second[position.second_index]);
   }
+  [[nodiscard]] SequenceNumber get_last_catalog_write() const { return last_catalog_write_; }
   [[nodiscard]] std::size_t get_memory_usage() const { return lines_.size() * sizeof(Line); }
 
  private:
@@ -64,6 +68,7 @@ class LastWriteFilter {
   }
 
   std::vector<Line> lines_;
+  SequenceNumber last_catalog_write_;
 };
 
 // See ConflictIndex::record_spans().
@@ -104,6 +109,10 @@ class IndexedHistory final : public CommitHistory {
  private:
   // Each of these returns a key that conflicts, or null.
   const RecordedKey* find_key_conflict(std::string_view key, SequenceNumber RecordedKey::* change) {
+    // Most keys of a small read-set are the catalog's, which rarely changes.
+    if (key.starts_with(catalog_key_prefix) && filter_.get_last_catalog_write() <= snapshot_) {
+      return nullptr;
+    }
     const std::uint64_t key_hash = compute_key_hash(key);
     if (filter_.get_upper_bound(key_hash) <= snapshot_) {
       return nullptr;
@@ -261,7 +270,7 @@ void ConflictIndex::record(std::string_view mutations, SequenceNumber sequence_n
     }
     const std::uint64_t key_hash = compute_key_hash(mutation.key);
     state_->generations.back().record(mutation, key_hash, sequence_number);
-    state_->filter.record(key_hash, sequence_number);
+    state_->filter.record(mutation.key, key_hash, sequence_number);
   }
 }
 
