@@ -133,6 +133,7 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
   is_busy_ = false;
   state_ = std::move(result->state);
   parts_.counters.applied_commit_count += result->commit_count;
+  parts_.counters.applied_small_commit_count += result->small_commit_count;
   parts_.counters.applied_conflict_count += result->conflict_count;
   for (View& view : result->views) {
     view_ = std::move(view);

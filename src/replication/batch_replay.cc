@@ -7,6 +7,8 @@
 namespace quorate {
 namespace {
 
+constexpr std::size_t min_bulk_commit_size = std::size_t{16} << 10U;
+
 Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
   Outcome outcome{.kind = OutcomeKind::committed, .sequence_number = sequence_number};
   if (entry.kind == EntryKind::commit) {
@@ -46,6 +48,8 @@ void collect_entries(const Batch& batch, WallTime timestamp, BootId local_boot,
     }
     result.commit_count +=
         entry.kind == EntryKind::commit || entry.kind == EntryKind::staged_commit ? 1 : 0;
+    result.small_commit_count +=
+        entry.kind == EntryKind::commit && entry.mutations.size() < min_bulk_commit_size ? 1 : 0;
     result.conflict_count += entry.kind == EntryKind::rejection ? 1 : 0;
     if (entry.id.boot == local_boot) {
       result.outcomes.emplace_back(entry.id.counter, make_outcome(entry, sequence_number));

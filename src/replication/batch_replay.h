@@ -21,6 +21,7 @@ struct ReplayResult {
   std::optional<SubmissionTimes> first_submission_times;
   std::vector<View> views;
   std::uint64_t commit_count = 0;
+  std::uint64_t small_commit_count = 0;
   std::uint64_t conflict_count = 0;
 };
 

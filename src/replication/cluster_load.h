@@ -27,6 +27,8 @@ struct ClusterLoad {
   std::uint64_t log_capacity = std::numeric_limits<std::uint64_t>::max();
   // The node of that quorum with the least log_capacity.
   std::string fullest_node;
+  // False while bulk writes are nearly the only ones, so that nothing gains from short queues.
+  bool has_small_commits = true;
 };
 
 struct MemberLoad {

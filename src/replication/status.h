@@ -54,6 +54,7 @@ struct PeerSummary {
 // Since this process started.
 struct ReplicaCounters {
   std::uint64_t applied_commit_count = 0;
+  std::uint64_t applied_small_commit_count = 0;
   std::uint64_t applied_conflict_count = 0;
   std::uint64_t appended_batch_count = 0;
   std::uint64_t appended_byte_count = 0;

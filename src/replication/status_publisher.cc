@@ -4,6 +4,8 @@ namespace quorate {
 namespace {
 
 constexpr int ticks_per_status = 4;
+// A load commits a few of its own, for sequences and statistics.
+constexpr std::uint64_t min_small_commits_per_second = 10;
 
 }  // namespace
 
@@ -60,7 +62,7 @@ void StatusPublisher::publish_status(NodeState state) {
   std::swap(status_, status);
 }
 
-ClusterLoad StatusPublisher::collect_cluster_load() const {
+ClusterLoad StatusPublisher::collect_cluster_load() {
   const GroupMember& group = parts_.group;
   std::map<NodeId, MemberLoad> members;
   members[group.get_identity().node] = {
@@ -74,7 +76,18 @@ ClusterLoad StatusPublisher::collect_cluster_load() const {
                        .is_disk_stalled = status.is_disk_stalled};
     }
   }
-  return compute_cluster_load(group.get_log().get_latest_view(), members, parts_.options.max_lag);
+  ClusterLoad load =
+      compute_cluster_load(group.get_log().get_latest_view(), members, parts_.options.max_lag);
+  const std::uint64_t commit_count = parts_.counters.applied_small_commit_count;
+  if (const bool has_enough =
+          commit_count - period_start_commit_count_ >= min_small_commits_per_second;
+      has_enough || parts_.thread.current_time - period_start_time_ >= std::chrono::seconds(1)) {
+    has_small_commits_ = has_enough;
+    period_start_time_ = parts_.thread.current_time;
+    period_start_commit_count_ = commit_count;
+  }
+  load.has_small_commits = has_small_commits_;
+  return load;
 }
 
 ReplicaStatus StatusPublisher::get_status() const {

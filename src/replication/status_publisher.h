@@ -48,13 +48,16 @@ class StatusPublisher {
   }
 
  private:
-  [[nodiscard]] ClusterLoad collect_cluster_load() const;
+  [[nodiscard]] ClusterLoad collect_cluster_load();
 
   Dependencies parts_;
   const Applier& applier_;
   const TransferProgress& transfer_progress_;
   absl::AnyInvocable<void(ClusterLoad)> handle_cluster_load_;
   MonotonicTime next_status_time_;
+  MonotonicTime period_start_time_;
+  std::uint64_t period_start_commit_count_ = 0;
+  bool has_small_commits_ = false;
   // ClusterTime::latest minus the monotonic time.
   std::atomic<Duration> latest_time_offset_{Duration::zero()};
   mutable std::mutex mutex_;

@@ -15,6 +15,9 @@ class BulkPacer {
   static constexpr std::size_t min_bulk_size = std::size_t{2} << 10U;
 
   void set_pressure(double pressure, MonotonicTime current_time);
+  void set_has_small_commits(bool has_small_commits) {
+    window_.set_has_small_commits(has_small_commits);
+  }
   // Smaller write-sets count as bulk work as the pressure rises.
   [[nodiscard]] std::size_t get_bulk_threshold() const;
 

@@ -21,11 +21,15 @@ void BulkWindow::record_outcome(std::size_t byte_count, std::size_t undecided_by
   }
   min_latencies_[0] = std::min(min_latencies_[0], latency);
   *std::shift_left(recent_latencies_.begin(), recent_latencies_.end(), 1) = latency;
-  const Duration queue_delay = std::ranges::min(recent_latencies_) - get_base_latency();
+  // The tail of small commits follows the worst delays, and the rate of a load the usual ones.
+  const auto [min_latency, max_latency] = std::ranges::minmax(recent_latencies_);
+  const Duration queue_delay =
+      (has_small_commits_ ? max_latency : min_latency) - get_base_latency();
+  const Duration target = has_small_commits_ ? target_queue_delay : idle_target_queue_delay;
   // A window that is mostly unused has not shown that it can be larger.
   const double max_change = 2 * undecided_byte_count >= get_size() ? 1 : 0;
   const double change =
-      std::clamp(1 - to_seconds(queue_delay) / to_seconds(target_queue_delay), -1.0, max_change);
+      std::clamp(1 - to_seconds(queue_delay) / to_seconds(target), -1.0, max_change);
   size_ = std::clamp<double>(size_ + gain * change * static_cast<double>(byte_count), min_size,
                              max_size);
 }

@@ -12,10 +12,13 @@ namespace quorate {
 // link, disk or thread that small commits share. Reads no clock. Not thread-safe.
 class BulkWindow {
  public:
-  static constexpr std::size_t min_size = std::size_t{384} << 10U;
+  static constexpr std::size_t min_size = std::size_t{96} << 10U;
   static constexpr std::size_t max_size = std::size_t{8} << 20U;
-  static constexpr Duration target_queue_delay = std::chrono::milliseconds(5);
+  static constexpr Duration target_queue_delay = std::chrono::milliseconds(10);
+  // While no small commit would wait in the queue.
+  static constexpr Duration idle_target_queue_delay = std::chrono::milliseconds(60);
 
+  void set_has_small_commits(bool has_small_commits) { has_small_commits_ = has_small_commits; }
   // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
   void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,
                       MonotonicTime current_time);
@@ -27,10 +30,10 @@ class BulkWindow {
  private:
   [[nodiscard]] Duration get_base_latency() const;
 
+  bool has_small_commits_ = true;
   double size_ = min_size;
-  // Their minimum is the current latency, so that one lost packet shrinks nothing.
   std::array<Duration, 4> recent_latencies_{};
-  // Of the current and the previous period.
+  // The minimum latencies of the current and the previous period.
   std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};
   MonotonicTime period_start_time_;
 };

@@ -71,6 +71,18 @@ TEST(BulkWindowTest, FillsALinkAndKeepsItsQueueShort) {
   }
 }
 
+TEST(BulkWindowTest, OccasionalDelayShrinksItOnlyBesideSmallCommits) {
+  for (const bool has_small_commits : {true, false}) {
+    BulkWindow window;
+    window.set_has_small_commits(has_small_commits);
+    for (int index = 0; index < 1000; ++index) {
+      window.record_outcome(mebibyte / 4, window.get_size(), index % 4 == 3 ? 45ms : 20ms,
+                            start_time);
+    }
+    EXPECT_EQ(window.get_size(), has_small_commits ? BulkWindow::min_size : BulkWindow::max_size);
+  }
+}
+
 class AdmissionTest : public testing::Test {
  protected:
   struct CanceledError {};
