@@ -116,7 +116,7 @@ class Log::Implementation {
 
   absl::Status reset(LogPosition base_position) {
     const std::lock_guard manifest_lock(manifest_mutex_);
-    return start_segment({}, {base_position}, [&](const Extent& extent) {
+    return start_segment({}, {base_position}, /*continues_log=*/false, [&](const Extent& extent) {
       extents_ = ExtentList(extent, {base_position});
       ++rewrite_count_;
     });
@@ -152,7 +152,7 @@ class Log::Implementation {
   void write_metadata_later(std::string metadata) {
     const std::lock_guard lock(state_mutex_);
     replace_metadata(std::move(metadata));
-    has_deferred_metadata_ = true;
+    is_manifest_outdated_ = true;
   }
 
   void set_stable_position(LogPosition position) {
@@ -262,6 +262,12 @@ class Log::Implementation {
         extents_.sum_segment_sizes() + remaining_size > retention_bytes;
     lock.unlock();
     drop_cached_segments(first_id, active.segment_id);
+    if (remaining_size <= options_.segment_size / 4) {
+      QUORATE_DECLARE_OR_RETURN(is_prepared, prepare_segment_after(active.segment_id));
+      if (is_prepared) {
+        return absl::OkStatus();
+      }
+    }
     if (is_eviction_expected && can_recycle_segment(first_id)) {
       return absl::OkStatus();
     }
@@ -308,6 +314,25 @@ class Log::Implementation {
     return batch_count;
   }
 
+  // Does what start_segment() would otherwise make a write wait for. Returns false without a spare.
+  absl::StatusOr<bool> prepare_segment_after(std::uint64_t active_id) {
+    const std::lock_guard manifest_lock(manifest_mutex_);
+    if (manifest_.is_next_segment_prepared || writer_.get_segment_id() != active_id) {
+      return true;
+    }
+    if (!spare_.is_complete() || has_segment_start_failed_) {
+      return false;
+    }
+    QUORATE_RETURN_IF_ERROR(
+        spare_.create_segment_file(format_segment_name(manifest_.next_segment_id)).status());
+    manifest_.is_next_segment_prepared = true;
+    absl::Status status = store_current_manifest();
+    manifest_.is_next_segment_prepared = status.ok();
+    has_segment_start_failed_ = !status.ok();
+    QUORATE_RETURN_IF_ERROR(status);
+    return true;
+  }
+
   // Closes the active segment. With truncation_sequence_number, also removes the later entries.
   absl::Status roll_segment(std::optional<SequenceNumber> truncation_sequence_number) {
     const std::lock_guard manifest_lock(manifest_mutex_);
@@ -317,43 +342,86 @@ class Log::Implementation {
     std::vector<Extent> kept = extents_.list_extents(last_kept);
     log_format::LogSummary summary = extents_.summarize_prefix(last_kept);
     lock.unlock();
-    return start_segment(std::move(kept), std::move(summary), [&](const Extent& extent) {
-      extents_.start_extent(last_kept, extent.segment_id, extent.start_offset);
-      rewrite_count_ += truncation_sequence_number ? 1 : 0;
-    });
+    const bool continues_log = !truncation_sequence_number && !kept.empty() &&
+                               kept.back().segment_id == writer_.get_segment_id();
+    return start_segment(std::move(kept), std::move(summary), continues_log,
+                         [&](const Extent& extent) {
+                           extents_.start_extent(last_kept, extent.segment_id, extent.start_offset);
+                           rewrite_count_ += truncation_sequence_number ? 1 : 0;
+                         });
+  }
+
+  // Adds the metadata to `header` if the segment stays prepared. Requires manifest_mutex_.
+  absl::StatusOr<std::shared_ptr<File>> open_next_segment(log_format::SegmentHeader& header,
+                                                          bool continues_log) {
+    const std::string name = format_segment_name(header.id);
+    if (!manifest_.is_next_segment_prepared) {
+      return spare_.create_segment_file(name);
+    }
+    QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
+    QUORATE_DECLARE_OR_RETURN(file_size, file->get_size());
+    std::unique_lock lock(state_mutex_);
+    header.metadata = metadata_;
+    lock.unlock();
+    // Recovery takes a prepared segment for a continuation, and its premature end for damage.
+    if (!continues_log || log_format::compute_frame_size(encode_segment_header(header).size()) +
+                                  log_format::sector_size >
+                              file_size) {
+      header.metadata = {};
+      QUORATE_DECLARE_OR_RETURN(unprepared_file, spare_.create_segment_file(name));
+      file = std::move(unprepared_file);
+      manifest_.is_next_segment_prepared = false;
+      QUORATE_RETURN_IF_ERROR(store_current_manifest());
+    }
+    return std::move(file);
   }
 
   // Durably makes the log consist of `kept`, which `summary` describes, and an empty segment.
   // `publish_extent` does the same to extents_. Requires manifest_mutex_.
   absl::Status start_segment(std::vector<Extent> kept, log_format::LogSummary summary,
-                             const auto& publish_extent) {
+                             bool continues_log, const auto& publish_extent) {
+    has_segment_start_failed_ = true;
     const std::uint64_t previous_id = kept.empty() ? 0 : kept.back().segment_id;
-    const log_format::SegmentHeader header{
+    log_format::SegmentHeader header{
         manifest_.next_segment_id,
         {std::ranges::find(kept, previous_id, &Extent::segment_id), kept.end()},
         std::move(summary)};
-    QUORATE_DECLARE_OR_RETURN(file, spare_.create_segment_file(format_segment_name(header.id)));
+    QUORATE_DECLARE_OR_RETURN(file, open_next_segment(header, continues_log));
+    const bool uses_prepared_segment = std::exchange(manifest_.is_next_segment_prepared, false);
     QUORATE_RETURN_IF_ERROR(writer_.start_segment(file, header));
     const Extent extent{header.id, header.summary.last_position, writer_.get_end_offset(),
                         writer_.get_end_offset()};
     kept.push_back(extent);
     ++manifest_.next_segment_id;
-    QUORATE_RETURN_IF_ERROR(store_manifest(std::move(kept)));
+    if (uses_prepared_segment) {
+      manifest_.extents = std::move(kept);
+    } else {
+      QUORATE_RETURN_IF_ERROR(store_manifest(std::move(kept)));
+    }
+    has_segment_start_failed_ = false;
 
     std::unique_lock lock(state_mutex_);
+    is_manifest_outdated_ |= uses_prepared_segment;
     const std::set<std::uint64_t> removed_ids = list_segments_after(previous_id);
     publish_extent(extent);
     lock.unlock();
     return remove_segment_files(removed_ids);
   }
 
-  // Requires manifest_mutex_.
+  // These two require manifest_mutex_.
+  absl::Status store_current_manifest() {
+    std::unique_lock lock(state_mutex_);
+    std::vector<Extent> extents = extents_.list_extents();
+    lock.unlock();
+    return store_manifest(std::move(extents));
+  }
+
   absl::Status store_manifest(std::vector<Extent> extents) {
     manifest_.extents = std::move(extents);
     {
       const std::lock_guard lock(state_mutex_);
       manifest_.metadata = metadata_;
-      has_deferred_metadata_ = false;
+      is_manifest_outdated_ = false;
     }
     return manifest_store_.store(manifest_);
   }
@@ -406,7 +474,7 @@ class Log::Implementation {
       evicted_ids.push_back(extent.segment_id);
       size -= extent.end_offset;
     }
-    if (has_deferred_metadata_ || !evicted_ids.empty()) {
+    if (is_manifest_outdated_ || !evicted_ids.empty()) {
       std::vector<Extent> extents = extents_.list_extents();
       lock.unlock();
       QUORATE_RETURN_IF_ERROR(store_manifest(std::move(extents)));
@@ -475,6 +543,8 @@ class Log::Implementation {
   std::mutex manifest_mutex_;
   log_format::ManifestStore manifest_store_;
   log_format::Manifest manifest_;
+  // The next segment or the manifest may then be partly written.
+  bool has_segment_start_failed_ = false;
   std::size_t checked_extent_count_ = 0;
 
   // Locked before state_mutex_.
@@ -486,7 +556,7 @@ class Log::Implementation {
   // Only what is durable.
   ExtentList extents_;
   VersionedMetadata metadata_;
-  bool has_deferred_metadata_ = false;
+  bool is_manifest_outdated_ = false;
   LogPosition stable_position_;
   bool is_stable_position_recovered_ = true;
   // Counts truncations and resets.

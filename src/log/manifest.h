@@ -20,11 +20,16 @@ struct Manifest {
   std::uint64_t next_segment_id = 1;
   // Oldest first. Those of the last segment, which is the active one, may be outdated.
   std::vector<Extent> extents;
+  // The file of next_segment_id is durable. Once it has a header, it is the active segment.
+  bool is_next_segment_prepared = false;
 
   void serialize(auto& archive) {
     archive(condition, description, metadata.bytes, next_segment_id, extents);
     if (archive.has_trailing_fields(true)) {
       archive(metadata.version);
+    }
+    if (archive.has_trailing_fields(true)) {
+      archive(is_next_segment_prepared);
     }
   }
 };

@@ -119,7 +119,39 @@ void drop_segments_after_gap(const FileSystem& file_system, const SegmentSizes& 
   extents.erase(std::ranges::next(gap, 1, extents.end()), extents.end());
 }
 
-// A segment is listed before it receives a write, so such a segment proves an outdated manifest.
+// Lists the prepared segment, unless it is intact and has no frame after its header. Only such a
+// frame shows that the header was synced.
+absl::Status adopt_prepared_segment(FileSystem& file_system, Manifest& manifest) {
+  if (!std::exchange(manifest.is_next_segment_prepared, false) || manifest.extents.empty()) {
+    return absl::OkStatus();
+  }
+  const std::uint64_t id = manifest.next_segment_id;
+  const std::string name = format_segment_name(id);
+  const auto file = file_system.open_file(name, OpenMode::existing);
+  const absl::StatusOr<SegmentTail> tail =
+      file.ok() ? find_segment_tail(**file, id, name) : file.status();
+  if (tail.ok() && tail->damage.ok() && tail->synced_offset == 0) {
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<Segment> segment = open_segment(file_system, id);
+  if (absl::IsDataLoss(segment.status())) {
+    record_damage(manifest, std::string(segment.status().message()));
+    return absl::OkStatus();
+  }
+  QUORATE_RETURN_IF_ERROR(segment.status());
+  const SegmentHeader& header = segment->header;
+  remove_last_segment(manifest.extents);
+  std::ranges::copy(header.previous_extents, std::back_inserter(manifest.extents));
+  manifest.extents.push_back(header.describe_empty_extent());
+  ++manifest.next_segment_id;
+  if (header.metadata.version > manifest.metadata.version) {
+    manifest.metadata = header.metadata;
+  }
+  return absl::OkStatus();
+}
+
+// A segment is listed or prepared before it receives a write, so such a segment proves an outdated
+// manifest.
 absl::Status check_unlisted_segments(FileSystem& file_system, const SegmentSizes& sizes,
                                      Manifest& manifest) {
   for (auto file = sizes.lower_bound(manifest.next_segment_id); file != sizes.end(); ++file) {
@@ -177,6 +209,7 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
     manifest.condition = LogCondition::copied;
     manifest.description = loaded.description;
   }
+  QUORATE_RETURN_IF_ERROR(adopt_prepared_segment(file_system, manifest));
   QUORATE_RETURN_IF_ERROR(check_unlisted_segments(file_system, sizes, manifest));
 
   if (options.keeps_entries_before_gap) {

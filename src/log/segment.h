@@ -42,6 +42,8 @@ struct SegmentHeader {
   std::vector<Extent> previous_extents;
   // The log just before this segment.
   LogSummary summary;
+  // Only in a prepared segment, which may be newer than the manifest.
+  VersionedMetadata metadata;
 
   bool is_framed = true;
   // Only in an unframed segment: XORed into the checksum of each batch.
@@ -52,7 +54,12 @@ struct SegmentHeader {
   [[nodiscard]] Extent describe_empty_extent() const {
     return {id, summary.last_position, data_offset, data_offset};
   }
-  void serialize(auto& archive) { archive(id, previous_extents, summary); }
+  void serialize(auto& archive) {
+    archive(id, previous_extents, summary);
+    if (archive.has_trailing_fields(metadata.version != 0)) {
+      archive(metadata);
+    }
+  }
 };
 
 std::string format_segment_name(std::uint64_t segment_id);

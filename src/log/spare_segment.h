@@ -10,14 +10,15 @@ namespace quorate::log_format {
 
 // A file that becomes the next segment: an evicted one, or else one that is filled with blank
 // sectors. Overwriting allocated blocks changes no file system metadata, so syncing them waits for
-// no journal commit (journal/log.md). One thread calls create_segment_file(), and another one the
-// rest.
+// no journal commit (journal/log.md). Calls of create_segment_file() do not overlap each other. One
+// thread calls the rest.
 class SpareSegment {
  public:
   SpareSegment(FileSystem& file_system, std::uint64_t segment_size);
 
   // Extends the file to target_size, which is at most the segment size.
   absl::Status fill_with_blank_sectors(std::uint64_t target_size);
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
   // False if the spare is complete, or partly filled.
   [[nodiscard]] bool is_missing() const { return !is_complete_ && filled_size_ == 0; }
   // Makes the evicted, framed segment `name` the spare. Precondition: is_missing().

@@ -22,7 +22,7 @@ class ObservedFile final : public File {
   absl::Status write(std::uint64_t offset, std::span<const std::string_view> parts) override {
     QUORATE_ASSERT(parts.size() == 1, "part_count={}", parts.size());
     const std::uint64_t end_offset = offset + parts.front().size();
-    allocation_count_ += end_offset > file_->get_size().value() ? 1 : 0;
+    allocation_count_ += offset == 0 || end_offset > file_->get_size().value() ? 1 : 0;
     absl::Status status = file_->write(offset, parts);
     const auto trailer = log_format::read_sector_trailer(parts.front(), offset);
     if (trailer && trailer->frame_offset > 0) {

@@ -13,7 +13,7 @@
 namespace quorate::simulation {
 
 // Reports the batches in each write, and again when their file is synced. Increments
-// allocation_count whenever a segment is created or extended.
+// allocation_count whenever a segment is created, started or extended.
 std::unique_ptr<FileSystem> observe_file_system(FileSystem& file_system, Model& model,
                                                 std::size_t node_index,
                                                 std::uint64_t& allocation_count);

@@ -273,6 +273,63 @@ TEST_F(LogTest, EvictionStoresTheStablePositionOfAnIdleLog) {
   EXPECT_EQ(reopen_log().stable_position, stable_position);
 }
 
+// The active segment is full, and the next one is prepared.
+class PreparedSegmentTest : public LogTest {
+ protected:
+  static constexpr const char* prepared_name = "000000000005.segment";
+
+  PreparedSegmentTest() {
+    append_entries(*log, 4, 1000);
+    EXPECT_TRUE(log->evict(UINT64_MAX, {}).ok());
+    EXPECT_TRUE(log->evict(UINT64_MAX, {}).ok());
+    EXPECT_TRUE(log->write({.metadata = "later promise"}).ok());
+  }
+};
+
+TEST_F(PreparedSegmentTest, StartTakesOneMoreSyncAndSurvivesAPowerLoss) {
+  const std::uint64_t sync_count = file_system.get_sync_count();
+  append_entries(*log, 1, 1000);
+  EXPECT_EQ(file_system.get_sync_count(), sync_count + 2);
+  file_system.roll_back_contents(file_system.copy_durable_contents());
+  EXPECT_EQ(reopen_log().condition, LogCondition::intact);
+  EXPECT_EQ(log->get_recovery().metadata, "later promise");
+  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 80U);
+  EXPECT_TRUE(read_all_batches(*log, 4096).ok());
+}
+
+TEST(RecoveredLogTest, PreparingASegmentKeepsTheActiveOneListed) {
+  SimulatedFileSystem file_system{1};
+  const LogOptions options{.segment_size = get_frame_offset(10) + 512};
+  std::unique_ptr<Log> log = Log::open(file_system, options).value();
+  append_entries(*log, 9, 1000);
+  log = Log::open(file_system, options).value();
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  ASSERT_TRUE(log->evict(UINT64_MAX, {}).ok());
+  ASSERT_TRUE(file_system.copy_contents().contains("000000000002.segment"));
+  file_system.lose_power();
+  log = Log::open(file_system, options).value();
+  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 18U);
+}
+
+TEST_F(PreparedSegmentTest, UnusedOneIsRemoved) {
+  file_system.lose_power();
+  EXPECT_EQ(reopen_log().condition, LogCondition::intact);
+  EXPECT_EQ(log->get_state().last_position.sequence_number.value, 78U);
+  EXPECT_FALSE(file_system.copy_contents().contains(prepared_name));
+}
+
+TEST_F(PreparedSegmentTest, CorruptHeaderIsDamage) {
+  append_entries(*log, 1, 1000);
+  flip_byte(prepared_name, 10);
+  expect_damage(prepared_name, 0, 78);
+}
+
+TEST_F(PreparedSegmentTest, MissingFileIsDamage) {
+  append_entries(*log, 1, 1000);
+  ASSERT_TRUE(file_system.remove_file(prepared_name).ok());
+  expect_damage(prepared_name, 0, 78);
+}
+
 TEST_F(LogTest, TruncationsSurviveTheLossOfBothManifests) {
   for (const std::uint64_t last_kept : {64U, 30U}) {
     ASSERT_TRUE(log->truncate_after({last_kept}).ok());
