@@ -1,13 +1,11 @@
 #pragma once
 
-#include <array>
-#include <atomic>
-#include <cstdint>
 #include <mutex>
 #include <string_view>
 #include <vector>
 
 #include "common/time.h"
+#include "transaction/conflict_predictor.h"
 #include "transaction/statistics.h"
 
 namespace quorate {
@@ -21,30 +19,18 @@ class HotKeyTable {
 
   void record_conflict(std::string_view key, WallTime time);
   [[nodiscard]] bool is_hot(std::string_view key, WallTime time) {
-    return find_slot(key, time) != nullptr;
+    return hot_keys_.contains_key(key, time);
   }
   // Returns whether `key` is hot, and if so extends its lifetime.
-  bool renew_if_hot(std::string_view key, WallTime time);
+  bool renew_if_hot(std::string_view key, WallTime time) { return hot_keys_.renew_key(key, time); }
+  [[nodiscard]] ConflictPredictor& get_predictor() { return predictor_; }
   [[nodiscard]] std::vector<KeyConflictCount> get_most_conflicting_keys() const;
 
  private:
-  static constexpr std::size_t slot_count = 16384;
-
-  struct HotKey {
-    void extend_lifetime(WallTime time);
-
-    std::atomic<std::uint64_t> hash;
-    std::atomic<WallTime> deadline;
-  };
-
-  // Null unless `key` is hot.
-  [[nodiscard]] HotKey* find_slot(std::string_view key, WallTime time);
   void count_conflict(std::string_view key);
 
-  std::array<HotKey, slot_count> hot_keys_{};
-  // One bit per slot that has held a key since it was last found cold. Unlike the slots, these stay
-  // in the processor's cache.
-  std::array<std::atomic<std::uint64_t>, slot_count / 64> used_slot_bits_{};
+  ExpiringKeySet hot_keys_{hot_key_lifetime};
+  ConflictPredictor predictor_;
   mutable std::mutex mutex_;
   std::vector<KeyConflictCount> conflict_counts_;
 };

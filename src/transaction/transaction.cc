@@ -52,6 +52,11 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
                          });
   const RowVersion version =
       is_absent ? RowVersion{} : read_row(snapshot, key, value, state.client);
+  if (ConflictPredictor& predictor = state.services.hot_keys.get_predictor();
+      version.is_present() && !state.is_replay &&
+      predictor.is_recent_write(snapshot.get_sequence_number() - version.sequence_number)) {
+    predictor.record_recent_write(key, snapshot.get_timestamp());
+  }
   ReadSet* read_set = state.select_read_set(mode.intent);
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();

@@ -135,12 +135,28 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
   const bool is_likely_to_lose = workspace_.trace.find_access([this](const Access& access) {
     return access.kind != AccessKind::uncertified_read && is_contended(access);
   });
-  return is_likely_to_lose && select_commands(false) ? Phase::replaying : Phase::submitting;
+  return (is_likely_to_lose || predict_conflict()) && select_commands(false) ? Phase::replaying
+                                                                             : Phase::submitting;
+}
+
+bool CommitProtocol::predict_conflict() {
+  const WallTime time = workspace_.snapshot->get_timestamp();
+  return options_.replay_policy == ReplayPolicy::if_hot &&
+         workspace_.trace.find_access([&](const Access& access) {
+           if (access.kind == AccessKind::write &&
+               hot_keys_.get_predictor().try_admit_replay(access.keys.key, time)) {
+             predicted_key_ = access.keys.key;
+           }
+           return !predicted_key_.empty();
+         });
 }
 
 bool CommitProtocol::is_contended(const Access& access) const {
   if (!last_conflict_.conflicting_key.empty() &&
       access.keys.conflicts_with({.key = last_conflict_.conflicting_key})) {
+    return true;
+  }
+  if (access.kind == AccessKind::write && access.keys.key == predicted_key_) {
     return true;
   }
   const WallTime time = workspace_.snapshot->get_timestamp();
@@ -285,6 +301,10 @@ void CommitProtocol::record_conflict(Verdict verdict) {
   const WallTime time = workspace_.snapshot->get_timestamp();
   was_conflicting_key_hot_ = hot_keys_.is_hot(verdict.conflicting_key, time);
   hot_keys_.record_conflict(verdict.conflicting_key, time);
+  if (options_.replay_policy == ReplayPolicy::if_hot) {
+    hot_keys_.get_predictor().record_conflict(workspace_.snapshot->get_sequence_number(),
+                                              last_entry_, time);
+  }
   last_conflict_ = std::move(verdict);
 }
 

@@ -96,6 +96,7 @@ class CommitProtocol {
   };
 
   [[nodiscard]] Phase choose_first_phase();
+  [[nodiscard]] bool predict_conflict();
   [[nodiscard]] WriteSet make_direct_write_set();
   [[nodiscard]] WriteSet make_fragment_write_set(std::string mutations) const;
   [[nodiscard]] bool is_contended(const CommandTrace::Access& access) const;
@@ -122,6 +123,8 @@ class CommitProtocol {
   SequenceNumber retained_sequence_number_;
   SequenceNumber last_entry_;
   Verdict last_conflict_;
+  // Empty unless the ConflictPredictor has asked for a replay.
+  std::string predicted_key_;
   // Precedes the action of phase_.
   std::optional<AwaitLock> awaited_lock_;
   bool was_conflicting_key_hot_ = false;
