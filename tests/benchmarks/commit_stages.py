@@ -1,9 +1,11 @@
 #!/usr/bin/python3
-"""Adds two scenarios to measure.py, which show where commits wait at --rate.
+"""Adds three scenarios to measure.py, which show where commits wait at --rate.
 
 `stages` reports the means, and then a failover. `slow-seconds` reports each node in single seconds.
+`tail` reports the stages of the slowest 1% of the commits, and the CPU of each kind of thread.
 """
 
+import collections
 import contextlib
 import statistics
 import time
@@ -142,7 +144,40 @@ def measure_slow_seconds(options):
         measure.record_result(options, "peak", report, second_p99_ms=p99_ms)
 
 
+def compute_slow_stage_milliseconds(before, after):
+    def get_increase(name):
+        return after.get(name, 0) - before.get(name, 0)
+
+    commit_count = max(get_increase("quorate_slow_commits_total"), 1)
+    names = (f'quorate_slow_commit_stage_seconds_total{{stage="{stage}"}}' for stage in STAGES)
+    return [round(1000 * get_increase(name) / commit_count, 1) for name in names]
+
+
+def measure_tail(options):
+    with measure.create_cluster(options) as cluster:
+        load = measure.start_quorate_load(options, cluster)
+        processes = {node.name: node.process for node in cluster.nodes}
+        nodes = [cluster.nodes[0], cluster.nodes[-1]]
+        before, threads_before = [node.get_metrics() for node in nodes], sample_threads(processes)
+        sampled_seconds = options.duration - 1
+        time.sleep(sampled_seconds)
+        after, threads_after = [node.get_metrics() for node in nodes], sample_threads(processes)
+        report = measure.collect_report(load)
+        write_count = sampled_seconds * report["writes_per_second"]
+        thread_us = collections.Counter()
+        for key, (_, running_ns, _) in threads_after.items():
+            kind = key[0].split("/")[1].rstrip("-0123456789")
+            thread_us[kind] += (running_ns - threads_before.get(key, (0, 0))[1]) / 1e3 / write_count
+        stages = {}
+        for node, *samples in zip(nodes, before, after, strict=True):
+            stages[f"{node.site}_mean_ms"] = compute_stage_milliseconds(*samples)
+            stages[f"{node.site}_slow_ms"] = compute_slow_stage_milliseconds(*samples)
+        threads = ",".join(f"{kind}:{value:.1f}" for kind, value in thread_us.most_common(9))
+        measure.record_result(options, "tail", report, thread_us=threads, **stages)
+
+
 if __name__ == "__main__":
     measure.SCENARIOS["stages"] = measure_stages
     measure.SCENARIOS["slow-seconds"] = measure_slow_seconds
+    measure.SCENARIOS["tail"] = measure_tail
     measure.main()
