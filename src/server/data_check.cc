@@ -23,7 +23,7 @@ absl::StatusOr<DataChecksum> compute_checksum_in_parallel(
                            WorkerClient* worker) -> PartCompletion {
     const std::unique_ptr<RowIterator> rows =
         snapshot.scan(part.get_range(), ScanDirection::forward);
-    rows->expect_bulk_read();
+    rows->expect_bulk_read(all_fields);
     DataChecksum checksum;
     for (std::span<const StoredRow> batch;
          !(batch = read_next_rows(*rows, batch_size, worker)).empty();) {

@@ -48,7 +48,7 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
     }
     return {};
   }
-  void expect_bulk_read() override { rows_->expect_bulk_read(); }
+  void expect_bulk_read(FieldSet fields) override { rows_->expect_bulk_read(fields); }
   [[nodiscard]] absl::Status get_status() const override {
     return is_paused_ ? NonblockingScope::make_error() : rows_->get_status();
   }

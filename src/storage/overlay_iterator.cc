@@ -46,7 +46,7 @@ class OverlayIterator final : public RowIterator {
   std::span<const StoredRow> read_batch(std::size_t max_row_count) override {
     return timestamp_ ? read_live_rows(max_row_count, *timestamp_) : merge_rows(max_row_count);
   }
-  void expect_bulk_read() override { lower_.get_source().expect_bulk_read(); }
+  void expect_bulk_read(FieldSet fields) override { lower_.get_source().expect_bulk_read(fields); }
   [[nodiscard]] absl::Status get_status() const override {
     if (is_paused_) {
       return NonblockingScope::make_error();

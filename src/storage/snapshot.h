@@ -37,6 +37,20 @@ struct StoredRow {
   RowVersion version;
 };
 
+// Positions among the encoded SQL values that make up a row's value.
+struct FieldSet {
+  static constexpr std::size_t last_bit = 63;
+
+  void add_field(std::size_t position) { bits |= std::uint64_t{1} << std::min(position, last_bit); }
+  [[nodiscard]] bool contains(std::size_t position) const {
+    return (bits >> std::min(position, last_bit) & 1U) != 0;
+  }
+
+  // The last bit stands for all later positions too.
+  std::uint64_t bits = 0;
+};
+inline constexpr FieldSet all_fields{UINT64_MAX};
+
 // Not thread-safe. Must not outlive its snapshot.
 class RowIterator {
  public:
@@ -50,7 +64,8 @@ class RowIterator {
     return {row, row != nullptr ? 1U : 0U};
   }
   // A hint, before the first read, that the whole range will be read, as part of a long scan.
-  virtual void expect_bulk_read() {}
+  // Values may then have NULL in place of the fields outside `fields`, and end after the last.
+  virtual void expect_bulk_read([[maybe_unused]] FieldSet fields) {}
   // Check after a read returns no row. See also NonblockingScope.
   [[nodiscard]] virtual absl::Status get_status() const = 0;
 };

@@ -95,8 +95,8 @@ bool Cursor::observe_next_rows() {
   return true;
 }
 
-void Cursor::expect_bulk_read() {
-  state_->rows->expect_bulk_read();
+void Cursor::expect_bulk_read(FieldSet fields) {
+  state_->rows->expect_bulk_read(fields);
 }
 
 WallTime Cursor::get_expiry() const {

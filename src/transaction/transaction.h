@@ -57,7 +57,7 @@ class Cursor {
   }
   [[nodiscard]] bool has_row() const { return position_->current_row != nullptr; }
   // See RowIterator.
-  void expect_bulk_read();
+  void expect_bulk_read(FieldSet fields);
   // Valid until the next call of next().
   [[nodiscard]] std::string_view get_key() const { return position_->current_row->key; }
   [[nodiscard]] std::string_view get_value() const { return position_->current_row->value; }

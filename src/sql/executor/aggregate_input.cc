@@ -34,6 +34,10 @@ class PartialCall {
   void add_rows(std::span<Value* const> rows, std::span<const std::uint32_t> group_indexes) {
     const Expression* filter = call_.filter.get();
     const Expression* argument = call_.arguments.empty() ? nullptr : call_.arguments[0].get();
+    if (is_count_ && argument == nullptr && filter == nullptr && row_counts_.size() == 1) {
+      row_counts_[0] += std::ssize(rows);
+      return;
+    }
     for (std::size_t index = 0; index < rows.size(); ++index) {
       frame_.slots = rows[index];
       if (filter != nullptr && !test_condition(*filter, frame_)) {

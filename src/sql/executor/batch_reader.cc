@@ -63,7 +63,8 @@ bool BatchReader::try_collect_steps(const PlanNode& node) {
 void BatchReader::open(KeyRange keys) {
   is_exhausted_ = false;
   if (cursor_) {
-    cursor_->seek_keys(*instance_.get_context().transaction, keys, get_scan_direction(*scan_));
+    cursor_->seek_keys(*instance_.get_context().transaction, keys, get_scan_direction(*scan_),
+                       *scan_->layout);
   } else {
     input_.open();
   }

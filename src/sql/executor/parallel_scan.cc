@@ -15,7 +15,7 @@ namespace {
 // Work is measured as PlanInstance::storage_work; a unit takes about 30 ns.
 // The session does this much first. A parent that may stop early mostly does so within the second.
 constexpr std::uint64_t first_session_work = 1024;
-constexpr std::uint64_t first_partial_read_work = 16384;
+constexpr std::uint64_t first_partial_read_work = 65536;
 // Starting and joining the workers takes about a fifth of this.
 constexpr double min_parallel_work = 32768;
 constexpr double min_range_work = 8192;
@@ -349,7 +349,8 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   control_.handover_work = ScanControl::never;
   // The hash tables that this builds have workers of their own, so the memory is reserved later.
   std::unique_ptr<WorkerSetup> setup =
-      prepare_workers(instance, node_, *control_.node, parent_details_, remaining_ratio);
+      prepare_workers(instance, node_, *control_.node, parent_details_,
+                      is_read_in_full_ ? remaining_ratio : std::min(remaining_ratio, 1.0));
   LaneReservation reservation(context);
   if (setup == nullptr || reservation.get_lane_count() == 0) {
     return false;

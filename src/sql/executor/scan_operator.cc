@@ -107,7 +107,7 @@ class IndexScanOperator final : public Operator {
     if (control_.keys) {
       cursor_.allow_neighbouring_rows(instance.allows_extra_reads());
       cursor_.seek_keys(*instance.get_context().transaction, *control_.keys,
-                        get_scan_direction(scan_));
+                        get_scan_direction(scan_), *scan_.layout);
       has_range_ = true;
       return;
     }

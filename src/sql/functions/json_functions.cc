@@ -140,13 +140,19 @@ bool contains_json(std::string_view container, std::string_view contained,
   if (!is_json_container(container) || container[0] != contained[0]) {
     return are_scalars_equal(container, contained);
   }
-  check_interrupts(call);
+  constexpr std::size_t max_uninterrupted_size = 1024;
+  const bool may_take_long = container.size() + contained.size() > max_uninterrupted_size;
+  if (may_take_long) {
+    check_interrupts(call);
+  }
   JsonCursor children(container);
   JsonCursor probes(contained);
   while (const std::optional<JsonChild> probe = probes.read_child()) {
     // Both objects have their keys in the same order, so one pass finds them all.
     if (container[0] == '[') {
-      check_interrupts(call);
+      if (may_take_long) {
+        check_interrupts(call);
+      }
       children = JsonCursor(container);
     }
     std::optional<JsonChild> child = children.read_child();

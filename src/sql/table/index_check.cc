@@ -12,10 +12,10 @@ void add_entry(DataChecksum& checksum, std::string_view key, std::string_view va
   checksum.add_row({.key = key, .value = value, .version = {.expiry = expiry}});
 }
 
-Cursor open_cursor(StatementContext& context, KeyRange keys) {
+Cursor open_cursor(StatementContext& context, KeyRange keys, FieldSet fields) {
   Cursor cursor =
       context.transaction->scan(keys, ScanDirection::forward, {ReadIntent::uncertified});
-  cursor.expect_bulk_read();
+  cursor.expect_bulk_read(fields);
   return cursor;
 }
 
@@ -32,7 +32,7 @@ std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relati
   const RowDecoder decoder(table, columns);
   Row row(table.columns.size());
   std::string key;
-  for (Cursor cursor = open_cursor(context, keys); cursor.next();) {
+  for (Cursor cursor = open_cursor(context, keys, decoder.get_needed_fields()); cursor.next();) {
     context.check_interrupts();
     decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
@@ -50,7 +50,7 @@ std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relati
 
 DataChecksum summarize_entries(StatementContext& context, KeyRange keys) {
   DataChecksum checksum;
-  for (Cursor cursor = open_cursor(context, keys); cursor.next();) {
+  for (Cursor cursor = open_cursor(context, keys, all_fields); cursor.next();) {
     context.check_interrupts();
     add_entry(checksum, cursor.get_key(), cursor.get_value(), cursor.get_expiry());
   }

@@ -110,11 +110,14 @@ void IndexCursor::open_range(const IndexRange& range, ScanDirection direction) {
   }
 }
 
-void IndexCursor::seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction) {
+void IndexCursor::seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction,
+                            const ScanLayout& complete_layout) {
   begin_seek(transaction, direction, {});
   begin_key_ = keys.begin;
   end_key_ = keys.end;
-  cursor_.emplace(transaction.scan(keys, direction)).expect_bulk_read();
+  cursor_.emplace(transaction.scan(keys, direction))
+      .expect_bulk_read(layout_->is_clustered_ ? complete_layout.decoder_.get_needed_fields()
+                                               : all_fields);
   state_ = State::range_scan;
 }
 

@@ -73,8 +73,10 @@ class IndexCursor {
   // relative to the index's order.
   void seek(Transaction& transaction, const IndexRange& range = {},
             ScanDirection direction = ScanDirection::forward, ReadMode mode = {});
-  // Starts a scan of stored keys, which are part of a range that seek() has scanned.
-  void seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction);
+  // Starts a scan of stored keys, which are part of a range that seek() has scanned. Its rows
+  // may lack the columns that complete_layout does not need.
+  void seek_keys(Transaction& transaction, KeyRange keys, ScanDirection direction,
+                 const ScanLayout& complete_layout);
   // The keys of the range that follow the current entry. Nullopt if there is no such entry.
   [[nodiscard]] std::optional<KeyInterval> get_remaining_keys() const;
   // For a range: the bytes of the current entry.

@@ -163,6 +163,16 @@ void RowDecoder::decode_row(std::string_view row_key, std::string_view value,
   decode_value(value, row);
 }
 
+FieldSet RowDecoder::get_needed_fields() const {
+  FieldSet fields;
+  std::size_t position = 0;
+  for (const StoredField& field : value_fields_) {
+    position += field.skipped_count;
+    fields.add_field(position++);
+  }
+  return fields;
+}
+
 std::vector<ColumnIndex> RowDecoder::list_value_columns() const {
   std::vector<ColumnIndex> columns;
   columns.reserve(value_fields_.size());

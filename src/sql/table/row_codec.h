@@ -10,6 +10,7 @@
 #include "sql/catalog/descriptors.h"
 #include "sql/types/key_encoding.h"
 #include "sql/types/storage_encoding.h"
+#include "storage/snapshot.h"
 
 namespace quorate::sql {
 
@@ -74,6 +75,7 @@ class RowDecoder {
     return !key_destinations_.empty() || !dropped_columns_.empty();
   }
   [[nodiscard]] const Relation& get_table() const { return *table_; }
+  [[nodiscard]] FieldSet get_needed_fields() const;
   // The needed columns that decode_key() does not assign, ascending.
   [[nodiscard]] std::vector<ColumnIndex> list_value_columns() const;
 

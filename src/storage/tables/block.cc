@@ -59,6 +59,12 @@ std::string_view BlockBuilder::finish_block() {
   return contents;
 }
 
+void BlockReader::select_fields(FieldSet fields) {
+  if (auto* decoder = std::get_if<ColumnBlockDecoder>(&decoder_)) {
+    decoder->select_fields(fields);
+  }
+}
+
 void BlockReader::open_block(std::string_view contents) {
   if (is_column_block(contents) != std::holds_alternative<ColumnBlockDecoder>(decoder_)) {
     is_column_block(contents) ? void(decoder_.emplace<ColumnBlockDecoder>())

@@ -59,6 +59,8 @@ class BlockReader {
  public:
   // `contents` must stay valid. Seek before reading a row.
   void open_block(std::string_view contents);
+  // Before the block's first seek. See RowIterator::expect_bulk_read().
+  void select_fields(FieldSet fields);
 
   // Nullopt if the block has neither the row nor its removal. Assigns to `*value` unless it is
   // null. Leaves no position.

@@ -206,9 +206,17 @@ std::size_t ColumnBlockDecoder::open_block(std::string_view contents) {
   tail_offsets_ = decoder.read_raw(tails_.empty() ? 0 : offsets_size);
   text_offsets_ = decoder.read_raw(text_.get_size() == 0 ? 0 : offsets_size);
   has_bytes_ = !tails_.empty() || text_.get_size() > 0;
+  selected_fields_ = all_fields;
   max_fixed_size_ = table_prefix_.size() + sizeof(std::uint64_t) +
                     (trailer_.key_integer_count + trailer_.field_count) * max_field_overhead;
   return trailer_.row_count;
+}
+
+void ColumnBlockDecoder::select_fields(FieldSet fields) {
+  selected_fields_ = fields;
+  if (fields.bits == 0) {
+    has_bytes_ = !tails_.empty();
+  }
 }
 
 void ColumnBlockDecoder::seek_group(std::size_t group_index) {
@@ -279,15 +287,25 @@ RowVersion ColumnBlockDecoder::get_version() const {
           kind == expiring ? WallTime(Duration(numbers[1])) : no_expiry};
 }
 
-[[gnu::flatten]] char* ColumnBlockDecoder::decode_row(StoredRow& row, char* output) {
-  row.version = get_version();
+template <bool has_selection>
+[[gnu::flatten]] char* ColumnBlockDecoder::write_value(char* output) {
   std::span<const std::uint64_t> fields = get_fields();
-  char* value = write_key(output);
-  row.key = {output, value};
-  output = value;
+  // An arithmetic shift keeps the last bit.
+  auto selected_bits = static_cast<std::int64_t>(selected_fields_.bits);
   for (std::size_t copied_size = 0; !fields.empty(); fields = fields.subspan(2)) {
     const std::uint64_t kind = fields[0];
     const std::uint64_t number = fields[1];
+    if constexpr (has_selection) {
+      if (selected_bits == 0) {
+        break;
+      }
+      if ((std::exchange(selected_bits, selected_bits >> 1) & 1) == 0 &&
+          kind != field_kind::remainder) {
+        output = write_field(output, kind == field_kind::absent ? kind : field_kind::null, 0);
+        copied_size += kind >= field_kind::string ? std::min(number, text_size_ - copied_size) : 0;
+        continue;
+      }
+    }
     output = write_field(output, kind, number);
     if (kind >= field_kind::string) {
       if (number > text_size_ - copied_size) [[unlikely]] {
@@ -298,6 +316,15 @@ RowVersion ColumnBlockDecoder::get_version() const {
       output += number;
     }
   }
+  return output;
+}
+
+[[gnu::flatten]] char* ColumnBlockDecoder::decode_row(StoredRow& row, char* output) {
+  row.version = get_version();
+  char* value = write_key(output);
+  row.key = {output, value};
+  output = selected_fields_.bits == all_fields.bits ? write_value<false>(value)
+                                                    : write_value<true>(value);
   row.value = {value, output};
   return output;
 }

@@ -86,6 +86,7 @@ class ColumnBlockBuilder {
 class ColumnBlockDecoder {
  public:
   std::size_t open_block(std::string_view contents);
+  void select_fields(FieldSet fields);
   void seek_group(std::size_t group_index);
   void move_to_next() {
     matrix_.read_row(next_index_++, numbers_.data());
@@ -106,6 +107,8 @@ class ColumnBlockDecoder {
   [[nodiscard]] std::span<const std::uint64_t> get_fields() const;
   void locate_bytes();
   char* write_key(char* output) const;
+  template <bool has_selection>
+  char* write_value(char* output);
 
   ColumnBlockTrailer trailer_;
   std::string_view table_prefix_;
@@ -118,6 +121,7 @@ class ColumnBlockDecoder {
   // Whether any row has a tail or a field with text.
   bool has_bytes_ = false;
   std::size_t max_fixed_size_ = 0;
+  FieldSet selected_fields_;
 
   std::size_t next_index_ = 0;
   std::string_view unread_tails_;

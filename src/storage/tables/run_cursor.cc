@@ -27,6 +27,7 @@ RunCursor::RunCursor(Run extents, KeyRange range, ScanDirection direction, ReadP
       range_(range),
       is_forward_(direction == ScanDirection::forward),
       max_read_size_(policy.max_read_size),
+      fields_(policy.fields),
       visited_block_count_(policy.is_bulk_read ? max_cached_block_count : 0) {}
 
 std::optional<ChunkRead> RunCursor::prepare_first_read() {
@@ -90,6 +91,9 @@ void RunCursor::open_block() {
     if (visited_block_count_ < max_cached_block_count) {
       file_->cache_block(block, extract_block(read_chunk_, block));
     }
+  }
+  if (fields_.bits != all_fields.bits) {
+    reader_.select_fields(fields_);
   }
 }
 

@@ -13,6 +13,8 @@ struct ReadPolicy {
   // This skips that phase.
   bool is_bulk_read = false;
   std::uint64_t max_read_size = std::uint64_t{256} << 10U;
+  // See RowIterator::expect_bulk_read().
+  FieldSet fields = all_fields;
 };
 
 // Reads the rows and removals of one run within a key range. Throws TableError.
@@ -76,6 +78,7 @@ class RunCursor {
   KeyRange range_;
   bool is_forward_;
   std::uint64_t max_read_size_;
+  FieldSet fields_;
   // Counts from a high value for a bulk read.
   std::size_t visited_block_count_;
 

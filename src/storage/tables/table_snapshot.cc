@@ -51,7 +51,10 @@ class TableIterator final : public RowIterator {
     }
     return rows;
   }
-  void expect_bulk_read() override { policy_.is_bulk_read = true; }
+  void expect_bulk_read(FieldSet fields) override {
+    policy_.is_bulk_read = true;
+    policy_.fields = fields;
+  }
   [[nodiscard]] absl::Status get_status() const override { return status_; }
 
  private:

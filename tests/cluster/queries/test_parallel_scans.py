@@ -25,6 +25,8 @@ CREATE INDEX ON notes (number);
 INSERT INTO notes SELECT i, n, 'note ' || i * n % 97
 FROM generate_series(1, {ROW_COUNT}, 3) i, generate_series(1, 2) n;
 CREATE TABLE totals (total numeric);
+ALTER TABLE notes ADD COLUMN stars int DEFAULT 3;
+UPDATE notes SET stars = number WHERE item_id % 50 = 0;
 """
 QUERIES = [
     "SELECT count(*) FROM items",
@@ -44,6 +46,7 @@ QUERIES = [
     "SELECT count(*), max(label), array_agg(id) FROM items WHERE label = 'absent'",
     "SELECT grade, id % 4, grouping(grade), sum(ratio), count(*) FROM items GROUP BY CUBE (1, 2)",
     "SELECT item_id, max(body), count(*) FROM notes GROUP BY 1",
+    "SELECT stars, count(*) FROM notes GROUP BY 1",
     "SELECT DISTINCT label, grade FROM items",
     "SELECT * FROM items WHERE label LIKE '%abc%'",
     "SELECT id, label FROM items WHERE owner_id = 7 LIMIT 40 OFFSET 3",
@@ -195,7 +198,7 @@ def test_cursor_keeps_its_view_at_read_committed(node, connection):
     connection.execute("BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY")
     connection.execute(f"DECLARE rows CURSOR FOR {query}")
     rows = connection.execute("FETCH 10 FROM rows").fetchall()
-    for fetch_count in ("5000", "ALL"):
+    for fetch_count in ("9000", "ALL"):
         node.execute_sql("UPDATE items SET amount = amount + 1 WHERE id = 190000")
         assert connection.execute(query).fetchall() != expected_rows
         rows += connection.execute(f"FETCH {fetch_count} FROM rows").fetchall()
@@ -311,6 +314,6 @@ def test_idle_cursors_hold_bounded_worker_memory(node, connection):
         other_connection.execute("BEGIN READ ONLY")
         for index in range(10):
             other_connection.execute(f"DECLARE rows_{index} CURSOR FOR SELECT * FROM items")
-            other_connection.execute(f"MOVE 30000 FROM rows_{index}")
+            other_connection.execute(f"MOVE 80000 FROM rows_{index}")
         assert count_worker_ranges(connection, query) == 0
     wait_until(lambda: count_worker_ranges(connection, query), "the memory is released")
