@@ -71,23 +71,27 @@ void Administration::change_configuration(Replica::ConfigurationEdit edit,
 
 void Administration::leave_group(StatusCallback callback) {
   node_state_.start_draining();
-  operations_.push_back(
-      {[this]() -> std::optional<absl::Status> {
-         if (origin_.is_idle()) {
-           node_state_.start_leaving();
-         }
-         const GroupMember& group = parts_.group;
-         const GroupIdentity& identity = group.get_identity();
-         const bool has_left =
-             group.get_role() == Role::sequencer
-                 ? group.can_order() && !group.find_successor()
-                 : !group.is_primary() ||
-                       !group.get_log().get_stable_view().has_member(identity.node, identity.boot);
-         return node_state_.is_leaving() && has_left ? std::optional(absl::OkStatus())
-                                                     : std::nullopt;
-       },
-       parts_.thread.current_time + parts_.options.group.quorum_loss_timeout, absl::OkStatus(),
-       std::move(callback)});
+  operations_.push_back({[this]() -> std::optional<absl::Status> {
+                           if (origin_.is_idle()) {
+                             node_state_.start_leaving();
+                           }
+                           const GroupMember& group = parts_.group;
+                           const GroupIdentity& identity = group.get_identity();
+                           const bool has_left =
+                               group.get_role() == Role::sequencer
+                                   ? group.can_order() && !group.find_successor()
+                                   : !group.is_primary() ||
+                                         !group.get_log().get_stable_view().has_member(
+                                             identity.node, identity.boot);
+                           // The final flush needs the log to hold what is applied.
+                           const bool is_log_synced = group.get_durable_sequence_number() >=
+                                                      applier_.get_released_sequence_number();
+                           return node_state_.is_leaving() && has_left && is_log_synced
+                                      ? std::optional(absl::OkStatus())
+                                      : std::nullopt;
+                         },
+                         parts_.thread.current_time + parts_.options.group.quorum_loss_timeout,
+                         absl::OkStatus(), std::move(callback)});
 }
 
 void Administration::poll_operations() {

@@ -35,6 +35,19 @@ void schedule_ticks(EpollLoop& loop) {
   loop.post_after(1ms, [&loop] { schedule_ticks(loop); });
 }
 
+TEST(EpollLoopTest, ReplacedTimerNeverRunsAndItsSuccessorIsNotEarly) {
+  OneShotEvent completion;
+  EpollLoop loop("test");
+  loop.post([&] {
+    loop.replace_timer(0us, [] { ADD_FAILURE() << "the replaced task ran"; });
+    loop.replace_timer(300us, [&, start_time = SystemClock().get_monotonic_time()] {
+      EXPECT_GE(SystemClock().get_monotonic_time() - start_time, 300us);
+      completion.signal();
+    });
+  });
+  EXPECT_TRUE(completion.wait_for(60s));
+}
+
 TEST(EpollLoopTest, DestructorWaitsForAThreadThatIsStillWakingTheLoop) {
   // A post to a loop that is not waiting writes no wake-up.
   for (bool is_wakeup_delayed = false; !is_wakeup_delayed;) {
