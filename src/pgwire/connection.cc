@@ -9,7 +9,6 @@
 #include "common/prefetch.h"
 #include "pgwire/connection_loop.h"
 #include "runtime/fiber.h"
-#include "runtime/turn_experiments.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -191,9 +190,6 @@ bool Connection::process_commands() {
     }
     if (is_drained()) {
       break;
-    }
-    if (message->type == 'D' || message->type == 'E') {
-      wait_for_stage(TurnStage::between_statements);
     }
     yield_if_time_slice_expired();
   }

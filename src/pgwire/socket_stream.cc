@@ -17,7 +17,6 @@
 
 #include "pgwire/login_queue.h"
 #include "runtime/fiber.h"
-#include "runtime/turn_experiments.h"
 #include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
 
@@ -184,7 +183,6 @@ std::size_t SocketStream::read_available(std::span<char> buffer) {
     std::size_t byte_count = 0;
     clear_tls_errors();
     if (SSL_read_ex(tls_, buffer.data(), buffer.size(), &byte_count) == 1) {
-      wait_for_stage(TurnStage::after_receive);
       return byte_count;
     }
     const int error = SSL_get_error(tls_, 0);
@@ -223,7 +221,6 @@ void SocketStream::write_all(std::string_view bytes) {
   if (std::exchange(is_output_broken_, true) || is_in_tls_handshake_) {
     throw sql::ConnectionClosedError();
   }
-  wait_for_stage(TurnStage::before_send);
   while (!bytes.empty()) {
     const std::size_t byte_count = write_available(bytes);
     if (byte_count == 0) {

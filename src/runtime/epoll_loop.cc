@@ -5,16 +5,12 @@
 #include <cerrno>
 #include <utility>
 
-#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
 #include "common/assert.h"
-#include "common/prefetch.h"
 #include "runtime/thread_name.h"
-#include "runtime/turn_experiments.h"
 
 namespace quorate {
 namespace {
@@ -184,59 +180,22 @@ void EpollLoop::run_long_tasks(Duration min_duration) {
 void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
-  std::array<char, 16> thread_name{};
-  prctl(PR_GET_NAME, thread_name.data());
-  const bool is_sql_loop = std::string_view(thread_name.data()).starts_with("sql-");
-  MonotonicTime turn_start_time;
-  std::size_t work_count = 0;
   while (true) {
-    const Duration interval(is_sql_loop ? turn_experiments.turn_interval_us.load() : 0);
-    bool has_slept = false;
-    if (interval > Duration::zero() && work_count > 0) {
-      const Duration delay = turn_start_time + interval - SystemClock().get_monotonic_time();
-      const bool wakes_for_tasks = turn_experiments.wakes_for_tasks != 0;
-      has_slept = delay > Duration(20) && (!wakes_for_tasks || prepare_wait() != 0);
-      const timespec timeout{.tv_nsec = delay.count() * 1000};
-      pollfd wake{.fd = wake_descriptor_, .events = POLLIN};
-      if (eventfd_t value = 0;
-          has_slept && ppoll(&wake, wakes_for_tasks ? 1 : 0, &timeout, nullptr) > 0) {
-        eventfd_read(wake_descriptor_, &value);
-      }
-    }
-    const int event_count = has_slept
-                                ? epoll_wait(epoll_descriptor_, events.data(), events.size(), 0)
-                                : wait_for_events(events);
-    if (interval > Duration::zero()) {
-      turn_start_time = SystemClock().get_monotonic_time();
-    }
+    const int event_count = wait_for_events(events);
     if (!take_ready_tasks(tasks)) {
       return;
     }
     const bool has_long_tasks = !long_tasks_.empty();
     const auto start_time = has_long_tasks ? SystemClock().get_monotonic_time() : MonotonicTime();
     // Handlers run first: a task may destroy a handler that has an event in this array.
-    constexpr int stage_batch_size = 16;
-    work_count = event_count + tasks.size();
-    begin_turn(work_count);
     for (int index = 0; index < event_count; ++index) {
-      if (index % stage_batch_size == 0) {
-        run_stages();
-      }
-      if (turn_experiments.stage_mask != 0 && index + 1 < event_count) {
-        prefetch_bytes(events[index + 1].data.ptr, 7 * cache_line_size);
-      }
       if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
         handler->handle_events(events[index].events);
       }
     }
-    for (std::size_t index = 0; index < tasks.size(); ++index) {
-      if (index % stage_batch_size == 0) {
-        run_stages();
-      }
-      std::exchange(tasks[index], nullptr)();
+    for (Task& task : tasks) {
+      std::exchange(task, nullptr)();
     }
-    run_stages();
-    begin_turn(0);
     tasks.clear();
     if (has_long_tasks) {
       run_long_tasks((SystemClock().get_monotonic_time() - start_time) / short_work_weight);

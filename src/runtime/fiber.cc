@@ -24,7 +24,6 @@
 #include "common/prefetch.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/thread_allocations.h"
-#include "runtime/turn_experiments.h"
 #include "runtime/wait_event.h"
 
 #if defined(__has_feature)
@@ -132,7 +131,7 @@ class Fiber {
     }
   }
 
-  void prefetch_state() {
+  void switch_in() {
     if (working_set_count_ > 0) {
       prefetch_bytes(context_, prefetched_stack_size);
       // For trim_stack(), whose page is no longer in the TLB.
@@ -141,10 +140,6 @@ class Fiber {
         prefetch_bytes(address, size);
       }
     }
-  }
-
-  void switch_in() {
-    prefetch_state();
     Fiber* const previous_fiber = std::exchange(current_fiber, this);
     time_slice_.start_time = {};
     fiber_internal::steps_until_clock_check = time_slice_.steps_per_clock_check;
@@ -294,10 +289,6 @@ const char* find_thread_stack_bottom() {
 }
 
 }  // namespace
-
-void prefetch_fiber(Fiber& fiber) {
-  fiber.prefetch_state();
-}
 
 void run_in_fiber(Executor& executor, Task body) {
   Fiber& fiber = fiber_pool.acquire_fiber();

@@ -6,7 +6,6 @@
 
 #include "common/assert.h"
 #include "runtime/fiber.h"
-#include "runtime/turn_experiments.h"
 
 namespace quorate {
 
@@ -31,9 +30,7 @@ void OneShotEvent::wake_waiter(bool resumes_inline) {
   const Waiter waiter = waiter_;
   if (Fiber* fiber = waiter.fiber) {
     if (resumes_inline) {
-      if (!defer_resumption(*fiber)) {
-        resume_fiber(*fiber);
-      }
+      resume_fiber(*fiber);
     } else {
       waiter.executor->post([fiber] { resume_fiber(*fiber); });
     }

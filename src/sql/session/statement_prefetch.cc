@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "runtime/turn_experiments.h"
 #include "sql/executor/read_prediction.h"
 #include "sql/session/bind_parameters.h"
 #include "sql/types/evaluation_scope.h"
@@ -66,10 +65,6 @@ std::vector<PredictedRead> predict_session_reads(SessionState& session) {
 }  // namespace
 
 void prefetch_statement_reads(SessionState& session, absl::FunctionRef<void()> wait) {
-  if (turn_experiments.omits_read_prefetch != 0) {
-    wait();
-    return;
-  }
   session.environment.get_engine().transaction_manager.prefetch_reads(
       predict_session_reads(session), session.monitor, wait);
 }
