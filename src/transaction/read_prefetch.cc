@@ -1,7 +1,6 @@
 #include "transaction/read_prefetch.h"
 
 #include <system_error>
-#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
@@ -21,7 +20,7 @@ constinit thread_local int thread_fiber_count = 0;
 
 void perform_read(const Snapshot& snapshot, const PredictedRead& read) try {
   if (read.range_end.empty()) {
-    std::ignore = read_row(snapshot, read.key, nullptr);
+    prefetch_row(snapshot, read.key);
   } else {
     prefetch_first_row(*snapshot.scan({read.key, read.range_end}, read.direction));
   }

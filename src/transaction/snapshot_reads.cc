@@ -88,12 +88,12 @@ void read_files(std::span<FileRead> reads) {
   client != nullptr ? client->wait_for_disk(perform_reads) : perform_reads();
 }
 
-auto read_without_blocking(TransactionClient* client, const auto& read) {
+auto read_without_blocking(TransactionClient* client, const auto& read, bool is_prefetch = false) {
   if (get_current_fiber() == nullptr) {
     return read();
   }
   reading_client = client;
-  const NonblockingScope scope(read_files);
+  const NonblockingScope scope(read_files, is_prefetch);
   return read();
 }
 
@@ -127,6 +127,11 @@ RowVersion read_row(const Snapshot& snapshot, std::string_view key, std::string*
       read_without_blocking(client, [&] { return snapshot.get(key, value); });
   require_success(version.status());
   return *version;
+}
+
+void prefetch_row(const Snapshot& snapshot, std::string_view key) {
+  std::ignore = read_without_blocking(
+      nullptr, [&] { return snapshot.get(key, nullptr); }, /*is_prefetch=*/true);
 }
 
 void prefetch_first_row(RowIterator& rows) {

@@ -24,7 +24,9 @@ inline const StoredRow* read_next_row(RowIterator& rows) {
   return get_first_row(read_next_rows(rows, 1));
 }
 
-// Reads the blocks of the first row, but skips no long run of removed rows. Ignores errors.
+// Both bring a row's blocks into the block cache, and ignore errors. The second skips no long run
+// of removed rows.
+void prefetch_row(const Snapshot& snapshot, std::string_view key);
 void prefetch_first_row(RowIterator& rows);
 
 // Runs `work`, which may block, on that pool, or directly outside a fiber. Rethrows its exception.

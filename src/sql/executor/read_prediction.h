@@ -7,7 +7,8 @@
 
 namespace quorate::sql {
 
-inline constexpr std::size_t max_predicted_read_count = 256;
+// Their blocks must fit the smallest block cache.
+inline constexpr std::size_t max_predicted_read_count = 64;
 
 // Appends the reads of `plan` whose keys are constants or parameters, until `reads` has
 // max_predicted_read_count elements. It appends none if the role lacks a privilege, and has no

@@ -208,7 +208,7 @@ std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string*
   if (chunk == nullptr) {
     chunk = std::make_shared<Chunk>(read_chunk(block));
     verify_section(*chunk, block);
-    if (caches_block) {
+    if (caches_block || NonblockingScope::is_prefetch()) {
       cache_block(block, chunk);
     }
   }

@@ -54,7 +54,10 @@ def count_predicted_reads(node: Node, request: bytes) -> tuple[int, list[str]]:
             # A merge may have removed the file.
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        first_count = node.get_metrics()["quorate_storage_reads_total"]
         replies = client.exchange(request + SYNC)
+        # No block is read a second time.
+        assert node.get_metrics()["quorate_storage_reads_total"] - first_count < 2 * len(KEYS) - 5
         read_count = node.get_metrics()["quorate_predicted_reads_total"]
         client.exchange(make_message("Q", b"DEALLOCATE ALL\0"))
         assert client.exchange(request + SYNC) == replies
