@@ -185,7 +185,8 @@ bool Connection::process_handshake() {
 bool Connection::process_commands() {
   deadline_.reset();
   while (const std::optional<Message> message = reader_.read_message(Framing::command)) {
-    if (!dispatcher_->handle_message(*message) || fatal_error_) {
+    EpollLoop::wait_for_stage(TurnStage::execution);
+    if (fatal_error_ || !dispatcher_->handle_message(*message) || fatal_error_) {
       return false;
     }
     if (is_drained()) {

@@ -16,6 +16,7 @@
 #include <unistd.h>
 
 #include "pgwire/login_queue.h"
+#include "runtime/epoll_loop.h"
 #include "runtime/fiber.h"
 #include "runtime/wait_event.h"
 #include "sql/session/client_channel.h"
@@ -218,6 +219,9 @@ std::size_t SocketStream::write_available(std::string_view bytes) {
 }
 
 void SocketStream::write_all(std::string_view bytes) {
+  if (!are_waits_aborted_) {
+    EpollLoop::wait_for_stage(TurnStage::output);
+  }
   if (std::exchange(is_output_broken_, true) || is_in_tls_handshake_) {
     throw sql::ConnectionClosedError();
   }

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include "common/assert.h"
+#include "runtime/fiber.h"
 #include "runtime/thread_name.h"
 
 namespace quorate {
@@ -19,6 +20,9 @@ namespace {
 constexpr Duration max_overtaking_duration = std::chrono::milliseconds(10);
 // A saturated loop spends this many times longer on events and tasks than on long computations.
 constexpr int short_work_weight = 8;
+// Smaller turns would gain less than the switches between their fibers cost.
+constexpr std::size_t min_staged_work_count = 8;
+constexpr std::size_t stage_batch_size = 16;
 
 thread_local EpollLoop* current_loop = nullptr;
 
@@ -177,6 +181,25 @@ void EpollLoop::run_long_tasks(Duration min_duration) {
   } while (!long_tasks_.empty() && SystemClock().get_monotonic_time() < end_time);
 }
 
+void EpollLoop::wait_for_stage(TurnStage stage) {
+  const auto stage_index = static_cast<std::size_t>(stage);
+  if (current_loop != nullptr && stage_index >= current_loop->next_stage_index_ &&
+      get_current_fiber() != nullptr) {
+    current_loop->stage_queues_[stage_index].push_back(get_current_fiber());
+    suspend_fiber();
+  }
+}
+
+void EpollLoop::run_stages() {
+  while (next_stage_index_ < stage_queues_.size()) {
+    std::vector<Fiber*>& fibers = stage_queues_[next_stage_index_++];
+    for (Fiber* fiber : fibers) {
+      resume_fiber(*fiber);
+    }
+    fibers.clear();
+  }
+}
+
 void EpollLoop::run_loop() {
   std::array<epoll_event, 128> events{};
   std::vector<Task> tasks;
@@ -187,14 +210,20 @@ void EpollLoop::run_loop() {
     }
     const bool has_long_tasks = !long_tasks_.empty();
     const auto start_time = has_long_tasks ? SystemClock().get_monotonic_time() : MonotonicTime();
+    const auto handler_count = static_cast<std::size_t>(std::max(event_count, 0));
+    const std::size_t work_count = handler_count + tasks.size();
     // Handlers run first: a task may destroy a handler that has an event in this array.
-    for (int index = 0; index < event_count; ++index) {
-      if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
-        handler->handle_events(events[index].events);
+    for (std::size_t index = 0; index < work_count;) {
+      next_stage_index_ = work_count >= min_staged_work_count ? 0 : stage_queues_.size();
+      for (const std::size_t end = std::min(index + stage_batch_size, work_count); index < end;
+           ++index) {
+        if (index >= handler_count) {
+          std::exchange(tasks[index - handler_count], nullptr)();
+        } else if (auto* handler = static_cast<DescriptorHandler*>(events[index].data.ptr)) {
+          handler->handle_events(events[index].events);
+        }
       }
-    }
-    for (Task& task : tasks) {
-      std::exchange(task, nullptr)();
+      run_stages();
     }
     tasks.clear();
     if (has_long_tasks) {

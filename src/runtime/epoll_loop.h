@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <map>
@@ -22,6 +23,12 @@ class DescriptorHandler {
   virtual void handle_events(std::uint32_t events) = 0;
 };
 
+class Fiber;
+
+// A turn with much work runs each stage for several fibers in a row, which keeps that stage's code
+// in the processor's caches. See journal/origin-floor.md.
+enum class TurnStage : std::uint8_t { execution, output };
+
 // A named thread that runs tasks and reports the readiness of descriptors. Unlike Asio, it costs
 // no system call and no allocation per wait, and it never reads speculatively. post_after() rounds
 // its delay up to milliseconds. Tasks must not throw.
@@ -41,6 +48,10 @@ class EpollLoop : public Executor {
   // Precondition: is_current_thread().
   void post_long_task(Duration run_time, Task task);
 
+  // In such a turn, suspends the current fiber until its loop reaches `stage`, unless it already
+  // has. Does nothing outside a fiber or a loop.
+  static void wait_for_stage(TurnStage stage);
+
   // Reports `events` until the descriptor is closed. Returns false if the kernel refuses.
   // Events already fetched may still arrive after the close, so destroy `handler` in a task.
   [[nodiscard]] bool watch_descriptor(int descriptor, std::uint32_t events,
@@ -56,6 +67,7 @@ class EpollLoop : public Executor {
 
  private:
   void run_loop();
+  void run_stages();
   void run_long_tasks(Duration min_duration);
   int prepare_wait();
   int wait_for_events(std::span<epoll_event> events);
@@ -67,7 +79,10 @@ class EpollLoop : public Executor {
   std::mutex mutex_;
   std::vector<Task> pending_tasks_;
   std::multimap<MonotonicTime, Task> delayed_tasks_;
-  // These three are not guarded by mutex_.
+  // These five are not guarded by mutex_.
+  std::array<std::vector<Fiber*>, 2> stage_queues_;
+  // Fibers wait only for this stage and later ones.
+  std::size_t next_stage_index_ = stage_queues_.size();
   std::multimap<MonotonicTime, Task> long_tasks_;
   Task timer_task_;
   MonotonicTime timer_deadline_;

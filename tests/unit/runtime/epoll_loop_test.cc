@@ -9,6 +9,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include "runtime/fiber.h"
 #include "runtime/one_shot_event.h"
 
 namespace {
@@ -28,6 +29,38 @@ extern "C" int eventfd_write(int descriptor, eventfd_t value) {
 
 namespace quorate {
 namespace {
+
+// Each fiber tries every stage twice.
+std::string record_stage_order(int fiber_count) {
+  EpollLoop loop("test");
+  std::string order;
+  OneShotEvent completion;
+  loop.post([&] {
+    for (int index = 0; index < fiber_count; ++index) {
+      spawn_fiber(loop, [&] {
+        order += 'r';
+        EpollLoop::wait_for_stage(TurnStage::execution);
+        order += 'e';
+        EpollLoop::wait_for_stage(TurnStage::output);
+        order += 'o';
+        EpollLoop::wait_for_stage(TurnStage::execution);
+        EpollLoop::wait_for_stage(TurnStage::output);
+        order += '.';
+        if (std::ssize(order) / 4 == fiber_count) {
+          completion.signal();
+        }
+      });
+    }
+  });
+  completion.wait();
+  loop.stop();
+  return order;
+}
+
+TEST(EpollLoopTest, OnlyALargeTurnRunsInStagesAndEachOnce) {
+  EXPECT_EQ(record_stage_order(2), "reo.reo.");
+  EXPECT_EQ(record_stage_order(8), "rrrrrrrreeeeeeeeo.o.o.o.o.o.o.o.");
+}
 
 using namespace std::chrono_literals;
 
