@@ -327,19 +327,21 @@ def measure_large_transaction(options):
         cluster.verify_data()
 
 
-def measure_peer(options):
+def measure_peer(options, measures_only_saturation=False):
     """T3: Galera or PostgreSQL on the same work and network."""
     system = options.scenario
     with create_directory() as parent:
         directory = parent / system
         command = [REPOSITORY_DIRECTORY / "tools/peers/peer_cluster.py", "--directory", directory]
         command += ["--emulator", BINARY_DIRECTORY / "quorate-emulator"]
-        runs = [(system, [], {"rate": rate}) for rate in options.rates or RATES[system]]
+        rates = [] if measures_only_saturation else options.rates or RATES[system]
+        runs = [(system, [], {"rate": rate}) for rate in rates]
         runs += [
             (f"{system} saturated", ["--closed-loop"], {"connections": connection_count})
             for connection_count in PEER_CONNECTION_COUNTS
         ]
         try:
+            os.environ["PGSSLMODE"] = "disable"
             subprocess.run([*command, system], check=True)
             for index, (label, flags, values) in enumerate(runs):
                 # Reading every row of every node takes longer than a run, so only the last does.
@@ -348,6 +350,7 @@ def measure_peer(options):
                 report = collect_report(start_load(options, directory, *flags, **values))
                 record_result(options, label, report, connections=values["connections"])
         finally:
+            del os.environ["PGSSLMODE"]
             subprocess.run([*command, "remove"], check=True)
 
 

@@ -1,6 +1,7 @@
 """Loads, runs and checks the workloads of compare_workloads.py."""
 
 import json
+import math
 import os
 import random
 import re
@@ -18,7 +19,8 @@ ROWS_PER_SCALE = 100_000
 WARMUP_S = 1
 # pgbench's --time includes the logins.
 CONNECT_S = 1
-MAX_PGBENCH_THREAD_COUNT = 3
+# A thread opens its connections one after the other.
+CLIENTS_PER_THREAD = 5
 
 
 @dataclass
@@ -124,7 +126,7 @@ class Pgbench:
         sampling_rate = 0.05 if self.is_read_only else 1
         with tempfile.TemporaryDirectory() as log_directory:
             command = ["pgbench", "-n", *self.list_flags(target), f"--client={clients_per_node}"]
-            command += [f"--jobs={min(clients_per_node, MAX_PGBENCH_THREAD_COUNT)}"]
+            command += [f"--jobs={math.ceil(clients_per_node / CLIENTS_PER_THREAD)}"]
             command += [
                 f"--time={WARMUP_S + duration_s + CONNECT_S}",
                 "--max-tries=0",
@@ -188,7 +190,7 @@ class LocksAndCounters(Pgbench):
             """)
             target.execute_sql(f"VACUUM ANALYZE {table}")
         target.execute_sql("""CREATE TABLE charges (account_id int REFERENCES accounts,
-            product_id int REFERENCES products, charged_at timestamptz)""")
+            product_id int, charged_at timestamptz)""")
 
     def list_flags(self, target):
         parts = [self.CHARGE_ACCOUNT, self.INCREMENT_COUNTERS][:: 1 if self.locks_first else -1]

@@ -357,6 +357,10 @@ std::unique_ptr<PostgresConnection> connect_to_postgres(const Options& options,
   auto connection = std::make_unique<PostgresBlockingConnection>(
       PostgresBackend(options).open_connection(endpoint));
   connection->execute_statement("SET TIME ZONE 'UTC'");
+  if (endpoint.is_standby) {
+    // PGOPTIONS may select SERIALIZABLE, which a standby refuses.
+    connection->execute_statement("SET default_transaction_isolation = 'repeatable read'");
+  }
   return connection;
 }
 
