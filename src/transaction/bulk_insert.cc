@@ -197,6 +197,27 @@ void BulkInserter::require_capacity(std::size_t byte_count) const {
                                                 /*adds_rows=*/true);
 }
 
+bool BulkInserter::can_insert(std::size_t encoded_size, std::size_t put_count) const {
+  return state_.writes.has_room_for(encoded_size, state_.is_read_committed() ? put_count : 0);
+}
+
+void BulkInserter::put_each_row(const std::vector<RowSegment>& segments,
+                                const BulkInsertOptions& options) {
+  for (const RowSegment& segment : segments) {
+    for (std::size_t index = 0; index < segment.get_count(); ++index) {
+      const Mutation put = segment.get_put(index);
+      // The snapshot lacks the key, and the statement depends on that.
+      if (segment.get_row_number(index) != 0) {
+        std::ignore = transaction_.contains(put.key, {ReadIntent::certified, Visibility::latest});
+      }
+      transaction_.put(put.key, put.value, put.expiry);
+      if (index % cancellation_check_interval == 0 && options.check_interrupts) {
+        options.check_interrupts();
+      }
+    }
+  }
+}
+
 std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegment>& segments,
                                                       const BulkInsertOptions& options) {
   if (segments.empty()) {
@@ -238,6 +259,10 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
     if (partition) {
       merged.push_back(*std::move(partition));
     }
+  }
+  if (state_.is_read_committed()) {
+    put_each_row(merged, options);
+    return std::nullopt;
   }
   state_.adds_rows = true;
   run_on_reader_thread(

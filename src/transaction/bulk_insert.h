@@ -34,20 +34,26 @@ struct BulkInsertOptions {
 
 class BulkInserter {
  public:
-  explicit BulkInserter(Transaction& transaction) : state_(*transaction.state_) {}
+  explicit BulkInserter(Transaction& transaction)
+      : transaction_(transaction), state_(*transaction.state_) {}
 
   [[nodiscard]] WriteMemoryPool& get_memory_pool() const;
   // A written row is invisible unless its deadline is later. The minimum while expiry is deferred.
   [[nodiscard]] WallTime get_expiry_time() const;
   // Throws unless this node is primary, and the cluster has room for that many more encoded bytes.
   void require_capacity(std::size_t byte_count) const;
+  // Whether insert_rows() would stay within the limits on a transaction's writes.
+  [[nodiscard]] bool can_insert(std::size_t encoded_size, std::size_t put_count) const;
   // Adds the puts of `segments` to the transaction, unless a numbered one is a duplicate. Waits.
-  // Preconditions: the transaction is not READ COMMITTED, and only its current statement has
-  // written keys that occur in `segments`.
+  // Precondition: only its current statement has written keys that occur in `segments`.
   [[nodiscard]] std::optional<DuplicateKey> insert_rows(const std::vector<RowSegment>& segments,
                                                         const BulkInsertOptions& options);
 
  private:
+  // READ COMMITTED locks rows by their buffered writes.
+  void put_each_row(const std::vector<RowSegment>& segments, const BulkInsertOptions& options);
+
+  Transaction& transaction_;
   Transaction::State& state_;
 };
 

@@ -6,7 +6,7 @@
 #include "sql/expression/expression.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/row_writer.h"
-#include "transaction/limits.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,24 +54,25 @@ bool BulkLoader::can_load_table(const WritePlan& plan, const CopyRowParser& pars
            !transaction.has_written_in({prefix, get_prefix_end(prefix)});
   };
   // A worker has no catalog for the constraints of a domain or the fields of a row.
-  bool calls_routine =
+  bool requires_session =
       plan.triggers != nullptr || std::ranges::any_of(table.columns, [](const Column& column) {
         return column.type.domain_oid != 0 || is_composite_type(get_scalar_type(column.type));
       });
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
-    calls_routine |= expression.root != nullptr && expression.root->calls_routine;
+    requires_session |= expression.root->calls_routine;
   });
-  return !calls_routine && plan.outgoing_foreign_keys.empty() &&
+  return !requires_session && plan.outgoing_foreign_keys.empty() &&
          table.list_pending_oids().empty() && std::ranges::all_of(table.indexes, is_loadable) &&
          inserter.get_expiry_time() != WallTime::min() &&
          !inserter.get_memory_pool().spill_directory.empty();
 }
 
 BulkLoader::BulkLoader(const WritePlan& plan, const CopyRowParser& parser,
-                       StatementContext& context)
+                       StatementContext& context, Progress& progress)
     : plan_(plan),
       parser_(parser),
       context_(context),
+      progress_(progress),
       inserter_(*context.transaction),
       encoder_(plan, parser, context),
       tasks_(get_background_thread_count()) {
@@ -138,13 +139,14 @@ void BulkLoader::collect_oldest_chunk() {
     throw SqlError(*error);
   }
   row_count_ += chunk.row_count;
+  progress_.add_rows(chunk.row_count);
   collected_size_ += chunk.get_encoded_size();
   if (chunk.segments.empty()) {
     collected_chunks_.pop_back();
   }
   inserter_.require_capacity(collected_size_);
   if (!storage_ &&
-      context_.transaction->get_written_byte_count() + collected_size_ > max_mutations_size) {
+      !inserter_.can_insert(collected_size_, row_count_ * plan_.table->indexes.size())) {
     storage_.emplace(*plan_.table, context_);
   }
   if (storage_) {
@@ -183,6 +185,7 @@ void BulkLoader::insert_collected_rows() {
                  {.check_interrupts = context_.evaluation->check_interrupts})) {
     // The error depends on that key.
     std::ignore = context_.transaction->contains(duplicate->key, constraint_read_mode);
+    context_.transaction->get_locks().record_conflicting_key(duplicate->key);
     throw_duplicate(collected_chunks_, *duplicate);
   }
 }

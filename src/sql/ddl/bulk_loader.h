@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "runtime/background_tasks.h"
+#include "runtime/progress.h"
 #include "sql/ddl/copy_chunk.h"
 #include "sql/ddl/load_storage.h"
 
@@ -22,8 +23,9 @@ class BulkLoader {
   [[nodiscard]] static bool can_load_table(const WritePlan& plan, const CopyRowParser& parser,
                                            StatementContext& context);
 
-  // All three must outlive the loader. Precondition: the transaction is not READ COMMITTED.
-  BulkLoader(const WritePlan& plan, const CopyRowParser& parser, StatementContext& context);
+  // The arguments must outlive the loader.
+  BulkLoader(const WritePlan& plan, const CopyRowParser& parser, StatementContext& context,
+             Progress& progress);
   ~BulkLoader();
   BulkLoader(const BulkLoader&) = delete;
   BulkLoader& operator=(const BulkLoader&) = delete;
@@ -50,6 +52,7 @@ class BulkLoader {
   const WritePlan& plan_;
   const CopyRowParser& parser_;
   StatementContext& context_;
+  Progress& progress_;
   BulkInserter inserter_;
   const ChunkEncoder encoder_;
   // Volatile expressions run on the session, in the order of the input.

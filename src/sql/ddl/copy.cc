@@ -13,6 +13,7 @@
 #include "sql/executor/execution.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/table_lock.h"
+#include "sql/table/table_parts.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/value_io.h"
 #include "transaction/statement_frame.h"
@@ -56,8 +57,8 @@ class CopyLoader {
         client_(client),
         plan_(create_write_plan(table, ModificationCause::copy, context)),
         parser_(*plan_, columns, options, std::move(filter), context),
-        reader_(options.format, [&client] { return client.read_copy_data(); }),
-        binary_reader_([&client] { return client.read_copy_data(); }) {}
+        reader_(options.format, [this] { return read_input(); }),
+        binary_reader_([this] { return read_input(); }) {}
 
   std::uint64_t load_rows() {
     const bool can_load_in_bulk = BulkLoader::can_load_table(*plan_, parser_, context_);
@@ -67,6 +68,7 @@ class CopyLoader {
     CopyFieldSplitter splitter(options_.format);
     Row row(plan_->table->columns.size());
     std::uint64_t row_count = 0;
+    std::uint64_t reported_row_count = 0;
     std::size_t input_size = 0;
     bool continues_in_bulk = false;
     client_.begin_copy_in(*plan_->table, columns_, options_.is_binary);
@@ -86,12 +88,10 @@ class CopyLoader {
         if (is_included) {
           row_count += pipeline.insert_row(row) ? 1 : 0;
         }
+        progress_.add_rows(row_count - std::exchange(reported_row_count, row_count));
         input_size += get_record().bytes.size();
-        // In a block, READ COMMITTED locks each row.
-        continues_in_bulk =
-            can_load_in_bulk &&
-            (input_size >= min_bulk_input_size || row_count >= min_bulk_row_count) &&
-            !context_.transaction->is_read_committed();
+        continues_in_bulk = can_load_in_bulk &&
+                            (input_size >= min_bulk_input_size || row_count >= min_bulk_row_count);
       }
     } catch (SqlError& error) {
       parser_.add_input_context(error, get_record());
@@ -110,7 +110,7 @@ class CopyLoader {
   static constexpr std::uint64_t min_bulk_row_count = 16'384;
 
   std::uint64_t load_remaining_rows() {
-    BulkLoader loader(*plan_, parser_, context_);
+    BulkLoader loader(*plan_, parser_, context_, progress_);
     std::optional<SqlError> error;
     const auto try_read_record = [&] {
       try {
@@ -131,6 +131,12 @@ class CopyLoader {
       loader.check_records();
     }
     throw SqlError(*std::move(error));
+  }
+
+  std::optional<std::string_view> read_input() {
+    const std::optional<std::string_view> bytes = client_.read_copy_data();
+    progress_.add_bytes(bytes.value_or("").size());
+    return bytes;
   }
 
   bool read_record() {
@@ -159,6 +165,8 @@ class CopyLoader {
   UtilityClient& client_;
   const std::shared_ptr<const WritePlan> plan_;
   const CopyRowParser parser_;
+  Progress progress_{
+      describe_operation(context_, "COPY FROM", "loading rows", *plan_->table, {{}, {}})};
   CopyReader reader_;
   BinaryCopyReader binary_reader_;
 };

@@ -63,6 +63,8 @@ LoadStorage::LoadStorage(const Relation& table, StatementContext& context)
   require_condition(transaction.get_cluster_version() >= ClusterVersion::v4,
                     "once every node has been upgraded");
   require_condition(!session.has_deferred_checks(), "in a transaction without deferred checks");
+  // As for any schema change.
+  transaction.keep_snapshot();
   require_empty_table();
   lock_committed_table(context, table, LockMode::share_row_exclusive, LockWaitPolicy::wait);
   // A writer that has come first ends the load now, rather than at its commit.

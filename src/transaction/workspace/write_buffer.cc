@@ -162,6 +162,13 @@ void WriteBuffer::add_segments(std::vector<RowSegment> segments,
   count_write(*last_write_, 1);
 }
 
+bool WriteBuffer::has_room_for(std::size_t encoded_size, std::size_t add_count) const {
+  const std::size_t size = encoded_size + add_count * get_max_encoded_size({});
+  return encoded_size_ + size <= max_mutations_size &&
+         allocated_size_ + size + add_count * (sizeof(BufferedWrite) + map_node_size) <=
+             max_write_buffer_size;
+}
+
 void WriteBuffer::roll_back_to(WritePosition position) {
   for (; last_write_ != nullptr && last_write_->position >= position.write_count;
        last_write_ = last_write_->previous_write) {

@@ -32,6 +32,8 @@ class WriteBuffer {
   // Adds all puts of `segments` at one position, without copying them. Blocks on `directory`.
   // Preconditions: as for SegmentRun, and any earlier write of these keys is rolled back with them.
   void add_segments(std::vector<RowSegment> segments, const std::filesystem::path& directory);
+  // Whether the limits allow mutations of that size, of which `add_count` go through add().
+  [[nodiscard]] bool has_room_for(std::size_t encoded_size, std::size_t add_count) const;
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
   // Gives each version of the keys of `source` the value that it has there, and keeps its position.

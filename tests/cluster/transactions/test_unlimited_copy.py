@@ -60,7 +60,13 @@ def cluster(create_cluster):
 
 
 @pytest.mark.parametrize(
-    "first_statement", ["SELECT 1", f"DROP TABLE t; {CREATE_TABLE}"], ids=["existing", "new"]
+    "first_statement",
+    [
+        "SELECT 1",
+        "SET TRANSACTION ISOLATION LEVEL READ COMMITTED; TRUNCATE t",
+        f"DROP TABLE t; {CREATE_TABLE}",
+    ],
+    ids=["existing", "read-committed", "new"],
 )
 def test_rows_appear_at_the_commit(cluster, first_statement):
     node = cluster.nodes[0]
@@ -70,6 +76,10 @@ def test_rows_appear_at_the_commit(cluster, first_statement):
             write_rows(copy)
             if first_statement == "SELECT 1":
                 wait_for_first_batch(node)
+                assert node.execute_sql(
+                    "SELECT relid::regclass::text FROM pg_stat_progress_copy "
+                    "WHERE bytes_processed > 1e9"
+                ) == [("t",)]
                 node.execute_sql("CREATE TABLE during_load (id int)")
         assert connection.execute("UPDATE t SET body = 'y' WHERE code = 7919").rowcount == 1
         assert count_rows(node) == 0

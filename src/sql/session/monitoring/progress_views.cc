@@ -81,6 +81,13 @@ void list_rewrites(StatementContext& context, RowSink emit_row) {
   });
 }
 
+void list_copies(StatementContext& context, RowSink emit_row) {
+  emit_reports(context, emit_row, {"COPY FROM"}, [](const ProgressReport& report) {
+    return std::vector{make_text(report.operation.command), make_text("PIPE"),
+                       make_count(report.done_size), make_count(0), make_count(report.row_count)};
+  });
+}
+
 void list_samplings(StatementContext& context, RowSink emit_row) {
   emit_reports(context, emit_row, {"ANALYZE"}, [](const ProgressReport& report) {
     return std::vector{make_block_count(report.operation.total_size),
@@ -116,6 +123,13 @@ void add_progress_views(std::vector<Relation>& tables) {
                                       add_common_columns({{"sample_blks_total", types::int8},
                                                           {"sample_blks_scanned", types::int8}}),
                                       list_samplings));
+  tables.push_back(make_virtual_table(pg_catalog_schema_oid, "pg_stat_progress_copy",
+                                      add_common_columns({{"command", types::text},
+                                                          {"type", types::text},
+                                                          {"bytes_processed", types::int8},
+                                                          {"bytes_total", types::int8},
+                                                          {"tuples_processed", types::int8}}),
+                                      list_copies));
 }
 
 }  // namespace quorate::sql
