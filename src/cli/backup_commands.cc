@@ -95,14 +95,9 @@ absl::Status resume_backup(const Configuration& configuration, const std::string
   return copy_checkpoint(configuration, writer);
 }
 
-}  // namespace
-
-std::string format_time(WallTime time) {
-  return absl::FormatTime("%FT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
-}
-
-void back_up_cluster(const Configuration& configuration, const std::string& node_name,
-                     const std::filesystem::path& directory) {
+// Returns whether it has resumed an interrupted backup.
+bool write_backup(const Configuration& configuration, const std::string& node_name,
+                  const std::filesystem::path& directory) {
   ClusterClient client(configuration);
   BackupWriter writer(directory);
   absl::Status status;
@@ -112,7 +107,8 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
   if (absl::IsNotFound(status)) {
     fmt::print("Discarding the interrupted backup: {}\n", get_message(status));
   }
-  if (!writer.get_record() || absl::IsNotFound(status)) {
+  const bool is_resumed = writer.get_record() && !absl::IsNotFound(status);
+  if (!is_resumed) {
     const std::string source_name = node_name.empty() ? choose_backup_node(client) : node_name;
     writer.begin_backup(source_name, require_value(client.call_node(
                                          source_name, BeginBackupRequest{}, checkpoint_timeout)));
@@ -124,6 +120,21 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
         get_message(status));
   }
   require_ok(status);
+  return is_resumed;
+}
+
+}  // namespace
+
+std::string format_time(WallTime time) {
+  return absl::FormatTime("%FT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+void back_up_cluster(const Configuration& configuration, const std::string& node_name,
+                     const std::filesystem::path& directory) {
+  // The checkpoint of a resumed backup lacks the commits between the two commands.
+  if (write_backup(configuration, node_name, directory)) {
+    archive_log(configuration, directory, /*exits_when_current=*/true);
+  }
 }
 
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,

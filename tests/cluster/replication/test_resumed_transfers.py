@@ -122,7 +122,6 @@ def test_backup_resumes(create_loaded_cluster, tmp_path, fault, is_resumed):
     cluster = create_loaded_cluster(node_count=1, size_mib=32, rate_mib=6)
     cluster.start_nodes()
     node, directory = cluster.nodes[0], tmp_path / "backup"
-    expected_rows = node.execute_sql(DIGEST_QUERY)
     with start_backup(cluster, directory) as process:
         wait_for_progress(directory)
         if fault in ("client", "damaged_prefix"):
@@ -137,6 +136,8 @@ def test_backup_resumes(create_loaded_cluster, tmp_path, fault, is_resumed):
     restore = ("restore", "--node", node.name, "--directory", directory)
     assert "no complete backup" in cluster.run_command(*restore, check=False).stderr
     cluster.start_nodes()
+    node.execute_sql("INSERT INTO bulk (body) VALUES ('between the two commands')")
+    expected_rows = node.execute_sql(DIGEST_QUERY)
 
     result = cluster.run_command("backup", "--directory", directory)
 
