@@ -45,11 +45,14 @@ std::optional<NodeId> DonorSelector::select_donor(
     const MemberStatus& status = peer.get_status();
     if (peer.is_reachable() && status.is_verified &&
         status.promised_epoch == group_.get_promised_epoch() && is_eligible(node, status)) {
+      // The sequencer's neighbor must win although a step may lie between their round trips.
+      const bool is_sequencer = node == group_.get_sequencer();
       // Failures do not expire during a catch-up, so that every donor gets its turn.
-      const std::tuple rank(histories_[node].failure_time, status.service.is_storage_damaged,
-                            !status.service.is_synced, status.is_disk_stalled,
-                            group_.estimate_round_trip(node) / round_trip_step,
-                            node == group_.get_sequencer(), node);
+      const std::tuple rank(
+          histories_[node].failure_time, status.service.is_storage_damaged,
+          !status.service.is_synced, status.is_disk_stalled,
+          group_.estimate_round_trip(node) / round_trip_step + (is_sequencer ? 1 : 0), is_sequencer,
+          node);
       best_rank = std::min(best_rank.value_or(rank), rank);
     }
   }

@@ -32,14 +32,16 @@ void Joiner::send_due_fetches() {
     }
     return;
   }
+  const bool uses_site_donor = site_node && !progress_.is_needed_for_quorum();
   if (!fetches_.empty()) {
-    extend_fetches();
+    if (!uses_site_donor || fetches_.back().donor == site_node) {
+      extend_fetches();
+    }
     return;
   }
   if (parts_.thread.current_time < next_fetch_time_) {
     return;
   }
-  const bool uses_site_donor = site_node && !progress_.is_needed_for_quorum();
   const std::optional<NodeId> donor =
       donors_.select_log_donor(uses_site_donor ? *site_node : NodeId{});
   if (donor) {

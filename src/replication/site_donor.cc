@@ -17,7 +17,8 @@ constexpr Duration measurement_period = std::chrono::seconds(3);
 }  // namespace
 
 std::optional<NodeId> SiteDonor::find_node(MonotonicTime current_time) {
-  if (group_.get_service_status().is_synced) {
+  // A neighbor makes no progress while the site is cut off.
+  if (group_.get_service_status().is_synced || !group_.has_live_sequencer()) {
     has_failed_ = false;
     awaited_.reset();
     return std::nullopt;
@@ -28,12 +29,12 @@ std::optional<NodeId> SiteDonor::find_node(MonotonicTime current_time) {
   const SequenceNumber last_sequence_number = group_.get_log().get_last_position().sequence_number;
   for (const auto& [node, peer] : group_.get_peers()) {
     const MemberStatus& status = peer.get_status();
-    if (!peer.is_reachable() || !is_in_local_site(group_, node) || !status.is_verified ||
-        status.promised_epoch != group_.get_promised_epoch() || status.service.is_synced ||
+    if (!peer.is_reachable() || !is_in_local_site(group_, node) || status.service.is_synced ||
         status.is_disk_stalled || status.base_position.sequence_number > last_sequence_number) {
       continue;
     }
-    if (status.durable_sequence_number > last_sequence_number) {
+    if (status.is_verified && status.promised_epoch == group_.get_promised_epoch() &&
+        status.durable_sequence_number > last_sequence_number) {
       return node;
     }
     if (node < group_.get_identity().node &&

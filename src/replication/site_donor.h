@@ -16,7 +16,7 @@ class SiteDonor {
   // An unsynced node of this site that has this node's next entry, or that will soon fetch it.
   // Call at every step of a catch-up.
   [[nodiscard]] std::optional<NodeId> find_node(MonotonicTime current_time);
-  // Until this node is synced, find_node() then returns nothing.
+  // Until this node is synced or cut off, find_node() then returns nothing.
   void record_failure() { has_failed_ = true; }
 
  private:

@@ -6,6 +6,8 @@ import shutil
 import time
 
 import pytest
+from cluster import Cluster
+from dev_cluster import require_root
 from node_operations import get_transfer, restart_node, stop_node, wait_for_state
 from outcomes import poll_until, try_execute
 from sql_workloads import load_rows
@@ -108,6 +110,23 @@ def test_incremental_catch_up_sends_each_entry_once(start_cluster):
     restart_node(cluster, 2)
     assert wait_for_state(cluster, 2, timeout_s=120), get_transfer(cluster, 2)
     assert sum(cluster.get_status(node)["donated_byte_count"] for node in (0, 1)) < 15e6
+
+
+def test_returning_site_fetches_the_log_once(tmp_path):
+    """Both nodes of east lack 40 MB."""
+    require_root()
+    with Cluster(tmp_path, 5, {"memory_budget": "256MiB"}, is_emulated=True) as cluster:
+        east_nodes = cluster.nodes[:2]
+        cluster.initialize_cluster().run_emulator("set", "--site", "east", "--cut")
+        for node in east_nodes:
+            node.wait_for_state("non_primary")
+        with cluster.find_sequencer().open_connection() as connection:
+            connection.execute("CREATE TABLE bulk (body bytea)")
+            for _ in range(100):
+                connection.execute("INSERT INTO bulk VALUES (%b)", [os.urandom(400_000)])
+        cluster.run_emulator("set", "--heal")
+        cluster.verify_data()
+        assert sum(node.get_status()["donated_byte_count"] for node in east_nodes) > 20e6
 
 
 def test_node_catches_up_over_long_round_trip(start_cluster):

@@ -151,11 +151,12 @@ def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cl
     cluster.verify_data()
 
 
-def test_node_of_previous_release_takes_snapshot_from_this_release(start_cluster):
+@pytest.mark.parametrize("is_joiner_upgraded", [False, True], ids=["old_joiner", "old_donors"])
+def test_snapshot_between_releases(start_cluster, is_joiner_upgraded):
     cluster = start_release(
         start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
     )
-    upgrade_nodes(cluster, [0, 1])
+    upgrade_nodes(cluster, [2] if is_joiner_upgraded else [0, 1])
     signal_until_exit(cluster, 2)
     connection = cluster.open_connection()
     connection.execute("CREATE TABLE labels (image bytea)")
@@ -167,7 +168,7 @@ def test_node_of_previous_release_takes_snapshot_from_this_release(start_cluster
         return all(cluster.get_status(node)[key] > first_missed_entry for node in (0, 1))
 
     wait_until(write_until_evicted, "both donors have evicted the entries that node 2 lacks")
-    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    start_stopped_nodes(cluster, None if is_joiner_upgraded else PREVIOUS_RELEASE)
 
     query = "SELECT count(*) FROM labels"
     assert read_linearizable(cluster, 2, query) == connection.execute(query).fetchall()
