@@ -50,6 +50,21 @@ can be in a cycle. So a transaction requests its parents once it takes another l
 reply, and the request ends if it is part of a deadlock. If the parents turn out to be locked, the other lock is
 released and requested again behind them.
 
+## Schema changes
+
+A statement adds its table's key to its lock request, in mode `row_exclusive`, and a second key for each
+table that it references. A schema change takes both in mode `share`, at the end of its statement and when an
+online change completes. Optimistic commits write neither key, so they pay nothing and never wait.
+
+The lock only avoids a conflict. Certification still decides, so a lost lock costs a 40001 and nothing else.
+
+A write that waited runs again on the new catalog. For that, planning leaves no dependency at this level:
+the execution repeats the look-ups. Its parameters are already decoded and its columns described, so
+`require_unchanged_types` gives 40001 if the new catalog would type them differently.
+
+Rejected: a lock on the table's range, which makes every optimistic commit wait behind a waiting change; and a
+separate request for the table, which doubles a statement's round trips.
+
 ## PostgreSQL's isolation specs
 
 `isolationtester` ran 58 specs of PostgreSQL 15 against both servers, with `READ COMMITTED` as the default. From eleven, unsupported

@@ -186,10 +186,10 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
       (options_.stored_text_rules != nullptr ||
        is_variadic_call(context_.functions->get_overloads(name), nodes.size()));
   ResolvedList arguments;
-  bool has_named_argument = false;
+  const FunctionDefinition* named_overload = nullptr;
   for (const Node* node : nodes) {
     if (node->node_case != PG_QUERY__NODE__NODE_NAMED_ARG_EXPR) {
-      if (has_named_argument) {
+      if (named_overload != nullptr) {
         throw SqlError(SqlState::syntax_error, "positional argument cannot follow named argument");
       }
       if (!expands_array || node != nodes.back()) {
@@ -203,13 +203,13 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
       }
       continue;
     }
-    has_named_argument = true;
     const std::string_view parameter_name = node->named_arg_expr->name;
     std::optional<std::size_t> position;
     for (const FunctionDefinition* overload : context_.functions->get_overloads(name)) {
       const auto match = std::ranges::find(overload->parameter_names, parameter_name);
       if (match != overload->parameter_names.end()) {
         position = match - overload->parameter_names.begin();
+        named_overload = overload;
       }
     }
     if (!position || (*position < arguments.size() && arguments[*position] != nullptr)) {
@@ -219,13 +219,19 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
     arguments.resize(std::max(arguments.size(), *position + 1));
     arguments[*position] = analyze_expression(*node->named_arg_expr->arg);
   }
-  for (ResolvedPtr& argument : arguments) {
-    if (argument == nullptr) {
-      if (name != "make_interval") {
-        throw_unsupported(fmt::format("omitting a leading argument of function {}", name));
-      }
-      argument = make_resolved_constant(Value::from_integer(0), types::int4);
+  for (std::size_t index = 0; named_overload != nullptr && index < arguments.size(); ++index) {
+    if (arguments[index] != nullptr) {
+      continue;
     }
+    const std::vector<std::string>& defaults = named_overload->default_literals;
+    const std::size_t required_count = named_overload->parameter_types.size() - defaults.size();
+    if (index < required_count) {
+      throw_sql_error(SqlState::undefined_function,
+                      "function {} without argument \"{}\" does not exist", name,
+                      named_overload->parameter_names[index]);
+    }
+    arguments[index] = make_resolved_constant(Value::from_string(defaults[index - required_count]),
+                                              types::unknown);
   }
   return arguments;
 }

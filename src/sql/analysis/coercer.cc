@@ -48,6 +48,23 @@ ResolvedPtr make_cast(const ResolvedPtr& operand, Type type, bool is_explicit) {
                         .index = is_explicit && type.typmod >= 0 ? 1U : 0U});
 }
 
+// Throws 42P21 if two of `arguments` have COLLATE clauses that name different collations.
+void validate_explicit_collations(const ResolvedList& arguments) {
+  std::string_view first_name;
+  for (const ResolvedPtr& argument : arguments) {
+    if (argument->kind != ResolvedKind::collation) {
+      continue;
+    }
+    const std::string_view name = argument->value.get_string();
+    if (!first_name.empty() && name != first_name) {
+      throw_sql_error(SqlState::collation_mismatch,
+                      R"(collation mismatch between explicit collations "{}" and "{}")", first_name,
+                      name);
+    }
+    first_name = name;
+  }
+}
+
 }  // namespace
 
 Coercer::Coercer(StatementContext& context, const AnalysisOptions& options)
@@ -306,6 +323,9 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
 }
 
 void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
+  if (options_.stored_text_rules == nullptr) {
+    validate_explicit_collations(arguments);
+  }
   const bool accepts_date_types = function.definition->comparison && !options_.uses_version_3_types;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     if (!accepts_date_types || !is_local_datetime_type(arguments[index]->type)) {

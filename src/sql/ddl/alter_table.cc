@@ -129,9 +129,11 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ResetOptions:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetStorage:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
       std::ignore = resolve_column(table, command.name);
       return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
+      return validate_compression(get_string(*command.def),
+                                  table.columns[resolve_column(table, command.name)].type);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropOids:

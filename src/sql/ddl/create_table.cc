@@ -125,6 +125,10 @@ class TableCreator {
     const Relation& source =
         ddl_.catalog.resolve_relation(get_name(*like.relation), ddl_.context.search_path);
     require_privilege(ddl_.catalog, ddl_.context.role_oid, source, Privilege::select);
+    if (source.sequence) {
+      throw_sql_error(SqlState::wrong_object_type, "relation \"{}\" is invalid in LIKE clause",
+                      source.name);
+    }
     like_sources_.push_back({&source, like.options});
     for (const Column& original : source.columns) {
       if (!original.is_visible()) {

@@ -417,6 +417,10 @@ void ObjectDropper::drop_schema(const Schema& schema) {
 }
 
 void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
+  if (statement.concurrent != 0 && !ddl.allows_online_change) {
+    throw_sql_error(SqlState::active_sql_transaction,
+                    "DROP INDEX CONCURRENTLY cannot run inside a transaction block");
+  }
   ObjectDropper dropper(ddl, statement.behavior);
   const bool if_exists = statement.missing_ok != 0;
   std::set<Oid> relation_oids;

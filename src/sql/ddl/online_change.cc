@@ -16,6 +16,7 @@
 #include "sql/ddl/step_client.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/expression/expression.h"
+#include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "transaction/transaction_manager.h"
@@ -230,7 +231,7 @@ class OnlineChange {
 
   // Runs `body` and commits, if the change is still pending. Returns false after a conflict.
   bool try_transaction(absl::FunctionRef<void(const Relation&)> body) {
-    StepClient step_client(client_, context_.evaluation->check_interrupts);
+    StepClient step_client(client_, context_.evaluation->check_interrupts, lock_timeout_);
     // A step must lose to the removal of an entry that it has not yet written.
     Transaction transaction = session_.get_service().get_transaction_manager().begin(
         {.allows_revalidation = false, .client = &step_client});
@@ -301,6 +302,10 @@ class OnlineChange {
       // Only a later step knows that the last rows have committed.
       state_ = indexes.empty() ? State::complete : State::pending;
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
+      // The block that builds a provisional index may hold locks that those writers wait for.
+      if (!table.has_provisional_index(pending_oid_)) {
+        wait_for_table_writers(*context_.transaction, {&table_oid_, 1});
+      }
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
       editor.finish();
@@ -315,8 +320,9 @@ class OnlineChange {
       StandaloneContext worker(service, std::move(check_interrupts));
       worker.context.role_oid = context_.role_oid;
       worker.evaluation.settings = evaluation.settings;
-      OnlineChange(worker.context, table_oid_, pending_oid_, worker.memory.get())
-          .scan_partition(index);
+      OnlineChange change(worker.context, table_oid_, pending_oid_, worker.memory.get());
+      change.lock_timeout_ = lock_timeout_;
+      change.scan_partition(index);
     };
     return service.get_change_workers().try_run_tasks(indexes, run_worker,
                                                       evaluation.check_interrupts);
@@ -350,6 +356,7 @@ class OnlineChange {
   StatementContext& context_;
   RequestMemory* memory_;
   TransactionClient* client_;
+  Duration lock_timeout_ = client_ != nullptr ? client_->get_lock_timeout() : Duration::zero();
   SchemaSession& session_;
   Oid table_oid_;
   Oid pending_oid_;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "runtime/fiber.h"
+#include "sql/types/sql_error.h"
 #include "transaction/transaction_client.h"
 
 namespace quorate::sql {
@@ -14,9 +15,11 @@ class StepClient final : public TransactionClient {
  public:
   // Without `session`, it polls `check_interrupts`, which may be empty. That of a fiber may yield,
   // so it cannot be polled.
-  StepClient(TransactionClient* session, const std::function<void()>& check_interrupts)
+  StepClient(TransactionClient* session, const std::function<void()>& check_interrupts,
+             Duration lock_timeout)
       : session_(session),
-        check_interrupts_(get_current_fiber() == nullptr ? check_interrupts : nullptr) {}
+        check_interrupts_(get_current_fiber() == nullptr ? check_interrupts : nullptr),
+        lock_timeout_(lock_timeout) {}
 
   [[nodiscard]] bool is_interrupted() const override { return false; }
   [[nodiscard]] bool is_abandoned() const override {
@@ -36,8 +39,12 @@ class StepClient final : public TransactionClient {
     if (session_ != nullptr) {
       session_->throw_interruption();
     }
+    if (interruption_ == nullptr) {
+      throw SqlError(SqlState::lock_not_available, "canceling statement due to lock timeout");
+    }
     std::rethrow_exception(interruption_);
   }
+  [[nodiscard]] Duration get_lock_timeout() const override { return lock_timeout_; }
   [[nodiscard]] std::int32_t get_process_id() const override {
     return session_ != nullptr ? session_->get_process_id() : 0;
   }
@@ -45,6 +52,7 @@ class StepClient final : public TransactionClient {
  private:
   TransactionClient* session_;
   std::function<void()> check_interrupts_;
+  Duration lock_timeout_;
   mutable std::exception_ptr interruption_;
 };
 

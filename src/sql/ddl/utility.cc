@@ -149,6 +149,19 @@ std::optional<std::string> try_run_extension_statement(const Node& node) {
   return std::nullopt;
 }
 
+// Without those that the transaction has created.
+std::vector<Oid> list_changed_tables(const DdlContext& ddl) {
+  std::vector<Oid> oids;
+  for (const Oid oid : ddl.editor.get_changed_oids()) {
+    const Relation* table = ddl.editor.get_old_catalog().find_relation(oid);
+    if (table != nullptr && table->kind == RelationKind::table &&
+        get_committed_catalog(ddl.context)->find_relation(oid) != nullptr) {
+      oids.push_back(oid);
+    }
+  }
+  return oids;
+}
+
 class StatementRunner {
  public:
   StatementRunner(const ParsedStatement& statement, StatementContext& context,
@@ -270,6 +283,7 @@ class StatementRunner {
     execute(ddl, syntax);
     check_row_type_changes(ddl);
     preserve_text_definitions(ddl);
+    wait_for_table_writers(*context_.transaction, list_changed_tables(ddl));
     ddl.editor.finish();
     return tag;
   }

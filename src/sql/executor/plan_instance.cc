@@ -170,9 +170,11 @@ bool PlanInstance::next() {
   const bool may_write_sequence = (body_.has_setval_call || body_.has_nextval_call) &&
                                   (!body_.explain || body_.explain->is_analyzing) &&
                                   !context_->is_read_only;
+  const bool calls_sequencer =
+      may_write_sequence || (body_.has_advisory_lock_call && !body_.explain);
   context_->requires_primary |= state_ == State::not_started
-                                    ? is_writing_ || may_write_sequence
-                                    : state_ == State::streaming && may_write_sequence;
+                                    ? is_writing_ || calls_sequencer
+                                    : state_ == State::streaming && calls_sequencer;
   if (state_ == State::not_started && (is_writing_ || may_set_sequence)) {
     context_->transaction->require_certification();
   }

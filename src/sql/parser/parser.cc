@@ -80,6 +80,26 @@ SqlState classify_parse_error(const PgQueryError& error) {
   return SqlState::syntax_error;
 }
 
+// libpg_query drops the hints of the grammar's errors too.
+std::string get_parse_error_hint(std::string_view message) {
+  static constexpr std::pair<std::string_view, const char*> hints_by_prefix[] = {
+      {"subquery in FROM must", "Write FROM (SELECT ...) AS name."},
+      {"VALUES in FROM must", "Write FROM (VALUES ...) AS name."},
+      {"LIMIT #,#", "Write LIMIT count OFFSET start."},
+      {"missing argument", "Write NONE for the left operand of a prefix operator."},
+      {"RECHECK is", "Remove the keyword."},
+      {"invalid Unicode escape",
+       R"(Write \uXXXX or \UXXXXXXXX in E'...', and \XXXX or \+XXXXXX in U&'...'.)"},
+      {"unrecognized row security option", "Write PERMISSIVE or RESTRICTIVE."},
+  };
+  for (const auto& [prefix, hint] : hints_by_prefix) {
+    if (message.starts_with(prefix)) {
+      return hint;
+    }
+  }
+  return {};
+}
+
 std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   validate_utf8(text);
   auto tree = std::make_shared<ParseTree>();
@@ -95,6 +115,7 @@ std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
     const int location =
         position > 0 ? static_cast<int>(find_character_offset(parsed_text, position - 1)) : -1;
     throw SqlError(classify_parse_error(*result.error), result.error->message)
+        .with_hint(get_parse_error_hint(result.error->message))
         .with_position(get_error_position(text, location));
   }
   const auto& root = tree->arena.unpack_message<PgQuery__ParseResult>(

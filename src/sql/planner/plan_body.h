@@ -53,6 +53,7 @@ struct PlanBody {
   CommandKind command = CommandKind::select;
   // It contains setval(), so it is a write even if its rows never lead to that call.
   bool has_setval_call = false;
+  bool has_advisory_lock_call = false;
   bool has_nextval_call = false;
   // It calls a user's routine, which may read any table.
   bool calls_routine = false;

@@ -95,6 +95,10 @@ ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expressio
 void QueryLowering::register_operation(Expression& operation) {
   body_.calls_routine |= operation.calls_routine;
   if (operation.kind == ExpressionKind::function) {
+    const std::string& name = operation.function.definition->name;
+    body_.has_advisory_lock_call |= name.starts_with("pg_try_advisory_") ||
+                                    name.starts_with("pg_advisory_lock") ||
+                                    name.starts_with("pg_advisory_xact_");
     body_.has_setval_call |= operation.function.definition->name == "setval";
     body_.has_nextval_call |= operation.function.definition->name == "nextval";
   }

@@ -8,6 +8,7 @@
 
 #include "sql/parser/nodes.h"
 #include "sql/session/error_mapping.h"
+#include "sql/session/prepared/statement_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -60,6 +61,11 @@ class FrameRunner final : public RetryController {
     }
   }
 
+  void run_planning(absl::FunctionRef<void()> action) {
+    is_planning_ = true;
+    run_action(action);
+  }
+
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const override {
     RetryState state = session_.get_retry_state();
     state.statement_retry_count = retry_count_;
@@ -107,6 +113,8 @@ class FrameRunner final : public RetryController {
         discard_run();
       }
       if (violation) {
+        // The connection would otherwise validate the error, and report the conflict.
+        session_.environment.get_context().is_snapshot_current = true;
         throw SqlError(*violation);
       }
       throw;
@@ -168,7 +176,8 @@ class FrameRunner final : public RetryController {
     } else {
       session_.environment.get_context().confirm_statement();
     }
-    if (!is_for_write_ && !get_attempt().get_statement_effects().contains(Effect::write)) {
+    if ((is_planning_ || !is_for_write_) &&
+        !get_attempt().get_statement_effects().contains(Effect::write)) {
       get_attempt().forget_schema_reads(subtransaction_.get_savepoint());
     }
   }
@@ -249,6 +258,9 @@ class FrameRunner final : public RetryController {
     context.certifies_skipping_search |=
         reason == RetryReason::uncertified_search && !context.is_snapshot_current;
     environment.attach_transaction(get_attempt());
+    if (portal_ != nullptr && is_for_write_ && get_attempt().is_read_committed()) {
+      require_unchanged_types(session_, portal_->statement);
+    }
   }
 
   void take_current_catalog() {
@@ -271,6 +283,7 @@ class FrameRunner final : public RetryController {
   SessionTransaction& transaction_;
   Portal* portal_;
   bool is_for_write_;
+  bool is_planning_ = false;
   bool is_portal_resumed_;
   // An earlier message has created the portal's view.
   bool has_earlier_view_;
@@ -293,7 +306,8 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
   StatementEnvironment& environment = session.environment;
   if (const Transaction* attempt = session.transaction.find_query_attempt()) {
     if (attempt->is_read_committed() && !attempt->is_in_statement()) {
-      run_with_snapshot(session, request.is_for_write, action);
+      session.transaction.open_attempt({.is_for_write = request.is_for_write});
+      plan_in_frame(session, request.is_for_write, action);
     } else {
       session.transaction.run_with_attempt_catalog(request, action);
     }
@@ -320,11 +334,11 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
   session.transaction.open_attempt({.is_for_write = is_for_write});
-  run_in_frame(session, is_for_write, action);
+  FrameRunner(session, is_for_write, nullptr).run_action(action);
 }
 
-void run_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
-  FrameRunner(session, is_for_write, nullptr).run_action(action);
+void plan_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action) {
+  FrameRunner(session, is_for_write, nullptr).run_planning(action);
 }
 
 void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {

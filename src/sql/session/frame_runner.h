@@ -15,8 +15,9 @@ void run_with_catalog(SessionState& session, SnapshotRequest request,
 // Calls `action` in a frame without a view, taking the transaction's snapshot if necessary. Here
 // and below, a retry undoes all that a Subtransaction covers and the output, and calls it again.
 void run_with_snapshot(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action);
-// The same, after SessionTransaction::open_attempt().
-void run_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action);
+// The same, after SessionTransaction::open_attempt(), for an `action` that only plans a statement.
+// At READ COMMITTED, the block depends on the plan's schema objects only from its execution on.
+void plan_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<void()> action);
 // Calls `action` in a frame with the view of `portal`, creating that if its statement is a query.
 // A retry rewinds the portal. The view lasts as long as the portal may read rows.
 void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action);

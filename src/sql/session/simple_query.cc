@@ -45,8 +45,9 @@ void run_planned_statement(SessionState& session, StatementPointer statement,
 void run_statement(SessionState& session, StatementPointer statement) {
   check_block_state(session, *statement);
   if (statement->needs_plan()) {
-    run_with_snapshot(session, statement->is_writing,
-                      [&] { session.environment.plan_statement(statement, false); });
+    session.transaction.open_attempt({.is_for_write = statement->is_writing});
+    plan_in_frame(session, statement->is_writing,
+                  [&] { session.environment.plan_statement(statement, false); });
   }
   run_planned_statement(session, std::move(statement));
 }
@@ -85,7 +86,11 @@ StatementPointer plan_template(SessionState& session, const LiteralTemplate& lit
       return nullptr;
     }
     session.transaction.open_attempt({.is_for_write = statement->is_writing});
-    environment.plan_statement(statement);
+    if (session.transaction.find_attempt()->is_read_committed()) [[unlikely]] {
+      plan_in_frame(session, statement->is_writing, [&] { environment.plan_statement(statement); });
+    } else {
+      environment.plan_statement(statement);
+    }
     return reads_only_plain_tables(*statement->plan) ? statement : nullptr;
   } catch (const SqlError& error) {
     rethrow_if_canceled(error);

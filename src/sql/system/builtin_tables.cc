@@ -65,12 +65,14 @@ void scan_function(SystemScan& scan, const BuiltinFunction& function) {
        has_names ? list_cells(parameters, &BuiltinParameter::name) : Value(), entry.name});
 }
 
+bool is_ordered_set_aggregate(const BuiltinFunction& function) {
+  return function.definition.options.has_direct_argument || function.entry.name == "mode";
+}
+
 void scan_aggregate(SystemScan& scan, const BuiltinFunction& function) {
   if (function.definition.kind == FunctionKind::aggregate) {
-    const bool has_direct_argument = function.definition.options.has_direct_argument;
-    scan.emit_row({function.entry.oid,
-                   has_direct_argument || function.entry.name == "mode" ? 'o' : 'n',
-                   has_direct_argument ? 1 : 0});
+    scan.emit_row({function.entry.oid, is_ordered_set_aggregate(function) ? 'o' : 'n',
+                   function.definition.options.has_direct_argument ? 1 : 0});
   }
 }
 
@@ -207,8 +209,13 @@ std::vector<BuiltinParameter> BuiltinFunction::list_parameters() const {
 
 std::string BuiltinFunction::format_parameters(bool includes_defaults) const {
   std::string text;
-  for (const BuiltinParameter& parameter : list_parameters()) {
-    text += text.empty() ? "" : ", ";
+  const std::vector<BuiltinParameter> parameters = list_parameters();
+  for (const BuiltinParameter& parameter : parameters) {
+    if (is_ordered_set_aggregate(*this) && &parameter == &parameters.back()) {
+      text += text.empty() ? "ORDER BY " : " ORDER BY ";
+    } else if (!text.empty()) {
+      text += ", ";
+    }
     text += parameter.mode == 'v' ? "VARIADIC " : parameter.mode == 'o' ? "OUT " : "";
     text += parameter.name.empty() ? "" : parameter.name + " ";
     text += format_type(parameter.type);

@@ -10,6 +10,7 @@
 #include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/postgresql_objects.h"
+#include "sql/types/range.h"
 
 namespace quorate::sql {
 namespace {
@@ -58,13 +59,19 @@ void emit_type(SystemScan& scan, Type type, const std::string& name, Oid schema_
   set_user_type_columns(scan, type);
   const TypeDescriptor& descriptor = get_descriptor(type);
   const bool is_array = is_array_type(type) && !is_domain_type(type);
-  const char kind = descriptor.category == TypeCategory::pseudo || type.is(types::unknown) ? 'p'
-                    : is_domain_type(type)                                                 ? 'd'
-                    : is_composite_type(type)                                              ? 'c'
-                    : is_enum_type(type)                                                   ? 'e'
-                                                                                           : 'b';
+  const TypeCategory category =
+      get_scalar_type(type).is(types::record) && type.get_declared_oid() < first_user_oid
+          ? TypeCategory::pseudo
+          : descriptor.category;
+  const char kind = category == TypeCategory::pseudo || type.is(types::unknown) ? 'p'
+                    : is_domain_type(type)                                      ? 'd'
+                    : is_composite_type(type)                                   ? 'c'
+                    : is_enum_type(type)                                        ? 'e'
+                    : is_multirange_type(type)                                  ? 'm'
+                    : category == TypeCategory::range                           ? 'r'
+                                                                                : 'b';
   scan.emit_row({type.get_declared_oid(), name, schema_oid, owner_oid, descriptor.length,
-                 is_passed_by_value(type), kind, static_cast<char>(descriptor.category),
+                 is_passed_by_value(type), kind, static_cast<char>(category),
                  descriptor.is_preferred && type.domain_oid == 0,
                  is_array ? get_element_type(type).get_declared_oid() : 0,
                  descriptor.array_oid != 0 ? get_array_type(type).get_declared_oid() : 0,

@@ -68,7 +68,7 @@ void emit_constant_row(SystemScan& scan) {
 char get_kind_code(const Relation& relation) {
   if (relation.kind == RelationKind::virtual_table) {
     constexpr Oid first_system_view_oid = 12000;
-    return relation.oid < first_system_view_oid ? 'r' : 'v';
+    return relation.oid < first_system_view_oid || relation.name.starts_with("sql_") ? 'r' : 'v';
   }
   return relation.kind == RelationKind::composite_type ? 'c'
          : relation.sequence                           ? 'S'
@@ -146,7 +146,7 @@ char get_type_storage(Type type) {
 
 bool is_passed_by_value(Type type) {
   const std::int16_t length = get_type_length(type);
-  return length == 1 || length == 2 || length == 4 || length == 8;
+  return length == 1 || length == 2 || length == 4 || (length == 8 && !type.is(types::macaddr8));
 }
 
 Oid find_operator_class(Type type) {

@@ -9,6 +9,7 @@
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/pending_change_wait.h"
+#include "sql/table/table_keys.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -60,6 +61,7 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   }
   const std::string prefix = make_storage_prefix(row_storage_id);
   if (WriteDependencies* dependencies = transaction.get_locks().find_write_dependencies()) {
+    dependencies->require_table_lock(make_referenced_table_key(foreign_key.parent->oid));
     dependencies->add_reference(make_storage_prefix(index.storage_id), key);
     if (!is_clustered) {
       dependencies->add_reference(prefix, prefix + clustered_key);

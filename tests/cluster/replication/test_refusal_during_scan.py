@@ -46,6 +46,7 @@ SETVAL_QUERY = f"SELECT setval('ids', id) FROM scans WHERE {SLOW_CONDITION}"
         (SETVAL_QUERY, "FETCH c"),
         (None, f"SELECT nextval('ids') FROM scans WHERE {SLOW_CONDITION}"),
         (None, f"EXPLAIN ANALYZE {SETVAL_QUERY}"),
+        (None, f"SELECT pg_advisory_lock(id) FROM scans WHERE {SLOW_CONDITION}"),
     ],
     ids=[
         "copy_delete",
@@ -55,6 +56,7 @@ SETVAL_QUERY = f"SELECT setval('ids', id) FROM scans WHERE {SLOW_CONDITION}"
         "setval_cursor",
         "nextval",
         "explain_setval",
+        "advisory_lock",
     ],
 )
 def test_indirect_write_is_refused_within_5_seconds(start_cluster, query, statement):

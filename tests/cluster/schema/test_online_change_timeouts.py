@@ -6,7 +6,6 @@ import pytest
 from outcomes import poll_until, try_execute
 
 
-@pytest.mark.known_bug("the steps of an online change ignore lock_timeout", cases=["lock_timeout"])
 @pytest.mark.parametrize(
     ("ttl_action", "setting"),
     [

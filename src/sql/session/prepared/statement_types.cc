@@ -290,7 +290,7 @@ void plan_for_bind(SessionState& session, const BindRequest& request, PreparedSt
   if (prepared.has_fixed_types && session.environment.has_current_plan(*prepared.statement)) {
     return;
   }
-  run_in_frame(session, prepared.statement->is_writing, [&] {
+  plan_in_frame(session, prepared.statement->is_writing, [&] {
     if (prepared.has_fixed_types) {
       session.environment.revalidate_statement(prepared.statement,
                                                prepared.may_have_outdated_types);
@@ -328,6 +328,19 @@ void revalidate_portal(SessionState& session, Portal& portal) {
     }
   }
   environment.revalidate_statement(portal.statement);
+}
+
+void require_unchanged_types(SessionState& session, const StatementPointer& statement) {
+  if (!statement->plan || session.environment.has_current_plan(*statement)) {
+    return;
+  }
+  const Plan& plan = *statement->plan;
+  const StatementPointer current = try_plan_statement(session, statement);
+  if (!current || current->plan->parameter_types != plan.parameter_types ||
+      current->plan->literal_input_types != plan.literal_input_types ||
+      current->plan->columns != plan.columns) {
+    throw_schema_conflict(session);
+  }
 }
 
 void finalize_unnamed_types(SessionState& session, bool is_committed) {

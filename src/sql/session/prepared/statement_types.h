@@ -43,6 +43,9 @@ void release_described_catalog(SessionState& session);
 // Gives the portal a current plan. Throws ConflictError if its parameters were decoded as types
 // that a newer snapshot does not infer. Needs an attached transaction.
 void revalidate_portal(SessionState& session, Portal& portal);
+// Throws ConflictError if the attached catalog gives `statement` other parameter, literal or result
+// types, or makes it invalid. Its values and its row description would not fit a retry.
+void require_unchanged_types(SessionState& session, const StatementPointer& statement);
 
 // Call when a transaction ends. The unnamed statement keeps its unconfirmed types only if a commit
 // has certified them.

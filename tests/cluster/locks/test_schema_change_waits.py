@@ -1,0 +1,145 @@
+"""Schema changes and READ COMMITTED blocks wait for each other, and nothing else waits for them."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+from sql_workloads import SET_LINEARIZABLE
+
+BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
+SCHEMA = """
+    CREATE TABLE depots (id int PRIMARY KEY);
+    CREATE TABLE parcels (id int PRIMARY KEY, weight int, depot int REFERENCES depots);
+    CREATE TABLE events (note text);
+    INSERT INTO depots VALUES (1);
+    INSERT INTO parcels VALUES (1, 1), (2, 2)"""
+UPDATE = "UPDATE parcels SET weight = weight + 1 WHERE id = {}"
+
+
+@pytest.fixture
+def connections(start_cluster):
+    cluster = start_cluster()
+    cluster.execute_setup(SCHEMA)
+    connections = [cluster.open_connection(node) for node in range(3)]
+    for connection in connections:
+        connection.execute(f"{SET_LINEARIZABLE}; SET statement_timeout = '60s'")
+    return connections
+
+
+@pytest.fixture
+def start_waiting(connections):
+    """Calls a function in a thread, and returns its future once a lock request waits."""
+
+    def submit_call(function, *arguments):
+        future = executor.submit(function, *arguments)
+        query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+        assert poll_until(lambda: future.done() or fetch_value(connections[2], query), 30)
+        assert not future.done(), future.result()
+        return future
+
+    with ThreadPoolExecutor(1) as executor:
+        yield submit_call
+
+
+@pytest.mark.parametrize(
+    ("write", "change"),
+    [
+        (UPDATE.format(1), "ALTER TABLE parcels ADD note text"),
+        (UPDATE.format(1), "CREATE INDEX ON parcels (weight)"),
+        ("INSERT INTO events VALUES ('sorted')", "ALTER TABLE events ADD depot int"),
+        ("INSERT INTO events VALUES ('sorted')", "TRUNCATE events"),
+        ("INSERT INTO parcels VALUES (3, 3, 1)", "ALTER TABLE depots ADD name text"),
+    ],
+)
+def test_change_waits_for_block(connections, start_waiting, write, change):
+    writer, migrator, other = connections
+    writer.execute(BEGIN)
+    writer.execute(write)
+    outcome = start_waiting(try_execute, migrator, change)
+
+    other.execute(UPDATE.format(2))
+    other.execute(f"BEGIN; {UPDATE.format(2)}; COMMIT")
+    writer.execute(UPDATE.format(2))
+    writer.execute("COMMIT")
+
+    assert outcome.result().sqlstate == SUCCESS
+    assert fetch_value(other, "SELECT weight FROM parcels WHERE id = 2") == 5
+
+
+def test_block_waits_for_change_and_uses_its_definition(connections, start_waiting):
+    writer, migrator, _ = connections
+    migrator.execute("BEGIN; ALTER TABLE parcels ALTER weight SET DEFAULT 7")
+    writer.execute(BEGIN)
+    outcome = start_waiting(try_execute, writer, "INSERT INTO parcels VALUES (3) RETURNING weight")
+    migrator.execute("COMMIT")
+    assert outcome.result().rows == [(7,)], outcome.result()
+    writer.execute("COMMIT")
+
+
+@pytest.mark.parametrize(
+    ("change", "statement", "parameters"),
+    [
+        ("ALTER weight TYPE text", "INSERT INTO parcels VALUES (3, '007')", None),
+        ("ALTER weight TYPE text", "INSERT INTO parcels VALUES (3, %s)", ["007"]),
+        ("ADD note text", "INSERT INTO parcels VALUES (3) RETURNING *", None),
+    ],
+)
+def test_waiting_statement_keeps_no_outdated_type(
+    connections, start_waiting, change, statement, parameters
+):
+    writer, migrator, _ = connections
+    # From its third run, a simple query uses a cached plan, with its literals as parameters.
+    for _ in range(3):
+        writer.execute(BEGIN)
+        writer.execute(statement, parameters)
+        writer.execute("ROLLBACK")
+    migrator.execute(f"BEGIN; ALTER TABLE parcels {change}")
+    writer.execute(BEGIN)
+    outcome = start_waiting(writer.execute, statement, parameters)
+    migrator.execute("COMMIT")
+    if error := outcome.exception():
+        assert error.sqlstate == "40001", error
+    else:
+        assert fetch_value(writer, "SELECT weight FROM parcels WHERE id = 3") == "007"
+
+
+def test_no_block_fails_beside_schema_changes(connections):
+    def run_blocks(connection, row_id):
+        block_count = 0
+        while not changes.done():
+            for statement in (BEGIN, UPDATE.format(row_id), UPDATE.format(row_id), "COMMIT"):
+                connection.execute(statement)
+            block_count += 1
+        return block_count
+
+    def run_changes():
+        for _ in range(10):
+            for change in (
+                "ALTER TABLE parcels ADD note text",
+                "CREATE INDEX ON parcels (note)",
+                "ALTER TABLE parcels ADD CHECK (note <> '')",
+                "ALTER TABLE parcels DROP note",
+            ):
+                connections[0].execute(change)
+
+    with ThreadPoolExecutor(3) as executor:
+        changes = executor.submit(run_changes)
+        block_count = sum(executor.map(run_blocks, connections[1:], [1, 2]))
+    changes.result()
+    assert fetch_value(connections[0], "SELECT sum(weight) FROM parcels") == 3 + 2 * block_count
+
+
+def test_copy_reports_key_that_another_block_commits(connections, start_waiting):
+    def copy_row():
+        with loader.cursor().copy("COPY depots FROM STDIN") as copy:
+            copy.write("2\n")
+
+    writer, loader, _ = connections
+    writer.execute(BEGIN)
+    writer.execute("INSERT INTO depots VALUES (2)")
+    loader.execute(f"{BEGIN}; SAVEPOINT before_copy")
+    outcome = start_waiting(copy_row)
+    writer.execute("COMMIT")
+    diagnostics = outcome.exception().diag
+    assert (diagnostics.sqlstate, diagnostics.constraint_name) == ("23505", "depots_pkey")
+    loader.execute("ROLLBACK TO before_copy; INSERT INTO depots VALUES (3); COMMIT")
