@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t max_comparison_count = 8;
 constexpr int max_pending_count = 4;
 constexpr Duration max_timer_period = std::chrono::minutes(1);
+constexpr Duration abandonment_timeout = std::chrono::minutes(1);
 constexpr std::uint32_t marker_format_version = 1;
 constexpr const char* timer_file_name = "last-verification";
 
@@ -136,7 +137,7 @@ void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Sn
   thread_.post([this, request, start_time, snapshot = std::move(snapshot)] {
     const ChecksumResult result = compute_result(request, *snapshot);
     --pending_count_;
-    if (!is_stopping_) {
+    if (!is_stopping_ && !forget_if_abandoned(request)) {
       submit_marker(
           {.comparison_id = request.comparison_id, .sender_name = node_name_, .result = result},
           [](const Outcome&) {});
@@ -146,12 +147,29 @@ void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Sn
   });
 }
 
+bool Verifier::forget_if_abandoned(const Marker& request) {
+  if (request.is_periodic) {
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  const auto comparison = std::ranges::find(comparisons_, request.comparison_id, &Comparison::id);
+  if (comparison == comparisons_.end()) {
+    return true;
+  }
+  if (SystemClock().get_monotonic_time() - comparison->poll_time < abandonment_timeout) {
+    return false;
+  }
+  spdlog::info("cancelling a comparison whose command has ended: id={}", comparison->id);
+  comparisons_.erase(comparison);
+  return true;
+}
+
 ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& snapshot) {
   const std::size_t thread_count =
       std::max<std::size_t>(get_background_thread_count() / (request.is_periodic ? 4 : 1), 1);
-  const auto check_interrupts = [this] {
-    if (is_stopping_) {
-      throw OperationError("the node is stopping");
+  const auto check_interrupts = [&] {
+    if (is_stopping_ || forget_if_abandoned(request)) {
+      throw OperationError("the comparison was cancelled");
     }
   };
   absl::StatusOr<DataChecksum> checksum =
@@ -239,6 +257,7 @@ absl::StatusOr<std::optional<ChecksumResult>> Verifier::get_result(
     return absl::NotFoundError(fmt::format("took no part in the comparison; its state is {}",
                                            get_state_name(replica_.get_state())));
   }
+  comparison->poll_time = SystemClock().get_monotonic_time();
   const auto result = comparison->results.find(node_name_);
   return result == comparison->results.end() ? std::nullopt : std::optional(result->second);
 }

@@ -53,6 +53,7 @@ class Verifier {
   struct Comparison {
     std::uint64_t id = 0;
     bool is_decided = false;
+    mutable MonotonicTime poll_time = SystemClock().get_monotonic_time();
     // By node name.
     std::map<std::string, ChecksumResult> results;
   };
@@ -62,6 +63,8 @@ class Verifier {
   void schedule_periodic_comparison();
   void submit_marker(const Marker& marker, OutcomeCallback callback);
   void begin_computation(const Marker& request, std::shared_ptr<const Snapshot> snapshot);
+  // Forgets a requested comparison whose command no longer polls. Returns whether it is forgotten.
+  bool forget_if_abandoned(const Marker& request);
   ChecksumResult compute_result(const Marker& request, const Snapshot& snapshot);
   void record_result(std::uint64_t comparison_id, const std::string& node_name,
                      const ChecksumResult& result);
