@@ -1,9 +1,9 @@
 """Measures clerks' and dashboards' queries over skewed data on one Quorate node and on PostgreSQL.
 
-PYTHONPATH=tests/library python3 tests/unit/benchmarks/compare_clerk_queries.py
+PYTHONPATH=tests/library python3 tests/benchmarks/compare_clerk_queries.py
 
 Each query is sent unprepared, with literals and with parameters. The times are the servers' CPU
-times, planning included, and the results must be equal.
+times, planning included, or with --worker-count the elapsed times. The results must be equal.
 """
 
 import argparse
@@ -17,7 +17,7 @@ from string import Template
 from compare_queries import Server, compare_statement, start_servers, wait_until_idle
 
 QUERY_DIRECTORY = Path(__file__).with_name("clerk_queries")
-QUERY_SETS = ("development", "validation", "holdout", "untuned")
+QUERY_SETS = ("development", "validation", "holdout", "untuned", "aggregates", "reports", "audits")
 LOAD_BATCH_SIZE = 20_000
 VALUE_PATTERN = re.compile(r"\{('[^']*'|[\d.]+)\}")
 
@@ -35,6 +35,17 @@ def load_data(parcel_count: int, server: Server) -> None:
         )
     server.connection.execute("VACUUM ANALYZE")
     wait_until_idle(server)
+
+
+def enable_workers(servers: list[Server], worker_count: int) -> None:
+    for server in servers:
+        server.connection.execute(f"SET max_parallel_workers_per_gather = {worker_count}")
+        server.measures_elapsed_time = True
+    # PostgreSQL would otherwise choose two or three for tables of this size.
+    for table in ("parcels", "events", "declarations"):
+        servers[1].connection.execute(
+            f"ALTER TABLE {table} SET (parallel_workers = {worker_count})"
+        )
 
 
 def print_comparison(servers: list[Server], set_name: str, arguments: argparse.Namespace) -> None:
@@ -76,12 +87,19 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--filter", default="", help="a regular expression for query names")
     parser.add_argument("--sets", nargs="+", default=QUERY_SETS, choices=QUERY_SETS)
+    parser.add_argument("--worker-count", type=int, default=0, help="per scan, on both servers")
     arguments = parser.parse_args()
     with start_servers(
-        shared_buffers="2GB", default_transaction_isolation="read committed"
+        shared_buffers="2GB",
+        default_transaction_isolation="read committed",
+        work_mem="64MB",
+        max_worker_processes=64,
+        max_parallel_workers=64,
     ) as servers:
         with ThreadPoolExecutor(len(servers)) as pool:
             list(pool.map(partial(load_data, arguments.parcel_count), servers))
+        if arguments.worker_count > 0:
+            enable_workers(servers, arguments.worker_count)
         for set_name in arguments.sets:
             print_comparison(servers, set_name, arguments)
 

@@ -42,7 +42,7 @@ SELECT x, x * 7919 % 300, x * 104729 % {route_count}, (x % 99991 + 1) * 0.01, md
        jsonb_build_object('depot', x % 300, 'z', x)
 FROM generate_series({first}::bigint, {last}) x
 """
-POSTGRES_SETTINGS = "SET max_parallel_workers_per_gather = 0; SET jit = off"
+SESSION_SETTINGS = "SET max_parallel_workers_per_gather = 0; SET jit = off"
 QUERIES = {
     "point read": "SELECT * FROM p WHERE id = 77",
     "100-row range": "SELECT * FROM p WHERE id BETWEEN 101 AND 200",
@@ -119,6 +119,11 @@ AGGREGATES = [
 class Server:
     connection: psycopg.Connection[Any]
     process_id: int
+    # PostgreSQL's parallel workers are other processes, whose CPU time would be missed.
+    measures_elapsed_time: bool = False
+
+    def read_clock(self) -> float:
+        return time.monotonic() if self.measures_elapsed_time else self.read_cpu_seconds()
 
     def read_cpu_seconds(self) -> float:
         # The clock identifier that clock_getcpuclockid() returns on Linux.
@@ -143,21 +148,21 @@ def wait_until_idle(server: Server) -> None:
 
 
 def measure_statement(statement: str, server: Server, **options: Any) -> tuple[float, list[Any]]:
-    """Returns the mean CPU milliseconds of the runs in one sample, and the sorted rows."""
-    start_seconds = server.read_cpu_seconds()
+    """Returns the mean milliseconds of the runs in one sample, and the sorted rows."""
+    start_seconds = server.read_clock()
     run_count = 0
     while True:
-        rows = server.connection.execute(statement, **options).fetchall()
+        cursor = server.connection.execute(statement, **options)
         run_count += 1
-        if (seconds := server.read_cpu_seconds() - start_seconds) >= MIN_SAMPLE_SECONDS:
-            return 1000 * seconds / run_count, sorted(rows, key=repr)
+        if (seconds := server.read_clock() - start_seconds) >= MIN_SAMPLE_SECONDS:
+            return 1000 * seconds / run_count, sorted(cursor.fetchall(), key=repr)
 
 
 def compare_statement(
     servers: list[Server], statement: str, repeat_count: int, **options: Any
 ) -> list[list[float]]:
     """Returns each server's samples in milliseconds. `options` go to Connection.execute."""
-    with ThreadPoolExecutor(len(servers)) as pool:
+    with ThreadPoolExecutor(1 if servers[0].measures_elapsed_time else len(servers)) as pool:
         measure = partial(measure_statement, statement, **options)
         runs = [list(pool.map(measure, servers)) for _ in range(repeat_count)]
     if any(quorate[1] != postgres[1] for quorate, postgres in runs):
@@ -176,7 +181,8 @@ def start_servers(**postgres_settings: object) -> Iterator[list[Server]]:
         cluster.initialize_cluster().nodes[0].open_connection(sslmode="disable") as quorate,
         psycopg.connect(postgres_address, autocommit=True) as postgres,
     ):
-        postgres.execute(POSTGRES_SETTINGS)
+        quorate.execute(SESSION_SETTINGS)
+        postgres.execute(SESSION_SETTINGS)
         process = cluster.nodes[0].process
         assert process is not None
         yield [Server(quorate, process.pid), Server(postgres, postgres.info.backend_pid)]

@@ -31,7 +31,9 @@ struct AggregateInputLayout {
     if (key.expression->is_leaf()) {
       *output++ = get_leaf_value(*key.expression, frame);
     } else {
-      *output++ = evaluate_operation(*key.expression, frame);
+      // An assignment would read the result right after it was written in parts.
+      *output = Value();
+      new (output++) Value(evaluate_operation(*key.expression, frame));
     }
   }
   for (const Slot slot : aggregate.dependent_slots) {

@@ -40,6 +40,7 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
   if (plan_->is_writing) {
     require_assumed_role(context);
   }
+  instance_->expect_full_read(false);
   instance_->start(parameters, context);
 }
 
@@ -56,6 +57,10 @@ Execution::~Execution() {
     instance_->reset();
     plan_->body->instance_pool.put_instance(std::move(instance_));
   }
+}
+
+void Execution::expect_full_read() {
+  instance_->expect_full_read(true);
 }
 
 bool Execution::next() {

@@ -31,6 +31,8 @@ class Execution {
   Execution& operator=(Execution&&) noexcept;
   ~Execution();
 
+  // The caller will read every row. Call it before next().
+  void expect_full_read();
   // Moves to the first row, then to each following one. Returns false at the end, and from then on.
   [[nodiscard]] bool next();
   // One value per plan column. Valid until the next call of next().

@@ -81,7 +81,7 @@ class ParallelScan::WorkerRun {
   WorkerRun(ParallelScan& scan, std::unique_ptr<WorkerSetup> setup, LaneReservation reservation,
             KeyRange keys, double first_range_size)
       : instance_(scan.instance),
-        is_read_in_full_(scan.is_read_in_full_),
+        is_read_in_full_(scan.is_read_in_full()),
         setup_(std::move(setup)),
         reservation_(std::move(reservation)),
         direction_(get_scan_direction(std::get<ScanNode>(setup_->driving_scan->details))),
@@ -319,9 +319,9 @@ void ParallelScan::open_input() {
   initial_work_ = instance.storage_work;
   // A range is certified as a whole, even if the parent stops within it.
   if (instance.get_context().max_worker_count > 0 &&
-      (is_read_in_full_ || instance.allows_extra_reads())) {
+      (is_read_in_full() || instance.allows_extra_reads())) {
     control_.handover_work =
-        initial_work_ + ((is_read_in_full_ ? first_session_work : first_partial_read_work)
+        initial_work_ + ((is_read_in_full() ? first_session_work : first_partial_read_work)
                          << std::min(short_run_count_, max_doubling_count));
   }
 }
@@ -350,7 +350,7 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   // The hash tables that this builds have workers of their own, so the memory is reserved later.
   std::unique_ptr<WorkerSetup> setup =
       prepare_workers(instance, node_, *control_.node, parent_details_,
-                      is_read_in_full_ ? remaining_ratio : std::min(remaining_ratio, 1.0));
+                      is_read_in_full() ? remaining_ratio : std::min(remaining_ratio, 1.0));
   LaneReservation reservation(context);
   if (setup == nullptr || reservation.get_lane_count() == 0) {
     return false;

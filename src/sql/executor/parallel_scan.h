@@ -38,6 +38,9 @@ class ParallelScan final : public Operator {
  private:
   class WorkerRun;
 
+  [[nodiscard]] bool is_read_in_full() const {
+    return is_read_in_full_ || instance.is_fully_read_root(*this);
+  }
   void open_input();
   bool try_start_workers(const IndexCursor& cursor, std::uint64_t entry_count);
   bool read_worker_row();

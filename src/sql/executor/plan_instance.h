@@ -53,6 +53,7 @@ class PlanInstance final : public ExecutionState {
 
   // These implement Execution.
   void start(std::span<const Value> parameters, StatementContext& context);
+  void expect_full_read(bool is_expected) { fully_read_root_ = is_expected ? root_ : nullptr; }
   [[nodiscard]] bool next();
   [[nodiscard]] std::span<const Value> get_row() const { return row_; }
   [[nodiscard]] std::uint64_t get_row_count() const;
@@ -64,6 +65,9 @@ class PlanInstance final : public ExecutionState {
   // The operator of control.node, below `node`, obeys `control`.
   Operator& create_controlled_operator(const PlanNode& node, ScanControl& control);
   [[nodiscard]] const ScanControl& get_scan_control(const PlanNode& scan) const;
+  [[nodiscard]] bool is_fully_read_root(const Operator& candidate) const {
+    return &candidate == fully_read_root_;
+  }
   [[nodiscard]] bool is_worker() const { return shared_results_ != nullptr; }
   // Null unless this is a worker that must not compute the result of `owner` itself.
   [[nodiscard]] const SharedResult* find_shared_result(const void* owner) const;
@@ -129,6 +133,7 @@ class PlanInstance final : public ExecutionState {
   std::vector<std::unique_ptr<SubqueryRunner>> subquery_runners_;
   std::vector<std::unique_ptr<CommonTableStore>> common_table_stores_;
   Operator* root_ = nullptr;
+  const Operator* fully_read_root_ = nullptr;
   RowStore buffered_rows_;
   std::vector<Value> output_values_;
   std::span<const Value> row_;

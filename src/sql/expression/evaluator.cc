@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 
 #include "common/assert.h"
 #include "sql/expression/execution_state.h"
@@ -21,6 +22,37 @@ std::vector<Value> evaluate_arguments(const Expression& expression, Frame& frame
   return values;
 }
 
+// Two adjacent arguments. It borrows the value of a leaf without counting the reference, for whose
+// cache line the workers of a scan would contend.
+class ArgumentPair {
+ public:
+  ArgumentPair() = default;
+  ArgumentPair(const ArgumentPair&) = delete;
+  ArgumentPair& operator=(const ArgumentPair&) = delete;
+  ~ArgumentPair() {
+    for (std::size_t index = 0; index < values_.size(); ++index) {
+      if (is_borrowed_[index]) {
+        new (&values_[index]) Value();
+      }
+    }
+  }
+
+  void evaluate_argument(std::size_t index, const Expression& argument, Frame& frame) {
+    if (argument.is_leaf()) {
+      is_borrowed_[index] = true;
+      std::memcpy(static_cast<void*>(&values_[index]),
+                  static_cast<const void*>(&get_leaf_value(argument, frame)), sizeof(Value));
+    } else {
+      values_[index] = evaluate_operation(argument, frame);
+    }
+  }
+  [[nodiscard]] std::span<const Value> get_values() const { return values_; }
+
+ private:
+  std::array<Value, 2> values_;
+  std::array<bool, 2> is_borrowed_{};
+};
+
 Value call_function(const Expression& call, Frame& frame) {
   const ExpressionList& arguments = call.arguments;
   if (arguments.size() == 1) {
@@ -29,9 +61,10 @@ Value call_function(const Expression& call, Frame& frame) {
                                   *frame.evaluation);
   }
   if (arguments.size() == 2) {
-    const std::array values = {evaluate_expression(*arguments[0], frame),
-                               evaluate_expression(*arguments[1], frame)};
-    return call.function.evaluate(values, *frame.evaluation);
+    ArgumentPair values;
+    values.evaluate_argument(0, *arguments[0], frame);
+    values.evaluate_argument(1, *arguments[1], frame);
+    return call.function.evaluate(values.get_values(), *frame.evaluation);
   }
   absl::InlinedVector<Value, 4> values(arguments.size());
   evaluate_expressions(arguments, frame, values.data());
@@ -42,6 +75,14 @@ Value call_function(const Expression& call, Frame& frame) {
   return call.function.evaluate(values, *frame.evaluation);
 }
 
+// Equality is cheaper to test than order.
+[[gnu::always_inline]] inline bool apply_comparison(Comparison comparison, const Value& left,
+                                                    const Value& right) {
+  return comparison <= Comparison::not_equal
+             ? are_values_equal(left, right) == (comparison == Comparison::equal)
+             : test_comparison(comparison, compare_values(left, right));
+}
+
 std::optional<bool> evaluate_comparison(const Expression& comparison, Frame& frame) {
   Value left_storage;
   Value right_storage;
@@ -50,7 +91,7 @@ std::optional<bool> evaluate_comparison(const Expression& comparison, Frame& fra
   if (left.is_null() || right.is_null()) {
     return std::nullopt;
   }
-  return test_comparison(comparison.comparison, compare_values(left, right));
+  return apply_comparison(comparison.comparison, left, right);
 }
 
 // Three-valued AND (deciding_value is false) or OR (true) of the terms that it is given.
@@ -174,6 +215,17 @@ Value evaluate_array_comparison(const Expression& expression, Frame& frame) {
            : set.contains(Value()) ? Value()
                                    : Value::from_bool(false);
   }
+  if (expression.kind == ExpressionKind::any_element && !left.is_null() &&
+      expression.function.definition->comparison == Comparison::equal) {
+    bool has_null = false;
+    for (const Value& element : elements) {
+      has_null |= element.is_null();
+      if (are_values_equal(left, element)) {
+        return Value::from_bool(true);
+      }
+    }
+    return has_null ? Value() : Value::from_bool(false);
+  }
   Junction junction(expression.kind == ExpressionKind::any_element);
   for (const Value& element : elements) {
     if (junction.add_term(apply_predicate(expression.function, left, element, *frame.evaluation))) {
@@ -294,7 +346,7 @@ bool test_condition(const Expression& condition, Frame& frame) {
         const Value& left = get_leaf_value(*condition.arguments[0], frame);
         const Value& right = get_leaf_value(*condition.arguments[1], frame);
         return !left.is_null() && !right.is_null() &&
-               test_comparison(condition.comparison, compare_values(left, right));
+               apply_comparison(condition.comparison, left, right);
       }
       return evaluate_comparison(condition, frame).value_or(false);
     case ExpressionKind::logical_and:
@@ -309,7 +361,7 @@ Value apply_predicate(const ResolvedFunction& function, const Value& left, const
   if (const std::optional<Comparison> comparison = function.definition->comparison) {
     return left.is_null() || right.is_null()
                ? Value()
-               : Value::from_bool(test_comparison(*comparison, compare_values(left, right)));
+               : Value::from_bool(apply_comparison(*comparison, left, right));
   }
   return function.evaluate(std::array{left, right}, context);
 }

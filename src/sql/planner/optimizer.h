@@ -13,7 +13,7 @@ namespace quorate::sql {
 // Costs, in rows read sequentially.
 inline constexpr double seek_cost = 15;
 // Opening a range positions an iterator in every layer of storage.
-inline constexpr double range_seek_cost = 40;
+inline constexpr double range_seek_cost = 80;
 inline constexpr double sort_row_cost = 3;
 inline constexpr double hash_row_cost = 3;
 

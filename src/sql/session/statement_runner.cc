@@ -189,6 +189,9 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
       if (!portal.execution) {
         portal.execution.emplace(portal.statement->plan, portal.parameters, context);
       }
+      if (max_row_count == 0) {
+        portal.execution->expect_full_read();
+      }
       const ScopedAssignment prefetch(session.unprefetched_portal, &std::as_const(portal));
       return send_rows(session, portal, max_row_count);
     });

@@ -92,7 +92,7 @@ class IndexCursor {
     return has_row;
   }
   // The two steps of next(): the first assigns the columns that the index entry holds.
-  [[nodiscard]] bool read_next_entry(std::span<Value> row) {
+  [[nodiscard, gnu::always_inline]] bool read_next_entry(std::span<Value> row) {
     if (state_ != State::range_scan || !cursor_.value().next()) {
       return std::exchange(state_, State::exhausted) == State::point_read && read_point_entry(row);
     }

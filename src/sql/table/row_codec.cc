@@ -155,8 +155,8 @@ void RowDecoder::decode_key(std::string_view clustered_key, std::span<Value> row
   }
 }
 
-void RowDecoder::decode_row(std::string_view row_key, std::string_view value,
-                            std::span<Value> row) const {
+[[gnu::flatten]] void RowDecoder::decode_row(std::string_view row_key, std::string_view value,
+                                             std::span<Value> row) const {
   if (needs_key()) {
     decode_key(strip_storage_prefix(row_key), row);
   }

@@ -214,8 +214,30 @@ std::size_t ColumnBlockDecoder::open_block(std::string_view contents) {
 
 void ColumnBlockDecoder::select_fields(FieldSet fields) {
   selected_fields_ = fields;
-  if (fields.bits == 0) {
-    has_bytes_ = !tails_.empty();
+  absl::InlinedVector<bool, 64> is_selected(numbers_.size(), true);
+  const auto get_kind_column = [&](std::size_t field) {
+    return trailer_.get_first_field_column() + 2 * field;
+  };
+  const auto get_max_kind = [&](std::size_t field) {
+    return matrix_.get_upper_bound(get_kind_column(field), numbers_[get_kind_column(field)]);
+  };
+  // A remainder holds the later fields too.
+  bool needs_text = false;
+  for (std::size_t field = 0; field < trailer_.field_count && fields.bits != 0; ++field) {
+    needs_text |= get_max_kind(field) >=
+                  (fields.contains(field) ? field_kind::string : field_kind::remainder);
+  }
+  has_bytes_ = !tails_.empty() || needs_text;
+  // The offset of a text depends on the sizes of all others.
+  for (std::size_t field = 0; field < trailer_.field_count; ++field) {
+    is_selected[get_kind_column(field)] = is_selected[get_kind_column(field) + 1] =
+        fields.contains(field) || (needs_text && get_max_kind(field) >= field_kind::string);
+  }
+  matrix_.select_columns(is_selected);
+  for (std::size_t field = 0; field < trailer_.field_count; ++field) {
+    if (!is_selected[get_kind_column(field)]) {
+      numbers_[get_kind_column(field)] = field_kind::null;
+    }
   }
 }
 
@@ -296,12 +318,13 @@ template <bool has_selection>
     const std::uint64_t kind = fields[0];
     const std::uint64_t number = fields[1];
     if constexpr (has_selection) {
-      if (selected_bits == 0) {
+      if (selected_bits == 0 || kind == field_kind::absent) {
         break;
       }
-      if ((std::exchange(selected_bits, selected_bits >> 1) & 1) == 0 &&
-          kind != field_kind::remainder) {
-        output = write_field(output, kind == field_kind::absent ? kind : field_kind::null, 0);
+      const bool is_selected = (selected_bits & 1) != 0 || kind == field_kind::remainder;
+      selected_bits = kind == field_kind::remainder ? 0 : selected_bits >> 1;
+      if (!is_selected) {
+        output = write_field(output, field_kind::null, 0);
         copied_size += kind >= field_kind::string ? std::min(number, text_size_ - copied_size) : 0;
         continue;
       }

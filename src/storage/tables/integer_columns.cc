@@ -288,4 +288,29 @@ void IntegerColumnsBuilder::choose_predictions() {
   decoder = input;
 }
 
+std::uint64_t IntegerColumnsReader::get_upper_bound(std::size_t column,
+                                                    std::uint64_t initial_value) const {
+  const auto* packed = std::ranges::find(columns_, column, &Column::index);
+  if (packed == columns_.end()) {
+    return initial_value;
+  }
+  const __uint128_t bound = packed->base + __uint128_t{packed->step} * packed->mask;
+  return bound > UINT64_MAX || std::ranges::count(predictions_, column, &Prediction::column) != 0
+             ? UINT64_MAX
+             : static_cast<std::uint64_t>(bound);
+}
+
+void IntegerColumnsReader::select_columns(std::span<bool> is_selected) {
+  for (auto prediction = predictions_.rbegin(); prediction != predictions_.rend(); ++prediction) {
+    is_selected[prediction->source_column] |= is_selected[prediction->column];
+  }
+  columns_.erase(std::remove_if(columns_.begin(), columns_.end(),
+                                [&](const Column& column) { return !is_selected[column.index]; }),
+                 columns_.end());
+  predictions_.erase(
+      std::remove_if(predictions_.begin(), predictions_.end(),
+                     [&](const Prediction& prediction) { return !is_selected[prediction.column]; }),
+      predictions_.end());
+}
+
 }  // namespace quorate::tables

@@ -130,6 +130,11 @@ class IntegerColumnsReader {
     }
     add_predictions(predictions_, values);
   }
+  // No row has a greater value in the column. `initial_value` is what open_matrix() has stored.
+  [[nodiscard]] std::uint64_t get_upper_bound(std::size_t column,
+                                              std::uint64_t initial_value) const;
+  // Until the next matrix, read_row() stores only these columns and their sources, which it adds.
+  void select_columns(std::span<bool> is_selected);
 
  private:
   struct Column {

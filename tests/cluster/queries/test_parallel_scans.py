@@ -25,7 +25,7 @@ CREATE INDEX ON notes (number);
 INSERT INTO notes SELECT i, n, 'note ' || i * n % 97
 FROM generate_series(1, {ROW_COUNT}, 3) i, generate_series(1, 2) n;
 CREATE TABLE totals (total numeric);
-ALTER TABLE notes ADD COLUMN stars int DEFAULT 3;
+ALTER TABLE notes ADD stars int DEFAULT 3, ADD flags int, ADD votes int DEFAULT 4;
 UPDATE notes SET stars = number WHERE item_id % 50 = 0;
 """
 QUERIES = [
@@ -46,7 +46,7 @@ QUERIES = [
     "SELECT count(*), max(label), array_agg(id) FROM items WHERE label = 'absent'",
     "SELECT grade, id % 4, grouping(grade), sum(ratio), count(*) FROM items GROUP BY CUBE (1, 2)",
     "SELECT item_id, max(body), count(*) FROM notes GROUP BY 1",
-    "SELECT stars, count(*) FROM notes GROUP BY 1",
+    "SELECT stars, sum(votes) FROM notes GROUP BY 1",
     "SELECT DISTINCT label, grade FROM items",
     "SELECT * FROM items WHERE label LIKE '%abc%'",
     "SELECT id, label FROM items WHERE owner_id = 7 LIMIT 40 OFFSET 3",

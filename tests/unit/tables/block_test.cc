@@ -5,6 +5,7 @@
 
 #include "block_list.h"
 #include "simulated_file_system.h"
+#include "sql/types/storage_encoding.h"
 #include "storage/tables/row_fields.h"
 
 namespace quorate::tables {
@@ -18,7 +19,41 @@ bool are_rows_equal(const StoredRow& row, const OwnedRow& expected) {
   return row.key == expected.key && row.value == expected.value && row.version == expected.version;
 }
 
+// The selected ones of the SQL values that make up `value`. Malformed bytes count as the last.
+std::vector<std::string_view> extract_fields(std::string_view value, FieldSet fields) {
+  std::vector<std::string_view> selected;
+  for (std::size_t position = 0; !value.empty(); ++position) {
+    const std::string_view start = value;
+    try {
+      sql::skip_stored_value(value);
+    } catch (const DecodeError&) {
+      value = {};
+    }
+    if (fields.contains(position)) {
+      selected.push_back(start.substr(0, start.size() - value.size()));
+    }
+  }
+  return selected;
+}
+
+void expect_selected_fields(std::string_view block, std::span<const OwnedRow> rows,
+                            FieldSet fields) {
+  BlockReader reader;
+  reader.open_block(block);
+  reader.select_fields(fields);
+  reader.seek_first();
+  for (const OwnedRow& row : rows) {
+    ASSERT_TRUE(reader.get_row().key == row.key && reader.get_row().version == row.version);
+    ASSERT_EQ(extract_fields(reader.get_row().value, fields), extract_fields(row.value, fields));
+    reader.move_to_next();
+  }
+}
+
 void expect_block_rows(std::string_view block, std::span<const OwnedRow> rows) {
+  const std::uint64_t random_bits = std::hash<std::string_view>()(block);
+  for (const std::uint64_t bits : {random_bits, std::uint64_t{1} << random_bits % 8 >> 1U}) {
+    expect_selected_fields(block, rows, {bits});
+  }
   BlockReader reader;
   reader.open_block(block);
   reader.seek_first();
