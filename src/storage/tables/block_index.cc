@@ -79,6 +79,19 @@ std::size_t BlockIndex::find_block(std::string_view key) const {
   return first_greater - heads_.begin();
 }
 
+std::uint64_t BlockIndex::estimate_offset(std::string_view key) const {
+  const std::size_t index = find_block(key);
+  const Section block = locate_uncompressed_block(index);
+  if (index == 0 || index == heads_.size() || block.get_size() <= locate_block(index).get_size()) {
+    return block.begin;
+  }
+  // A compressed block has many rows, whose keys are assumed to be spread evenly.
+  const std::uint64_t distance = make_head(key.substr(common_prefix_.size())) - heads_[index - 1];
+  return block.begin +
+         static_cast<std::uint64_t>(static_cast<unsigned __int128>(block.get_size()) * distance /
+                                    std::max<std::uint64_t>(heads_[index] - heads_[index - 1], 1));
+}
+
 std::string BlockIndex::get_lower_bound(std::size_t index) const {
   const std::uint64_t head = heads_[index - 1];
   const std::uint64_t bytes = __builtin_bswap64(head);

@@ -32,6 +32,8 @@ class BlockIndex {
                ? locate_block(index)
                : Section{uncompressed_offsets_[index], uncompressed_offsets_[index + 1]};
   }
+  // The uncompressed bytes before `key`, to within a block. Never less for a greater key.
+  [[nodiscard]] std::uint64_t estimate_offset(std::string_view key) const;
   // The least key that the block can hold. Precondition: index > 0.
   [[nodiscard]] std::string get_lower_bound(std::size_t index) const;
   [[nodiscard]] std::size_t get_memory_size() const;

@@ -219,8 +219,7 @@ std::optional<RowVersion> TableFile::find_row(std::string_view key, std::string*
 
 std::uint64_t TableFile::measure_range(KeyRange range) const {
   const std::shared_ptr<const BlockIndex> index = load_index();
-  return index->locate_uncompressed_block(index->find_block(range.end)).begin -
-         index->locate_uncompressed_block(index->find_block(range.begin)).begin;
+  return index->estimate_offset(range.end) - index->estimate_offset(range.begin);
 }
 
 std::vector<RowSample> TableFile::load_samples() {
