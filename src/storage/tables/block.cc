@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "storage/staged_mutations.h"
-#include "storage/tables/block_common.h"
 
 namespace quorate::tables {
 namespace {
@@ -18,8 +17,7 @@ constexpr std::size_t max_batch_size = 128;
 // The first block of a table is not compressed, so small tables share their blocks.
 bool BlockBuilder::prepare_compression(const StoredRow& row, std::size_t shared_size) {
   if (!allows_compression_ || row.key.starts_with(fragment_key_prefix) ||
-      row.key.size() + row.value.size() > max_compressed_row_size ||
-      (skipped_block_count_ > 0 && --skipped_block_count_ > 0)) {
+      row.key.size() + row.value.size() > max_compressed_row_size || backoff_.should_skip_block()) {
     return false;
   }
   const std::size_t prefix_size = prefix_rule_.get_table_prefix_size != nullptr
@@ -54,7 +52,7 @@ std::string_view BlockBuilder::finish_block() {
   const std::string_view contents = columns_->finish_block();
   if (const std::size_t size = get_size();
       size >= page_size / 2 && contents.size() > size - size / min_saved_fraction) {
-    skipped_block_count_ = blocks_per_failed_compression;
+    backoff_.skip_blocks(blocks_per_failed_compression);
   }
   return contents;
 }

@@ -11,6 +11,7 @@
 #include <variant>
 
 #include "storage/storage_options.h"
+#include "storage/tables/block_common.h"
 #include "storage/tables/column_block.h"
 #include "storage/tables/row_block.h"
 
@@ -49,8 +50,7 @@ class BlockBuilder {
   RowBlockBuilder rows_;
   std::optional<ColumnBlockBuilder> columns_;
   bool is_compressed_ = false;
-  // The blocks for which compression is not tried, after it has failed.
-  std::size_t skipped_block_count_ = 0;
+  CompressionBackoff backoff_;
 };
 
 // A position in one block. It decodes more rows at a time the further it moves. Throws DecodeError

@@ -37,6 +37,23 @@ enum RowKind : std::uint8_t { removal, permanent, expiring };
   return gap_size <= max_padding_size ? gap_size : 0;
 }
 
+// Omits a compression for some blocks after it has failed.
+class CompressionBackoff {
+ public:
+  void skip_blocks(std::size_t block_count) { skipped_block_count_ = block_count; }
+  // Call once per block.
+  bool should_skip_block() {
+    if (skipped_block_count_ == 0) {
+      return false;
+    }
+    --skipped_block_count_;
+    return true;
+  }
+
+ private:
+  std::size_t skipped_block_count_ = 0;
+};
+
 // Returns the end of the output.
 inline char* write_varint(char* output, std::uint64_t value) {
   for (; value >= 0x80; value >>= 7U) {

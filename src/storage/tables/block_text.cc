@@ -106,7 +106,7 @@ std::size_t TextBuilder::estimate_size(Sizes sizes) const {
 
 bool TextBuilder::try_append_frame(std::string& output, std::size_t packed_size) {
   frame_ratio_ = 0;
-  if (text_.size() < min_framed_size || (skipped_block_count_ > 0 && --skipped_block_count_ > 0)) {
+  if (text_.size() < min_framed_size || backoff_.should_skip_block()) {
     return false;
   }
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
@@ -118,7 +118,7 @@ bool TextBuilder::try_append_frame(std::string& output, std::size_t packed_size)
   if (ZSTD_isError(size) ||
       static_cast<double>(output.size() + size) >
           max_framed_share * static_cast<double>(output.size() + packed_size)) {
-    skipped_block_count_ = blocks_per_failed_frame;
+    backoff_.skip_blocks(blocks_per_failed_frame);
     return false;
   }
   frame_ratio_ = static_cast<double>(size) / static_cast<double>(text_.size());

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/codec.h"
+#include "storage/tables/block_common.h"
 
 namespace quorate::tables {
 
@@ -50,8 +51,7 @@ class TextBuilder {
   double frame_ratio_ = 0;
   // The bits per byte that the last text with a known alphabet needed.
   unsigned last_bit_width_ = 8;
-  // The blocks for which zstd is not tried, after it has failed.
-  std::size_t skipped_block_count_ = 0;
+  CompressionBackoff backoff_;
 };
 
 // Throws DecodeError.

@@ -42,6 +42,10 @@ class TableDatabase final : public Database {
   TableDatabase(fs::path directory, DiskStorageOptions options, std::shared_ptr<BackgroundIo> io)
       : directory_(std::move(directory)), options_(std::move(options)), io_(std::move(io)) {}
   ~TableDatabase() override {
+    // The sampling thread may be waiting for a merge step.
+    if (workers_) {
+      workers_->request_stop();
+    }
     threads_.clear();
     workers_.reset();
     store_.reset();
