@@ -1,6 +1,9 @@
 """A block locks a row that has changed since its snapshot, as have rows that it used before."""
 
+import contextlib
+import random
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -110,3 +113,38 @@ def test_buffered_result_must_stay_the_same(node: Node, block, returns_count: bo
     else:
         block.execute(f"{INCREMENT}; {LOCK_ACCOUNT}; COMMIT")
         assert node.execute_sql(READ_COUNTER) == [(11,)]
+
+
+def test_pending_deferred_check_aborts(node: Node, block: psycopg.Connection) -> None:
+    node.execute_sql("CREATE TABLE later_table (id int REFERENCES accounts INITIALLY DEFERRED)")
+    block.execute(f"INSERT INTO later_table VALUES (1); {INCREMENT}")
+    change_rows(node)
+    with pytest.raises(SerializationFailure):
+        block.execute(LOCK_ACCOUNT)
+
+
+def run_random_blocks(node: Node, seed: int) -> int:
+    """Each block adds as much to the account as it does to the counter. Returns their sum."""
+    generator = random.Random(seed)
+    options = "-c quorate.replay_transactions=on" + " -c quorate.force_retry=refresh" * (seed % 2)
+    total = 0
+    with node.open_connection(options=options) as connection:
+        while total < 20:
+            with contextlib.suppress(SerializationFailure):
+                kept_count, undone_count = generator.randint(1, 2), generator.randint(0, 1)
+                with connection.transaction():
+                    connection.execute(f"{INCREMENT};" * kept_count + "SAVEPOINT s")
+                    connection.execute(f"{INCREMENT}; {LOCK_ACCOUNT}; ROLLBACK TO s" * undone_count)
+                    [(balance,)] = connection.execute(LOCK_ACCOUNT)
+                    if generator.random() < 0.3:
+                        [(count,)] = connection.execute(READ_COUNTER)
+                        assert count == balance + kept_count
+                    connection.execute("UPDATE accounts SET balance = %s", [balance + kept_count])
+                total += kept_count
+    return total
+
+
+def test_concurrent_blocks_read_one_snapshot_and_lose_no_increment(node: Node) -> None:
+    with ThreadPoolExecutor(6) as pool:
+        total = sum(pool.map(run_random_blocks, 2 * node.cluster.nodes, range(6)))
+    assert node.execute_sql("SELECT n, balance FROM counters, accounts") == [(total, total)]

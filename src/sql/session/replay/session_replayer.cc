@@ -7,7 +7,9 @@
 namespace quorate::sql {
 
 bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
-  if (choose_replay_policy(session_.get_retry_state()) == ReplayPolicy::never) {
+  // A deferred check may hold values of the first execution.
+  if (choose_replay_policy(session_.get_retry_state()) == ReplayPolicy::never ||
+      session_.environment.get_schema().has_deferred_checks()) {
     return false;
   }
   const std::optional<std::string> encoded = session_.replay_log.encode_with_result(command);
