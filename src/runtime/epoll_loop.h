@@ -12,7 +12,7 @@
 
 #include "common/executor.h"
 
-struct epoll_event;
+struct epoll_event;  // NOLINT(readability-identifier-naming)
 
 namespace quorate {
 

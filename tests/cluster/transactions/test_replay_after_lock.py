@@ -117,7 +117,7 @@ def test_buffered_result_must_stay_the_same(node: Node, block, returns_count: bo
 
 def test_pending_deferred_check_aborts(node: Node, block: psycopg.Connection) -> None:
     node.execute_sql("CREATE TABLE later_table (id int REFERENCES accounts INITIALLY DEFERRED)")
-    block.execute(f"INSERT INTO later_table VALUES (1); {INCREMENT}")
+    block.execute(f"INSERT INTO later_table VALUES (2); {INCREMENT}")
     change_rows(node)
     with pytest.raises(SerializationFailure):
         block.execute(LOCK_ACCOUNT)
