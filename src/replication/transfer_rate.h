@@ -27,8 +27,8 @@ class TransferRate {
   [[nodiscard]] double get_bytes_per_second() const { return rate_; }
 
  private:
-  // Records the interval's tail latency. Returns true if the recent ones exceed the usual one.
-  bool record_tail_latency(bool is_usual);
+  // Records the interval's tail latency. Returns the factor by which the rate should change.
+  double record_tail_latency(bool is_usual);
 
   const double max_rate_;
   double rate_ = max_rate_;

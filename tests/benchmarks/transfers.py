@@ -77,8 +77,18 @@ def reset_node(node, directory_copy=None):
 def time_transfer(joiner):
     start_time = time.time()
     joiner.start_process()
-    joiner.wait_for_state("synced", timeout=3000)
-    return start_time, time.time(), joiner.get_status()["last_transfer"]
+    budgets = []
+
+    def is_synced():
+        status = joiner.get_status()
+        if transfer := status.get("last_transfer"):
+            metrics = joiner.cluster.get_node(transfer["donor"]).get_metrics()
+            budgets.append(metrics.get("quorate_transfer_budget_bytes_per_second", 0))
+        return status["state"] == "synced"
+
+    wait_until(is_synced, f"node {joiner.name} is synced", timeout=3000)
+    transfer = joiner.get_status()["last_transfer"] | {"mean_budget": statistics.mean(budgets)}
+    return start_time, time.time(), transfer
 
 
 def describe_transfer(start_time, end_time, transfer):
@@ -87,6 +97,7 @@ def describe_transfer(start_time, end_time, transfer):
         "seconds": round(end_time - start_time, 1),
         "entries": transfer["write_set_count"],
         "mb_per_s": round(transfer["byte_count"] / transfer["duration_seconds"] / 1e6),
+        "budget_mb_per_s": round(transfer["mean_budget"] / 1e6),
     }
 
 

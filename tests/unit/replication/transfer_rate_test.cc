@@ -53,6 +53,14 @@ TEST_F(TransferRateTest, HarmlessTransferRunsAtTheLimit) {
   EXPECT_GT(run_donor(60s, true).mean_mib_per_second, 195);
 }
 
+TEST_F(TransferRateTest, UsualFluctuationsDoNotSlowATransfer) {
+  std::vector<double> latencies_ms(200);
+  std::ranges::generate(latencies_ms, [&] { return 20 + 20 * noise_ms(random); });
+  compute_latency_ms = [&](double) { return latencies_ms[now.time_since_epoch() / 500ms]; };
+  run_donor(20s, false);
+  EXPECT_GT(run_donor(60s, true).mean_mib_per_second, 160);
+}
+
 TEST_F(TransferRateTest, HarmfulTransferRaisesTheTailByAtMostAFifth) {
   compute_latency_ms = [](double mib_per_second) {
     return 14 + std::max(mib_per_second - 80, 0.0) / 8;
