@@ -10,6 +10,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import statistics
@@ -365,6 +366,10 @@ def measure_hot_row(options):
             record_result(options, "hot row", report, aborts=report["writes"]["abort_count"])
 
 
+def select_faults(options, faults):
+    return [each for each in faults.items() if re.search(options.faults, each[0])]
+
+
 def measure_failures(options):
     """T5 and T9: one short run per fault, which strikes after 3 s and ends 4 s later."""
 
@@ -401,8 +406,8 @@ def measure_failures(options):
             "sequencer's site cut": lambda: cut_site(cluster.find_sequencer().site),
             "all killed": lambda: crash_nodes(cluster.nodes),
         }
-        for label, inject_fault in faults.items():
-            load = start_quorate_load(options, cluster, duration=18)
+        for label, inject_fault in select_faults(options, faults):
+            load = start_quorate_load(options, cluster, duration=min(options.duration, 18))
             time.sleep(3)
             seconds = inject_fault()
             report = collect_report(load)
@@ -482,6 +487,7 @@ def make_argument_parser(description):
     # The default for five nodes on one host. The emulator's addresses hide that they share it.
     parser.add_argument("--sql-threads", type=int, default=max(len(PROCESSORS) // 5 // 2, 1))
     parser.add_argument("--filler-mib", type=int, default=2500, help="for snapshots")
+    parser.add_argument("--faults", default="", help="a pattern that selects among the labels")
     parser.add_argument("--backlog", type=int, default=45_000_000)
     parser.add_argument(
         "--targets", nargs="+", default=["east,central", "east", "central", "west", "sequencer"]

@@ -157,7 +157,7 @@ def measure_slow_parts(options):
         "sequencer runs 10%": lambda node: throttle_process(node, 0.01),
         "sequencer paused": lambda node: throttle_process(node, 0),
     }
-    for label, inject_fault in faults.items():
+    for label, inject_fault in measure.select_faults(options, faults):
         with measure.create_cluster(options) as cluster:
             for node in cluster.nodes:
                 node.stop_process()

@@ -165,6 +165,7 @@ def measure_copy_speed(options):
         cluster.write_configuration()
         cluster.start_nodes()
         joiner, donor = cluster.nodes[:2]
+        cluster.run_emulator("exec", "--site", "east", "--", "ip", "link", "set", "lo", "mtu", 1500)
         backup = cluster.directory / "backup"
 
         def time_command(name, source, *arguments):
