@@ -36,6 +36,7 @@ enum class Statement : std::uint8_t {
   increment_depot,  // depot
   delete_events,    // first parcel, end parcel, cutoff timestamp
   load_trailer,     // trailer; prepared only for trailer-sort
+  call_reroute,     // identifier, parcel, new route, timestamp; prepared only for function-sort
 };
 
 struct Call {

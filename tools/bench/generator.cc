@@ -10,7 +10,10 @@ constexpr double reads_per_write = 0.1;
 constexpr double events_per_retention_batch = 100;
 
 double compute_arrivals_per_microsecond(const Options& options) {
-  const double read_share = options.workload == Workload::evening_sort ? reads_per_write : 0;
+  const double read_share =
+      options.workload == Workload::evening_sort || options.workload == Workload::function_sort
+          ? reads_per_write
+          : 0;
   return options.writes_per_second * options.compute_home_share() * (1 + read_share) /
          static_cast<double>(options.thread_count) / 1e6;
 }
@@ -69,7 +72,7 @@ TransactionType Generator::draw_type() {
   if (options_.workload == Workload::trailer_sort) {
     return TransactionType::block_scan;
   }
-  if (options_.workload != Workload::evening_sort) {
+  if (options_.workload != Workload::evening_sort && options_.workload != Workload::function_sort) {
     return options_.workload == Workload::scan ? TransactionType::scan
                                                : TransactionType::depot_counter;
   }
@@ -107,6 +110,7 @@ Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTi
       transaction.type = TransactionType::scan;
     }
   }
+  transaction.calls_function = options_.workload == Workload::function_sort;
   transaction.home_node_index = home_node_index;
   transaction.scheduled_time = scheduled_time;
   if (transaction.type != TransactionType::resend) {

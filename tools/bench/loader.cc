@@ -98,6 +98,22 @@ void load_tables(const Options& options, const Backend& backend) {
     if (options.workload == Workload::trailer_sort) {
       load_trailers(options, connection);
     }
+    if (options.workload == Workload::function_sort) {
+      connection.execute_statement(R"(
+        CREATE OR REPLACE FUNCTION reroute_parcel(
+          reroute bigint, parcel bigint, new_route integer, reroute_time timestamptz)
+        RETURNS void LANGUAGE plpgsql AS $$
+        DECLARE
+          old record;
+        BEGIN
+          SELECT * INTO STRICT old FROM parcels WHERE id = parcel;
+          PERFORM device_id, depot_id, status, scanned_at FROM scan_events
+            WHERE parcel_id = parcel ORDER BY scanned_at DESC LIMIT 10;
+          UPDATE parcels SET route_id = new_route, reroute_count = old.reroute_count + 1
+            WHERE id = parcel;
+          INSERT INTO reroutes VALUES (reroute, parcel, old.route_id, new_route, reroute_time);
+        END $$)");
+    }
     events.write_parameters(connection);
   });
   wait_for_replication(options, backend);

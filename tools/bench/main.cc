@@ -84,6 +84,7 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
   add_choice_option(
       app, "workload", options.workload,
       {{"evening-sort", Workload::evening_sort},
+       {"function-sort", Workload::function_sort},
        {"scan", Workload::scan},
        {"trailer-sort", Workload::trailer_sort},
        {"hot-row", Workload::hot_row},

@@ -25,7 +25,15 @@ struct Endpoint {
 };
 
 enum class Protocol : std::uint8_t { postgres, mariadb };
-enum class Workload : std::uint8_t { evening_sort, scan, trailer_sort, hot_row, job_queue, tpcc };
+enum class Workload : std::uint8_t {
+  evening_sort,
+  scan,
+  trailer_sort,
+  hot_row,
+  job_queue,
+  tpcc,
+  function_sort
+};
 enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
 
 struct Options {

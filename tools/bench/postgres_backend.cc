@@ -23,6 +23,8 @@ struct StatementDefinition {
   const char* name;
   const char* sql;
   std::vector<Oid> parameter_types;
+  // Set if no other workload has the objects that it needs.
+  std::optional<Workload> workload;
 };
 
 // Indexed by Statement.
@@ -60,7 +62,11 @@ const std::vector<StatementDefinition>& get_statement_definitions() {
       {"delete_events",
        "DELETE FROM scan_events WHERE parcel_id >= $1 AND parcel_id < $2 AND scanned_at < $3",
        {int8_oid, int8_oid, timestamptz_oid}},
-      {"load_trailer", trailer_update.c_str(), {int4_oid}},
+      {"load_trailer", trailer_update.c_str(), {int4_oid}, Workload::trailer_sort},
+      {"call_reroute",
+       "SELECT reroute_parcel($1, $2, $3, $4)",
+       {int8_oid, int8_oid, int4_oid, timestamptz_oid},
+       Workload::function_sort},
   };
   return definitions;
 }
@@ -119,9 +125,10 @@ class PostgresAsyncConnection final : public AsyncConnection {
       : connection_(std::move(connection)) {
     PGconn* handle = connection_.get();
     PQenterPipelineMode(handle);
-    const std::span definitions = get_statement_definitions();
-    for (const StatementDefinition& definition :
-         definitions.first(definitions.size() - (workload == Workload::trailer_sort ? 0 : 1))) {
+    for (const StatementDefinition& definition : get_statement_definitions()) {
+      if (definition.workload.value_or(workload) != workload) {
+        continue;
+      }
       PQsendPrepare(handle, definition.name, definition.sql,
                     static_cast<int>(definition.parameter_types.size()),
                     definition.parameter_types.data());

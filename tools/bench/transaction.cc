@@ -34,6 +34,10 @@ Request build_request(const Transaction& transaction) {
       return {steps.at(transaction.step_index)};
     }
     case TransactionType::reroute:
+      if (transaction.calls_function) {
+        return {Call{Statement::call_reroute,
+                     {transaction.serial_number, parcel_id, transaction.route_id, timestamp}}};
+      }
       switch (transaction.step_index) {
         case 0:
           return {Call{Statement::begin}};
@@ -66,7 +70,8 @@ bool is_final_step(const Transaction& transaction) {
   if (transaction.type == TransactionType::block_scan) {
     return transaction.step_index == block_scan_step_count - 1;
   }
-  return transaction.type != TransactionType::reroute || transaction.step_index == 3;
+  return transaction.type != TransactionType::reroute || transaction.calls_function ||
+         transaction.step_index == 3;
 }
 
 }  // namespace quorate::bench

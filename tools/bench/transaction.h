@@ -43,6 +43,8 @@ struct Transaction {
   // An earlier attempt ended with an unknown outcome.
   bool may_have_committed = false;
   bool is_started = false;
+  // A reroute is one call of a stored function.
+  bool calls_function = false;
   std::size_t home_node_index = 0;
   MonotonicTime scheduled_time;
 

@@ -42,6 +42,9 @@ Verdict interpret_success(Transaction& transaction, const Reply& reply, bool may
     case TransactionType::retention:
       return {complete_without_write};
     case TransactionType::reroute:
+      if (transaction.calls_function) {
+        return {complete_with_write};
+      }
       switch (transaction.step_index++) {
         case 0:
           return {send_next_step};

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "sql/analysis/query_analyzer.h"
+#include "sql/types/user_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -269,7 +270,25 @@ ResolvedAction QueryAnalyzer::analyze_assignments(const Relation& target, NodeLi
       }
       assignment.column = resolve_target_column(target, syntax.name);
       const Column& column = target.columns[assignment.column];
-      if (syntax.n_indirection > 0) {
+      if (syntax.n_indirection > 0 && is_composite_type(column.type) &&
+          assignment.value != nullptr) {
+        Type type = column.type;
+        for (const Node* step : QUORATE_NODES(syntax, indirection)) {
+          if (step->node_case != PG_QUERY__NODE__NODE_STRING || !is_composite_type(type)) {
+            throw_unsupported("assigning to a part of a field other than its own fields");
+          }
+          const RecordShape shape = resolve_record_shape(type, *context_.evaluation);
+          const auto field = std::ranges::find(*shape, get_string(*step), &RecordField::name);
+          if (field == shape->end()) {
+            throw_sql_error(SqlState::undefined_column, "type {} has no field \"{}\"",
+                            coercer_.describe_type(type), get_string(*step));
+          }
+          assignment.field_path.push_back(field - shape->begin());
+          type = field->type;
+        }
+        assignment.value =
+            coercer_.coerce_to_column(assignment.value, {.name = column.name, .type = type});
+      } else if (syntax.n_indirection > 0) {
         ResolvedList positions;
         for (const Node* step : QUORATE_NODES(syntax, indirection)) {
           if (step->node_case != PG_QUERY__NODE__NODE_A_INDICES || step->a_indices->is_slice != 0 ||

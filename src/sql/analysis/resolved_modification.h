@@ -15,6 +15,8 @@ struct ColumnAssignment {
   ResolvedPtr value;
   // Set if only one element of an array is assigned.
   ResolvedPtr position;
+  // If only a part of a composite value is assigned: the index of the field at each level.
+  std::vector<std::size_t> field_path;
   int location = -1;
 };
 

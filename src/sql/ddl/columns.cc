@@ -173,8 +173,10 @@ StoredDefinition make_default_definition(DdlContext& ddl, const Relation& table,
   });
   const ResolvedPtr value =
       analyze_definition(ddl, expression, {nullptr, column.type, "DEFAULT expressions"});
-  if ((value->is_constant() && value->value.is_null()) ||
-      (expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull != 0)) {
+  // NULL overrides the default of a domain.
+  if (!is_domain_type(column.type) &&
+      ((value->is_constant() && value->value.is_null()) ||
+       (expression.node_case == PG_QUERY__NODE__NODE_A_CONST && expression.a_const->isnull != 0))) {
     return {};
   }
   return store_expression(*value, table, ddl.context);

@@ -4,12 +4,14 @@
 #include <functional>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
+#include "sql/types/scoped_assignment.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -54,6 +56,19 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
   return std::nullopt;
 }
 
+// The functions of a table's indexes and columns are its owner's code, which must not get the
+// privileges of a superuser who maintains the table.
+class OwnerScope {
+ public:
+  OwnerScope(StatementContext& context, const Relation& table)
+      : role_(context.role_oid, table.access.owner),
+        defining_role_(context.defining_role_oid, table.access.owner) {}
+
+ private:
+  ScopedAssignment<Oid> role_;
+  ScopedAssignment<Oid> defining_role_;
+};
+
 [[noreturn]] void throw_duplicated_key(StatementContext& context, const Relation& table,
                                        const Index& index, const Row& row) {
   throw_violation(
@@ -68,6 +83,7 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
 
 std::optional<std::string> build_index(StatementContext& context, const Relation& table,
                                        const Index& index, const ScanStep& step) {
+  const OwnerScope owner(context, table);
   const IndexEntryEncoder encoder(table, index, context);
   const Constraint* primary_key = table.find_primary_key();
   const bool is_primary = primary_key != nullptr && primary_key->index_oid == index.oid;
@@ -98,6 +114,14 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
 
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
                                                 const ScanStep& step) {
+  std::optional<OwnerScope> owner;
+  // The expression of an ALTER TABLE runs as that statement's role.
+  if (const auto& rewrite = table.column_rewrite;
+      !rewrite ||
+      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
+          ResolvedKind::column) {
+    owner.emplace(context, table);
+  }
   const RowMirror mirror(table, context);
   const Constraint* pending_key =
       table.has_pending_primary_key() ? table.find_primary_key() : nullptr;
@@ -231,6 +255,10 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   StatementModifications modifications;
   ModificationPipeline pipeline(*plan, modifications, context);
   Row new_row(new_table.columns.size());
+  std::optional<OwnerScope> owner;
+  if (!transform) {
+    owner.emplace(context, new_table);
+  }
   scan_rows(context, old_table, list_all_columns(old_table), {}, [&](Row& row, const Cursor&) {
     for (std::size_t column = 0; column < new_row.size(); ++column) {
       const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;

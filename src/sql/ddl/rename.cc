@@ -11,6 +11,7 @@ namespace {
 void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& schema,
                        const std::string& name) {
   ddl.require_unused_class_name(schema.oid, name);
+  require_renameable_object(ddl, relation.oid, relation.name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.schema_oid = schema.oid;
     edited.name = name;
@@ -60,6 +61,7 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
                     name, relation.name);
   }
   reject_system_column_name(relation, name);
+  require_renameable_object(ddl, relation.oid, old_name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.columns[column].name = name;
     for (Index& index : edited.indexes) {
@@ -81,7 +83,8 @@ void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string
   if (ddl.catalog.find_schema(name) != nullptr) {
     throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
   }
-  schema.name = name;
+  require_renameable_object(ddl, 0, old_name);
+schema.name = name;
   ddl.editor.put_descriptor(std::move(schema));
 }
 

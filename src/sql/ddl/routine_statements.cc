@@ -100,17 +100,19 @@ void set_result_type(DdlContext& ddl, Routine& routine, const PgQuery__TypeName*
 }
 
 void validate_types(const Routine& routine) {
-  const auto is_compatible_family = [](Type type) {
-    return get_descriptor(type).name.starts_with("anycompatible");
+  const auto determines_type = [](Type input, Type result) {
+    const std::string_view input_name = get_descriptor(input).name;
+    const std::string_view name = get_descriptor(result).name;
+    return is_polymorphic_type(input) &&
+           input_name.starts_with("anycompatible") == name.starts_with("anycompatible") &&
+           (input_name.ends_with("range") || !name.ends_with("range"));
   };
   const auto validate_type = [&](Type type, bool is_result) {
     if (is_polymorphic_type(type)) {
       return require_valid(std::ranges::any_of(routine.parameters,
                                                [&](const RoutineParameter& input) {
                                                  return input.is_input() &&
-                                                        is_polymorphic_type(input.type) &&
-                                                        is_compatible_family(input.type) ==
-                                                            is_compatible_family(type);
+                                                        determines_type(input.type, type);
                                                }),
                            "cannot determine result data type");
     }
@@ -216,6 +218,55 @@ std::string extract_standard_body(std::string_view statement_text) {
   return {begin != nullptr ? begin : end, end};
 }
 
+bool mentions_name(const Routine& routine, std::string_view name) {
+  const std::string lower_name = convert_to_lower_case(name);
+  if (convert_to_lower_case(routine.body).find(lower_name) == std::string::npos) {
+    return false;
+  }
+  bool is_mentioned = false;
+  std::string_view previous;
+  visit_tokens(routine.body, [&](const Token& token) {
+    is_mentioned |= token.text == "(" && (convert_to_lower_case(previous) == name ||
+                                          previous == fmt::format("\"{}\"", name));
+    previous = token.is_comment() ? previous : token.text;
+  });
+  return is_mentioned;
+}
+
+// The stored entries of an index would no longer be those that its expressions yield.
+void require_unindexed_function(DdlContext& ddl, const Routine& old_routine,
+                                const Routine& routine) {
+  const auto encode_behavior = [](const Routine& source) {
+    return encode(source.body, source.language, source.parameters, source.volatility,
+                  source.is_strict, source.settings);
+  };
+  if (routine.is_procedure || routine.result_type.is(types::trigger) ||
+      encode_behavior(old_routine) == encode_behavior(routine)) {
+    return;
+  }
+  const DependencyGraph graph(ddl.catalog, ddl.context);
+  std::vector<const Routine*> callers = {&old_routine};
+  for (std::size_t index = 0; index < callers.size(); ++index) {
+    for (const DefinitionSite& site : graph.find_dependents({callers[index]->oid})) {
+      if (site.kind == DefinitionSite::Kind::index) {
+        throw SqlError(
+            SqlState::dependent_objects_still_exist,
+            fmt::format(
+                R"(cannot change function "{}" because an index of table "{}" stores its results)",
+                routine.name, ddl.catalog.get_relation(site.relation_oid).name))
+            .with_hint("Drop the index, change the function, and create the index again.");
+      }
+    }
+    for (const auto& entry : ddl.catalog.get_routines()) {
+      const Routine& other = ddl.catalog.resolve_routine(entry.first);
+      if (std::ranges::count(callers, other.oid, &Routine::oid) == 0 &&
+          mentions_name(other, callers[index]->name)) {
+        callers.push_back(&other);
+      }
+    }
+  }
+}
+
 // Stored calls rely on the result type, the parameters' names and the defaults.
 void require_compatible_replacement(const Routine& old_routine, const Routine& routine) {
   if (old_routine.is_procedure != routine.is_procedure) {
@@ -280,6 +331,7 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     require_ownership(ddl.catalog, ddl.context.role_oid, old_routine->access, "function",
                       routine.name);
     require_compatible_replacement(*old_routine, routine);
+    require_unindexed_function(ddl, *old_routine, routine);
     routine.access = old_routine->access;
     routine.comment = old_routine->comment;
   }
@@ -297,6 +349,7 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
+  require_unindexed_function(ddl, ddl.catalog.resolve_routine(routine.oid), routine);
   ddl.editor.put_descriptor(std::move(routine));
 }
 

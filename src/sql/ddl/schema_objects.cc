@@ -7,6 +7,8 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/statements.h"
+#include "sql/definitions/dependency_graph.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -132,10 +134,24 @@ const Routine* find_same_signature(const DdlContext& ddl, const Routine& routine
   return nullptr;
 }
 
+void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) {
+  visit_other_dependencies(ddl.context, [&](const DefinitionSite& site, const ObjectReference& object) {
+    if (site.kind != DefinitionSite::Kind::routine || (oid != 0 && object.oid != oid)) {
+      return;
+    }
+    const Routine& routine = ddl.catalog.resolve_routine(site.relation_oid);
+    if (routine.has_standard_body && convert_to_lower_case(routine.body + (oid == 0 ? routine.settings.at("search_path") : "")).find(convert_to_lower_case(name)) != std::string::npos) {
+      throw SqlError(SqlState::feature_not_supported, fmt::format("cannot rename or move \"{}\" because the body of {} names it", name, routine.describe_signature(ddl.context.evaluation->catalog)))
+        .with_hint("Replace that body with a quoted one first, or drop the routine.");
+    }
+  });
+}
+
 void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view schema_name,
                      std::string_view name) {
   std::visit(
       [&]<typename Descriptor>(Descriptor& descriptor) {
+  require_renameable_object(ddl, descriptor.oid, descriptor.name);
         const Schema& schema = schema_name.empty() ? ddl.catalog.get_schema(descriptor.schema_oid)
                                                    : ddl.resolve_creation_schema(schema_name);
         if (name.empty() && schema.oid == descriptor.schema_oid) {

@@ -44,4 +44,8 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
 // Throws 55000 while a node of the cluster may be unable to decode `feature`.
 void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 
+// Throws 0A000 if a RETURN or BEGIN ATOMIC body, which is stored as text, depends on `name`.
+// `oid` is that of the object or the column's relation, or zero for a schema.
+void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name);
+
 }  // namespace quorate::sql

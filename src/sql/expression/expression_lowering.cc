@@ -230,10 +230,27 @@ ExpressionPtr ExpressionLowering::lower_row_comparison(const ResolvedList& compa
   const std::string_view strict_name = name.substr(0, 1);
   ExpressionPtr result = compare_field(name, operands.size() - 1);
   for (std::size_t index = operands.size() - 1; index-- > 0;) {
-    result = make_junction(
-        ExpressionKind::logical_or,
-        {compare_field(strict_name, index),
-         make_junction(ExpressionKind::logical_and, {compare_field("=", index), result})});
+    const auto compare_from_field = [&] {
+      return make_junction(
+          ExpressionKind::logical_or,
+          {compare_field(strict_name, index),
+           make_junction(ExpressionKind::logical_and, {compare_field("=", index), result})});
+    };
+    ExpressionList& pair = operands[index];
+    if (std::ranges::none_of(pair, &Expression::is_volatile)) {
+      result = compare_from_field();
+      continue;
+    }
+    const std::vector<RecordField> fields = {{"f1", pair[0]->type}, {"f2", pair[1]->type}};
+    result = make_let(make_row(pair, std::make_shared<std::vector<RecordField>>(fields)),
+                      [&](const ExpressionPtr& row) {
+                        pair = {select_field(row, 0, fields[0].type),
+                                select_field(row, 1, fields[1].type)};
+                        return compare_from_field();
+                      });
+    if (index == 0) {
+      return result;
+    }
   }
   return make_junction(ExpressionKind::logical_and,
                        {compare_field(fmt::format("{}=", strict_name), 0), result});

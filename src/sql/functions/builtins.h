@@ -49,6 +49,7 @@ void register_bit_functions(FunctionRegistry& registry);
 void register_array_stacking(FunctionRegistry& registry);
 void register_citext_functions(FunctionRegistry& registry);
 void register_json_path_functions(FunctionRegistry& registry);
+void register_json_record_functions(FunctionRegistry& registry);
 void register_log_position_functions(FunctionRegistry& registry);
 void register_network_functions(FunctionRegistry& registry);
 void register_point_functions(FunctionRegistry& registry);

@@ -9,6 +9,10 @@
 namespace quorate::sql {
 namespace {
 
+// Only users' routines have parameters of these types.
+constexpr Type anycompatiblerange{5080};
+constexpr Type anycompatiblemultirange{4538};
+
 bool accepts_argument_count(const FunctionDefinition& definition, std::size_t argument_count) {
   const std::size_t parameter_count = definition.parameter_types.size();
   return argument_count + definition.options.optional_parameter_count >= parameter_count &&
@@ -27,6 +31,7 @@ struct PolymorphicBinding {
   const RangeFamily* range_family = nullptr;
   // For anycompatible and anycompatiblearray.
   Type compatible_type = types::text;
+  const RangeFamily* compatible_range_family = nullptr;
 };
 
 bool unify_type(std::optional<Type>& bound_type, Type type) {
@@ -43,11 +48,13 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
   std::vector<Type> compatible_types;
   bool requires_enum = false;
   bool requires_non_array = false;
+  bool requires_compatible_non_array = false;
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
     const Type argument_type = argument_types[index];
     const Type parameter_type = get_parameter_type(definition, index);
     requires_enum |= parameter_type.is(types::anyenum);
     requires_non_array |= parameter_type.is(types::anynonarray);
+    requires_compatible_non_array |= parameter_type.is(types::anycompatiblenonarray);
     if (argument_type.is(types::unknown)) {
       continue;
     }
@@ -73,6 +80,19 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
             is_multirange_type(argument_type) == parameter_type.is(types::anymultirange) &&
             unify_type(binding.element_type, binding.range_family->subtype);
         break;
+      case anycompatiblerange.oid:
+      case anycompatiblemultirange.oid: {
+        const RangeFamily* family = find_range_family(argument_type);
+        const RangeFamily* earlier = std::exchange(binding.compatible_range_family, family);
+        is_accepted =
+            family != nullptr && (earlier == nullptr || earlier == family) &&
+            is_multirange_type(argument_type) == parameter_type.is(anycompatiblemultirange);
+        if (is_accepted) {
+          compatible_types.push_back(family->subtype);
+        }
+        break;
+      }
+      case types::anycompatiblenonarray.oid:
       case types::anycompatible.oid:
         compatible_types.push_back(argument_type);
         break;
@@ -96,7 +116,9 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
   }
   if (!compatible_types.empty()) {
     const std::optional<Type> common_type = find_common_type(compatible_types);
-    if (!common_type) {
+    if (!common_type || (requires_compatible_non_array && is_array_type(*common_type)) ||
+        (binding.compatible_range_family != nullptr &&
+         !common_type->is(binding.compatible_range_family->subtype))) {
       return std::nullopt;
     }
     binding.compatible_type = common_type->drop_typmod();
@@ -111,6 +133,11 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
 
 Type substitute_type(Type type, const PolymorphicBinding& binding) {
   switch (type.oid) {
+    case anycompatiblerange.oid:
+    case anycompatiblemultirange.oid:
+      return substitute_type(type.is(anycompatiblerange) ? types::anyrange : types::anymultirange,
+                             {.range_family = binding.compatible_range_family});
+    case types::anycompatiblenonarray.oid:
     case types::anycompatible.oid:
       return binding.compatible_type;
     case types::anycompatiblearray.oid:

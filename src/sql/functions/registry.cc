@@ -213,9 +213,9 @@ FunctionRegistry make_builtin_registry() {
   register_string_functions(registry);
   for (const auto register_definitions :
        {register_array_stacking, register_bit_functions, register_citext_functions,
-        register_json_path_functions, register_log_position_functions, register_network_functions,
-        register_point_functions, register_range_functions, register_routine_lookups,
-        register_support_functions}) {
+        register_json_path_functions, register_json_record_functions,
+        register_log_position_functions, register_network_functions, register_point_functions,
+        register_range_functions, register_routine_lookups, register_support_functions}) {
     registry.add_version_4_definitions(register_definitions);
   }
   return registry;

@@ -7,6 +7,7 @@
 #include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/table/row_codec.h"
+#include "sql/types/user_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -135,17 +136,16 @@ ModifyAction QueryLowering::lower_update_action(const ResolvedAction& action,
   for (const ColumnAssignment& assignment : action.assignments) {
     try {
       lower_assignment(assignment, target, result.values);
-      // An assigned element may violate the domain of the whole array.
-      const ColumnIndex index = target.get_table_column(assignment.column);
-      if (ExpressionPtr& value = result.values[index];
-          value->kind == ExpressionKind::element_update && is_domain_type(value->type)) {
-        Expression unchecked = *value;
-        unchecked.type = value->type.get_base_type();
-        value = make_conversion(make_expression(std::move(unchecked)), value->type);
-      }
     } catch (SqlError& error) {
       error.position = get_error_position(source_text_, assignment.location);
       throw;
+    }
+  }
+  // The assigned parts may violate the domain of the whole value.
+  for (const ColumnAssignment& assignment : action.assignments) {
+    const ColumnIndex index = target.get_table_column(assignment.column);
+    if (const Type type = target.node.table->columns[index].type; is_domain_type(type)) {
+      result.values[index] = make_conversion(result.values[index], type);
     }
   }
   return result;
@@ -167,13 +167,31 @@ void QueryLowering::lower_assignment(const ColumnAssignment& assignment, const M
                    fmt::format("column \"{}\" can only be updated to DEFAULT", column.name))
         .with_detail(describe_generation(column));
   }
-  if (assignment.position != nullptr) {
-    const ExpressionPtr array =
-        values[index] != nullptr
-            ? values[index]
-            : make_slot_reference(target.node.old_row_slot + index, column.type);
-    values[index] = finish_expression(ExpressionKind::element_update, column.type,
-                                      {array, lower_expression(*assignment.position), value});
+  if (assignment.position != nullptr || !assignment.field_path.empty()) {
+    const Type type = is_domain_type(column.type) ? column.type.get_base_type() : column.type;
+    ExpressionList containers = {values[index] != nullptr
+                                     ? values[index]
+                                     : make_slot_reference(target.node.old_row_slot + index, type)};
+    if (assignment.position != nullptr) {
+      value = finish_expression(ExpressionKind::element_update, type,
+                                {containers[0], lower_expression(*assignment.position), value});
+    }
+    std::vector<RecordShape> shapes;
+    for (const std::size_t position : assignment.field_path) {
+      shapes.push_back(resolve_record_shape(containers.back()->type, *context_.evaluation));
+      containers.push_back(
+          select_field(containers.back(), position, (*shapes.back())[position].type));
+    }
+    for (std::size_t level = shapes.size(); level-- > 0;) {
+      ExpressionList fields;
+      for (const RecordField& field : *shapes[level]) {
+        fields.push_back(fields.size() == assignment.field_path[level]
+                             ? value
+                             : select_field(containers[level], fields.size(), field.type));
+      }
+      value = make_conversion(make_row(std::move(fields), shapes[level]), containers[level]->type);
+    }
+    values[index] = value;
     return;
   }
   if (values[index] != nullptr) {

@@ -245,6 +245,21 @@ void Activation::execute(const instructions::EnterBlock& block) {
   scopes_.push_back({ProtectedBlock{&block, runtime_->host->create_savepoint()}});
 }
 
+const PgQuery__VariableSetStmt* Activation::find_transaction_modes() const {
+  if (!callee_.empty()) {
+    return callee_[0].find_transaction_modes();
+  }
+  const Program& program = routine_->program;
+  const auto* execution =
+      std::get_if<instructions::Execute>(&program.instructions[next_address_].operation);
+  const Node* node =
+      execution != nullptr ? program.fragments[execution->query.fragment].parsed.node : nullptr;
+  return node != nullptr && node->node_case == PG_QUERY__NODE__NODE_VARIABLE_SET_STMT &&
+                 std::string_view(node->variable_set_stmt->name) == "TRANSACTION"
+             ? node->variable_set_stmt
+             : nullptr;
+}
+
 void Activation::execute(const instructions::EndTransaction& ending) {
   if (!allows_transaction_end_) {
     throw SqlError(SqlState::invalid_transaction_termination, "invalid transaction termination");

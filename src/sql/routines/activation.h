@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "sql/parser/nodes.h"
 #include "sql/routines/compiled_routine.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/running_query.h"
@@ -29,6 +30,8 @@ class Activation {
   // COMMIT and ROLLBACK, which the caller performs before it calls again.
   TransactionEnd run_body(bool allows_transaction_end = false);
 
+  // The statement with which run_body() will go on, if it is SET TRANSACTION.
+  [[nodiscard]] const PgQuery__VariableSetStmt* find_transaction_modes() const;
   [[nodiscard]] Value take_result() { return std::move(result_); }
   [[nodiscard]] const std::shared_ptr<ValueLog>& get_result_set() const { return result_set_; }
   // Both may be null.

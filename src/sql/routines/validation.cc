@@ -10,10 +10,9 @@
 
 namespace quorate::sql {
 
-void RoutineRuntime::validate_routine(Routine& routine) {
-  if (!routine.has_standard_body && host->is_setting_off("check_function_bodies")) {
-    return;
-  }
+namespace {
+
+void validate_body(Routine& routine, StatementContext& context) {
   const std::vector<Type>& argument_types = routine.definition->parameter_types;
   if (std::ranges::any_of(argument_types, is_polymorphic_type)) {
     std::ignore = parse_routine(routine);
@@ -49,6 +48,14 @@ void RoutineRuntime::validate_routine(Routine& routine) {
   }
   if (routine.has_standard_body) {
     routine.body_references = store_references({references.begin(), references.end()});
+  }
+}
+
+}  // namespace
+
+void RoutineRuntime::validate_routine(Routine& routine) {
+  if (routine.has_standard_body || !host->is_setting_off("check_function_bodies")) {
+    host->run_with_settings(routine, [&] { validate_body(routine, context); });
   }
 }
 

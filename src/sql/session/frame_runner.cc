@@ -151,8 +151,10 @@ class FrameRunner final : public RetryController {
     if (follows_other_statement()) {
       get_attempt().record_effect(Effect::outdated_view);
     }
+    const bool runs_writing_routine =
+        portal_ != nullptr && is_for_write_ && portal_->statement->calls_writing_routine;
     try {
-      action();
+      runs_writing_routine ? run_as_write(session_, action) : action();
     } catch (const SqlError& error) {
       handle_error(error);
       throw;
@@ -341,9 +343,25 @@ void plan_in_frame(SessionState& session, bool is_for_write, absl::FunctionRef<v
   FrameRunner(session, is_for_write, nullptr).run_planning(action);
 }
 
+void run_as_write(SessionState& session, absl::FunctionRef<void()> action) {
+  StatementContext& context = session.environment.get_context();
+  const WritePosition start = context.transaction->get_write_position();
+  context.transaction->record_effect(Effect::write);
+  action();
+  if (context.transaction->get_write_position().write_count == start.write_count) {
+    if (!context.is_in_block && !context.transaction->is_read_committed()) {
+      context.transaction->require_certification();
+    }
+    context.needs_read_validation = true;
+    context.confirm_statement();
+  }
+}
+
 void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
   const CompiledStatement& statement = *portal.statement;
-  const bool is_for_write = statement.is_writing && portal.position == 0;
+  const bool is_for_write = (statement.is_writing || (statement.calls_writing_routine &&
+                                                      !session.transaction.is_read_only())) &&
+                            portal.position == 0;
   portal.has_failed = true;
   session.transaction.open_attempt(
       {.is_for_write = is_for_write,

@@ -9,6 +9,8 @@
 #include "sql/parser/nodes.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/scoped_assignment.h"
+#include "sql/planner/plan_body.h"
+#include "sql/routines/write_classification.h"
 
 namespace quorate::sql {
 namespace {
@@ -239,6 +241,7 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->kind = source.kind;
   statement->is_parameterized_utility = source.is_parameterized_utility;
   statement->is_writing = statement->plan->is_writing || source.is_parameterized_utility;
+  statement->calls_writing_routine = statement->plan->body->calls_routine && !statement->is_writing && may_write_transitively(get_query_node(*parsed.node), context_);
   statement->catalog_version = catalog_version_;
   statement->search_path_key = search_path_key_;
   for (const Type type : statement->plan->parameter_types) {

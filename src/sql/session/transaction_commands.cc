@@ -25,7 +25,12 @@ void check_deferred_constraints(SessionState& session) try {
   const auto run_checks = [&session] { session.environment.get_schema().run_deferred_checks(); };
   if (session.transaction.find_attempt()->is_read_committed() ||
       session.environment.get_schema().has_deferred_triggers()) {
-    run_with_snapshot(session, /*is_for_write=*/true, run_checks);
+    run_with_snapshot(session, /*is_for_write=*/true, [&] {
+      if (session.environment.get_schema().has_deferred_triggers()) {
+        session.transaction.find_attempt()->record_effect(Effect::write);
+      }
+      run_checks();
+    });
   } else {
     run_checks();
   }

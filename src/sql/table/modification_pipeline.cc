@@ -104,7 +104,8 @@ void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
   std::string key;
   encode_row_key(key, *plan_.table, old_row);
   std::string value;
-  if (!context_.transaction->get(key, value, constraint_read_mode)) {
+  if (context_.calling_role_oid == 0 ||
+      !context_.transaction->get(key, value, constraint_read_mode)) {
     throw_nested_change(*plan_.table);
   }
   Row current_row(old_row.size());

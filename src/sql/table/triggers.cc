@@ -164,6 +164,12 @@ bool StatementTriggers::fire_row_triggers(TriggerTiming timing, const Change& ch
     if (!is_selected(bound, operation, timing, &change)) {
       continue;
     }
+    // Generated columns are computed after the triggers.
+    for (std::size_t index = 0; index < change.new_row.size(); ++index) {
+      if (change.relation.columns[index].generation == ColumnGeneration::stored) {
+        change.new_row[index] = {};
+      }
+    }
     const Value result = call_trigger(operation, *bound.trigger, make_record(plan, change.old_row),
                                       make_record(plan, change.new_row));
     if (result.is_null()) {

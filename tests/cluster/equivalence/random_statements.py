@@ -31,6 +31,24 @@ SETUP = f"""
     CREATE VIEW outer_view AS TABLE current;
     INSERT INTO items VALUES (1, 1, 0, 'x', 'red'), (2, 1, 5, '7', NULL);
     INSERT INTO copies VALUES (2, 1); INSERT INTO counter VALUES (1, 0);
+    CREATE DOMAIN level AS int CONSTRAINT rule CHECK (VALUE != 5);
+    CREATE TABLE scans (id int PRIMARY KEY, amount level);
+    CREATE FUNCTION get_amount(int) RETURNS int STABLE LANGUAGE sql
+        AS 'SELECT amount::int FROM public.items WHERE id = $1';
+    CREATE FUNCTION take_amount(item int, taken int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+        IF NOT EXISTS (SELECT FROM public.items WHERE id = item) THEN RETURN -1; END IF;
+        UPDATE public.counter SET amount = amount + taken;
+        UPDATE public.items SET amount = amount - taken WHERE id = item RETURNING amount INTO taken;
+        RETURN taken;
+        EXCEPTION WHEN check_violation THEN RETURN -2; END $$;
+    CREATE FUNCTION count_change() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE public.counter SET amount = amount % 1000 * 2 + 1; RAISE NOTICE '%', TG_OP;
+        RETURN coalesce(NEW, OLD); END $$;
+    CREATE FUNCTION require_item() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        SELECT kind INTO STRICT NEW.amount FROM public.items WHERE id = NEW.id;
+        RETURN NEW; END $$;
+    CREATE TRIGGER counted AFTER INSERT OR UPDATE OR DELETE ON scans FOR EACH ROW
+        WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION count_change();
     GRANT USAGE ON SCHEMA public, first, second TO staff;
     GRANT ALL ON ALL TABLES IN SCHEMA public, first, second TO staff;
     GRANT ALL ON ALL SEQUENCES IN SCHEMA public TO staff"""
@@ -169,6 +187,27 @@ TOPICS = {
         "INSERT INTO first.extra VALUES (TAG, KEY)",
         "<DELETE FROM copies WHERE id = KEY|INSERT INTO copies VALUES (KEY, 1)>",
     ],
+    "routines": [
+        "SELECT take_amount(<KEY, AMOUNT)|id, 1) FROM copies WHERE id = KEY>",
+        "INSERT INTO copies VALUES (TAG, <get_amount(KEY)|take_amount(KEY, 1)>)",
+        "DELETE FROM copies WHERE id = KEY AND get_amount(id) = AMOUNT",
+        "CREATE OR REPLACE FUNCTION <public|first>.get_amount(int) RETURNS int RETURN AMOUNT",
+        "<GRANT ALL ON FUNCTION take_amount TO|REVOKE ALL ON FUNCTION take_amount FROM> PUBLIC",
+        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT id FROM items WHERE kind = KEY LOOP "
+        "DELETE FROM items WHERE id = r.id; END LOOP; END $$",
+        "INSERT INTO items VALUES (KEY, KEY, AMOUNT)",
+    ],
+    "triggers": [
+        "INSERT INTO scans VALUES (KEY, AMOUNT)<| ON CONFLICT (id) DO UPDATE SET amount = 2>",
+        "<UPDATE scans SET amount = AMOUNT|DELETE FROM scans|DELETE FROM items> WHERE id = KEY",
+        "INSERT INTO <items|copies|children> VALUES (KEY, KEY)",
+        "CREATE OR REPLACE TRIGGER counted <BEFORE|AFTER> INSERT OR DELETE ON <copies|children> "
+        "FOR EACH <ROW|STATEMENT> EXECUTE FUNCTION count_change()",
+        "CREATE <TRIGGER checked BEFORE INSERT ON scans|CONSTRAINT TRIGGER checked AFTER INSERT "
+        "ON scans INITIALLY DEFERRED> FOR EACH ROW EXECUTE FUNCTION require_item()",
+        "<DROP TRIGGER IF EXISTS checked ON scans|ALTER TABLE scans DISABLE TRIGGER counted>",
+        "ALTER DOMAIN level <DROP CONSTRAINT rule|ADD CHECK (VALUE != 1)>",
+    ],
     "sequences": [
         "ALTER SEQUENCE numbers RESTART WITH TAG000000",
         "INSERT INTO draws VALUES (nextval('numbers'), TAG) RETURNING value / 1000000",
@@ -246,6 +285,7 @@ CATALOG_QUERY = f"""
     SELECT relname, pg_get_userbyid(relowner), obj_description(oid) FROM pg_class;
     SELECT indexdef FROM pg_indexes WHERE schemaname IN {SCHEMAS};
     SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint;
+    SELECT pg_get_triggerdef(oid), tgenabled FROM pg_trigger;
     SELECT enumlabel, enumsortorder FROM pg_enum;
     SELECT rolsuper, rolinherit, (SELECT count(*) FROM pg_auth_members),
         has_table_privilege('app', 'public.copies', 'INSERT'),

@@ -37,6 +37,11 @@ def convert_result(result):
     return Result(result.command_status.decode(), tuple(sorted(rows, key=repr)))
 
 
+def split_statements(sql):
+    """Splits at the semicolons outside $$."""
+    return re.findall(r"(?s)(?:\$\$.*?\$\$|[^;])+", sql)
+
+
 def extract_parameters(statement):
     """Returns `statement` with $1 in place of its $(VALUE), and the list of values."""
     pattern = rb"\$\((.*?)\)"
@@ -88,7 +93,7 @@ class Session:
         """As run_query(), in the extended protocol with one Sync after the last statement."""
         handle = self._handle
         handle.enter_pipeline_mode()
-        for statement in sql.split(";"):
+        for statement in split_statements(sql):
             handle.send_query_params(*extract_parameters(statement))
         handle.pipeline_sync()
         results = []
@@ -101,7 +106,7 @@ class Session:
 
     def _run_statements(self, sql, execute_statement):
         results = []
-        for statement in sql.split(";"):
+        for statement in split_statements(sql):
             results.append(convert_result(execute_statement(*extract_parameters(statement))))
             if results[-1].is_error:
                 break

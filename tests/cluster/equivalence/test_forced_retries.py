@@ -56,6 +56,13 @@ FEATURES = {
         "INSERT INTO <copies VALUES (TAG, KEY)|items (id) VALUES (KEY)>",
         "DELETE FROM <items WHERE id|copies WHERE amount> = KEY",
     ],
+    "procedures": [
+        "DO $$ BEGIN FOR i IN 1..KEY LOOP RAISE NOTICE '%', take_amount(i, 1); "
+        "INSERT INTO scans VALUES (TAG * 10 + i, AMOUNT); <COMMIT|ROLLBACK>; END LOOP; END $$",
+        "DO $$ BEGIN EXECUTE 'CREATE TABLE first.extraKEY AS SELECT TAG a'; "
+        "EXCEPTION WHEN duplicate_table THEN PERFORM take_amount(KEY, AMOUNT); END $$",
+        "DO $$ DECLARE c refcursor := 'cKEY'; BEGIN <OPEN c FOR TABLE counter|MOVE c>; END $$",
+    ],
     "nested_queries": [
         "COPY <items|(UPDATE counter SET amount = amount + 1 RETURNING amount)> TO STDOUT",
         "CREATE TABLE first.extraTAG AS WITH d AS (DELETE FROM copies RETURNING id) TABLE d",

@@ -115,6 +115,10 @@ VERSION_4_STATEMENTS = [
         f'CREATE TABLE "with {name}" (value {name})'
         for name in ["inet", "cidr[]", "macaddr", "bit(3)", "int4range", "jsonpath", "citext"]
     ),
+    "CREATE FUNCTION get_one() RETURNS int RETURN 1",
+    "CREATE PROCEDURE do_nothing() LANGUAGE sql AS ''",
+    "CREATE DOMAIN positive AS int",
+    "CREATE TYPE extent AS (width int)",
     "ALTER TABLE grids ADD corner point",
     "ALTER TABLE grids ALTER address TYPE inet USING address::inet",
     "ALTER TABLE grids ALTER label TYPE int USING masklen(label::inet)",

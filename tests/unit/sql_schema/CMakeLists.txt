@@ -1,3 +1,4 @@
 quorate_add_tests(quorate_pgwire quorate_local_database)
 target_include_directories(sql_schema_test PRIVATE ../pgwire)
 quorate_add_fuzzer(copy_fuzzer quorate_sql)
+quorate_add_fuzzer(routine_fuzzer quorate_sql)

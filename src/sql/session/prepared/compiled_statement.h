@@ -66,6 +66,8 @@ struct CompiledStatement {
   std::vector<Type> type_hints;
   StatementKind kind = StatementKind::empty;
   bool is_writing = false;
+  // It is not, but a routine that it calls may write.
+  bool calls_writing_routine = false;
   // CREATE TABLE AS or SELECT INTO with a parameter. The plan of its query only gives the types.
   bool is_parameterized_utility = false;
   // Empty for a planned query: the tree is far larger than the text.

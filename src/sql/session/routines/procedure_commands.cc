@@ -48,7 +48,7 @@ class ProcedureRunner {
   }
 
   void run_part() {
-    run_with_snapshot(session_, /*is_for_write=*/false, [this] {
+    const auto run_body = [this] {
       session_.transaction.mark_snapshot_used();
       const EvaluationScope scope(*context_.evaluation);
       // Its view keeps one snapshot for the whole part.
@@ -56,7 +56,10 @@ class ProcedureRunner {
       Activation activation = checkpoint_ ? *checkpoint_ : create_activation();
       ending_ = activation.run_body(allows_transaction_end_);
       activation_ = std::move(activation);
-    });
+    };
+    const bool is_for_write = !session_.transaction.is_read_only();
+    run_with_snapshot(session_, is_for_write,
+                      [&] { is_for_write ? run_as_write(session_, run_body) : run_body(); });
   }
 
   void end_transaction() {
@@ -82,6 +85,10 @@ class ProcedureRunner {
       session_.transaction.ensure_active(SystemClock().get_wall_time());
       if (chained_settings_) {
         copy_transaction_modes(session_, *chained_settings_);
+      }
+      // The isolation level must be known before the part takes its snapshot.
+      if (const PgQuery__VariableSetStmt* command = checkpoint_->find_transaction_modes()) {
+        apply_transaction_modes(session_, QUORATE_NODES(*command, args), "");
       }
       const auto can_retry = [&] {
         RetryState state = session_.get_retry_state();

@@ -44,6 +44,8 @@ class SessionHost final : public RoutineHost {
       }
     });
     const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
+    const ScopedAssignment is_read_only(
+        context_.is_read_only, context_.is_read_only || session_.transaction.is_read_only());
     run_body();
     const TransactionSettings::Checkpoint after = settings.create_checkpoint();
     if (after.current == applied.current) {
@@ -87,8 +89,10 @@ class SessionHost final : public RoutineHost {
   }
 
   [[nodiscard]] std::function<void()> create_savepoint() override {
-    return
-        [this, subtransaction = Subtransaction(session_)] { subtransaction.roll_back(session_); };
+    return [this, subtransaction = Subtransaction(session_)] {
+      subtransaction.roll_back(session_);
+      context_.is_read_only = session_.transaction.is_read_only();
+    };
   }
 
   std::uint64_t run_command(const Command& command, std::vector<Oid> used_oids) override {
@@ -99,6 +103,7 @@ class SessionHost final : public RoutineHost {
         return run_utility(command, std::move(used_oids));
       case StatementKind::set:
         std::ignore = run_set_command(session_, *node.variable_set_stmt);
+        context_.is_read_only = session_.transaction.is_read_only();
         return 0;
       default:
         throw_unsupported(

@@ -28,3 +28,7 @@ CALL summarize(1, NULL, NULL);
 SELECT pg_get_functiondef('summarize'::regproc);
 DROP FUNCTION summarize(int);
 DROP PROCEDURE summarize(int), load;
+CREATE TABLE guarded (id int);
+DO $$ BEGIN COMMIT; SET TRANSACTION READ ONLY; INSERT INTO guarded VALUES (1); END $$;
+DO $$ BEGIN COMMIT; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ;
+  RAISE WARNING '%', current_setting('transaction_isolation'); END $$;
