@@ -74,7 +74,8 @@ bool is_variadic_call(std::span<const FunctionDefinition* const> overloads,
 std::string_view ExpressionAnalyzer::get_unqualified_name(NodeList name) const {
   const std::string_view last_part = get_string(*name.back());
   if (name.size() > 1) {
-    const Schema& schema = context_.catalog->resolve_schema(get_string(*name[name.size() - 2]));
+    const Schema& schema =
+        context_.catalog->resolve_schema(get_string(*name[name.size() - 2]), context_.search_path);
     if (schema.oid != pg_catalog_schema_oid && schema.oid != information_schema_oid &&
         schema.oid != quorate_schema_oid && !is_extension_function(last_part)) {
       throw_sql_error(SqlState::undefined_function, "function or operator {}.{} does not exist",

@@ -74,7 +74,7 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
   std::optional<Type> type = find_named_type(name, context);
   if (!type || (is_composite_type(get_scalar_type(*type)) && !has_row_types(context))) {
     if (!name.schema.empty()) {
-      std::ignore = context.catalog->resolve_schema(name.schema);
+      std::ignore = context.catalog->resolve_schema(name.schema, context.search_path);
     }
     if (context.catalog->find_relation(name, context.search_path) != nullptr) {
       throw_unsupported(fmt::format("using the row type of \"{}\"", name.name));
@@ -110,7 +110,7 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
   if (schema_name.empty() || schema_name == "pg_catalog") {
     return std::nullopt;
   }
-  const Schema& schema = context.catalog->resolve_schema(schema_name);
+  const Schema& schema = context.catalog->resolve_schema(schema_name, context.search_path);
   require_privilege(*context.catalog, context.role_oid, schema, Privilege::usage);
   return schema.oid;
 }

@@ -6,6 +6,7 @@
 #include "common/codec.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -144,7 +145,7 @@ Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search
     return schema_oid != 0 ? find_oid({kind, schema_oid, name.name}) : 0;
   };
   if (!name.schema.empty()) {
-    return find_in_schema(name.schema);
+    return find_in_schema(expand_schema_alias(name.schema, search_path));
   }
   Oid oid = find_oid({kind, pg_catalog_schema_oid, name.name});
   for (std::size_t index = 0; oid == 0 && index < search_path.size(); ++index) {
@@ -194,8 +195,8 @@ const Schema* Catalog::find_schema(std::string_view name) const {
   return find_schema(find_oid({NameKind::schema, 0, name}));
 }
 
-const Schema& Catalog::resolve_schema(std::string_view name) const {
-  const Schema* schema = find_schema(name);
+const Schema& Catalog::resolve_schema(std::string_view name, SearchPath search_path) const {
+  const Schema* schema = find_schema(expand_schema_alias(name, search_path));
   if (schema == nullptr) {
     throw_sql_error(SqlState::invalid_schema_name, "schema \"{}\" does not exist", name);
   }
@@ -269,8 +270,8 @@ std::optional<Type> Catalog::find_type(Oid oid) const {
 
 std::optional<Type> Catalog::find_type(QualifiedName name, SearchPath search_path) const {
   if (!name.schema.empty()) {
-    const Oid oid = search_schemas(NameKind::type, name, {});
-    return find_type(oid != 0 ? oid : find_class_oid(name, {}));
+    const Oid oid = search_schemas(NameKind::type, name, search_path);
+    return find_type(oid != 0 ? oid : find_class_oid(name, search_path));
   }
   for (const std::string& schema_name : search_path) {
     if (const auto type =
@@ -312,9 +313,13 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
   }
   std::vector<const Routine*> routines;
   std::set<std::vector<Oid>> signatures;
-  const std::string named_schema(name.schema);
+  const std::string named_schema(expand_schema_alias(name.schema, search_path));
   for (const std::string& schema_name :
        named_schema.empty() ? search_path : SearchPath(&named_schema, 1)) {
+    // A SECURITY DEFINER routine must not find its caller's temporary functions.
+    if (named_schema.empty() && is_temporary_schema_name(schema_name)) {
+      continue;
+    }
     const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
     for (const Oid oid : *oids) {
       const Routine* routine = find_routine(oid);

@@ -86,7 +86,9 @@ class Catalog {
 
   [[nodiscard]] const Schema* find_schema(Oid oid) const;
   [[nodiscard]] const Schema* find_schema(std::string_view name) const;
-  [[nodiscard]] const Schema& resolve_schema(std::string_view name) const;
+  // `search_path` gives the meaning of pg_temp.
+  [[nodiscard]] const Schema& resolve_schema(std::string_view name,
+                                             SearchPath search_path = {}) const;
   // Precondition: the schema exists.
   [[nodiscard]] const Schema& get_schema(Oid oid) const;
 

@@ -90,6 +90,8 @@ struct StoredDefinition {
   void serialize(auto& archive) { archive(bytes); }
 };
 
+enum class CommitAction : std::uint8_t { preserve_rows, delete_rows, drop };
+
 enum class ColumnGeneration : std::uint8_t {
   none,
   identity_always,      // default_expression calls nextval
@@ -373,6 +375,10 @@ struct Relation {
   std::vector<Trigger> triggers;
   // After DISABLE TRIGGER ALL, changes of this table neither check foreign keys nor cascade.
   bool ignores_foreign_keys = false;
+  // Only shown: the relation is replicated and durable like any other.
+  bool is_unlogged = false;
+  // Temporary tables only.
+  CommitAction commit_action = CommitAction::preserve_rows;
   // Virtual tables and sequences only. Not stored.
   VirtualRowProducer row_producer;
 
@@ -414,13 +420,15 @@ struct Relation {
     const ElementAttributes own_attributes = ElementAttributes::from_table(*this);
     ElementAttributes attributes = own_attributes;
     if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty() ||
-                                    !triggers.empty() || ignores_foreign_keys ||
+                                    !triggers.empty() || ignores_foreign_keys || is_unlogged ||
+                                    commit_action != CommitAction::preserve_rows ||
                                     attributes != ElementAttributes{})) {
       archive(pending_expiry);
-      serialize_trailing_tagged_fields(
-          archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
-          tag_field<31>(attributes.no_inherit_oids), tag_field<50>(triggers),
-          tag_field<51>(ignores_foreign_keys));
+      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
+                                       tag_field<30>(attributes.key_names),
+                                       tag_field<31>(attributes.no_inherit_oids),
+                                       tag_field<50>(triggers), tag_field<51>(ignores_foreign_keys),
+                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

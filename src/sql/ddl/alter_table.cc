@@ -134,10 +134,14 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
       return validate_compression(get_string(*command.def),
                                   table.columns[resolve_column(table, command.name)].type);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
+      return set_unlogged(ddl, table,
+                          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropOids:
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
+
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
       return;
     default:

@@ -116,6 +116,9 @@ void ChangeSupervisor::supervise_changes() {
       if (count % (stall_timeout / inspection_interval) == 0) {
         drop_abandoned_loads(service_.get_transaction_manager());
       }
+      temporary_schemas.drop_abandoned_schemas(service_);
+    } catch (const ConflictError&) {
+      continue;
     } catch (const TransactionError&) {
       observations_.clear();  // The node cannot commit now; the changes stay pending.
     } catch (const std::exception& error) {

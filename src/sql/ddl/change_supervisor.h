@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/ddl/temporary_objects.h"
 
 namespace quorate {
 class Snapshot;
@@ -41,6 +42,9 @@ class ChangeSupervisor {
   void remove_local_change(Oid pending_oid);
   // The changes that it has taken over stay pending.
   void stop_threads();
+
+  // The supervisor also drops the abandoned ones.
+  TemporarySchemaRegistry temporary_schemas;
 
  private:
   struct Observation {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/table_elements.h"
@@ -181,6 +182,7 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
   if (parent.expiry) {
     throw_unsupported("a foreign key to a table with row expiry");
   }
+  require_referable_persistence(ddl.catalog, table, parent);
   if (syntax.n_fk_del_set_cols > 0) {
     throw_unsupported("a column list in ON DELETE SET NULL or SET DEFAULT");
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/statements.h"
@@ -227,8 +228,13 @@ class TableCreator {
   std::vector<std::pair<const Relation*, std::size_t>> copied_defaults_;
 };
 
-void require_no_commit_action(PgQuery__OnCommitAction action) {
-  if (action > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP) {
+void set_commit_action(const Catalog& catalog, Relation& table, PgQuery__OnCommitAction action) {
+  table.commit_action = action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DROP ? CommitAction::drop
+                        : action == PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_DELETE_ROWS
+                            ? CommitAction::delete_rows
+                            : CommitAction::preserve_rows;
+  if (action > PG_QUERY__ON_COMMIT_ACTION__ONCOMMIT_NOOP &&
+      !is_temporary_schema(catalog, table.schema_oid)) {
     throw_sql_error(SqlState::invalid_table_definition,
                     "ON COMMIT can only be used on temporary tables");
   }
@@ -250,7 +256,7 @@ void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
   std::optional<Relation> table =
       ddl.make_relation(*statement.relation, RelationKind::table, statement.if_not_exists != 0);
   if (table) {
-    require_no_commit_action(statement.oncommit);
+    set_commit_action(ddl.catalog, *table, statement.oncommit);
     TableCreator(ddl, *table).create_from_elements(QUORATE_NODES(statement, table_elts));
     set_table_options(ddl, table->oid, QUORATE_NODES(statement, options));
   }
@@ -273,7 +279,7 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
   if (!table) {
     return std::nullopt;
   }
-  require_no_commit_action(into.on_commit);
+  set_commit_action(ddl.catalog, *table, into.on_commit);
   const std::vector<std::string> names = get_strings(QUORATE_NODES(into, col_names));
   if (names.size() > plan->columns.size()) {
     throw_sql_error(SqlState::syntax_error, "too many column names were specified");

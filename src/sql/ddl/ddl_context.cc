@@ -7,7 +7,9 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
@@ -161,13 +163,47 @@ bool DdlContext::skip_existing_class(Oid schema_oid, std::string_view name, bool
   return oid != 0;
 }
 
-const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) const {
-  const Schema* schema = schema_name.empty() ? nullptr : &catalog.resolve_schema(schema_name);
-  for (const std::string& name : context.search_path) {
-    schema = schema != nullptr ? schema : catalog.find_schema(name);
+const Schema& DdlContext::resolve_creation_schema(const PgQuery__RangeVar& range) {
+  const auto persistence = static_cast<Persistence>(*range.relpersistence);
+  const std::string_view name = get_name(range).schema;
+  const Schema& schema = resolve_creation_schema(
+      persistence == Persistence::temporary && name.empty() ? temporary_schema_alias : name);
+  if (persistence ==
+      (is_temporary_schema_name(schema.name) ? Persistence::unlogged : Persistence::temporary)) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    "schema \"{}\" cannot hold a relation with this persistence", schema.name);
   }
-  if (schema == nullptr) {
+  return schema;
+}
+
+const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) {
+  for (const std::string& name : context.search_path) {
+    if (schema_name.empty() && !is_temporary_schema_name(name) &&
+        (name == temporary_schema_alias || catalog.find_schema(name) != nullptr)) {
+      schema_name = name;
+    }
+  }
+  if (schema_name.empty()) {
     throw_sql_error(SqlState::invalid_schema_name, "no schema has been selected to create in");
+  }
+  if (schema_name == temporary_schema_alias ||
+      schema_name == expand_schema_alias(temporary_schema_alias, context.search_path)) {
+    require_cluster_version_4(*this, "a temporary object");
+    const std::string name = client_.reserve_temporary_schema();
+    if (catalog.find_schema(name) == nullptr) {
+      // The session uses it under any role.
+      editor.put_descriptor(Schema{
+          .oid = editor.allocate_oid(),
+          .name = name,
+          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
+                                               static_cast<std::uint16_t>(Privilege::create)}}}});
+    }
+    return catalog.resolve_schema(name);
+  }
+  const Schema* schema = &catalog.resolve_schema(schema_name);
+  if (is_temporary_schema_name(schema_name)) {
+    throw SqlError(SqlState::invalid_table_definition,
+                   "cannot create objects in the temporary schema of another session");
   }
   if (is_system_schema(schema->oid)) {
     throw_sql_error(SqlState::insufficient_privilege,
@@ -179,14 +215,15 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
 
 std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range, RelationKind kind,
                                                   bool if_not_exists) {
-  if (*range.relpersistence == 't' || std::string_view(range.schemaname) == "pg_temp") {
-    throw_unsupported("a temporary relation");
-  }
-  if (*range.relpersistence == 'u') {
-    throw_unsupported("an unlogged relation");
+  const bool is_unlogged = static_cast<Persistence>(*range.relpersistence) == Persistence::unlogged;
+  if (is_unlogged) {
+    require_cluster_version_4(*this, "an unlogged relation");
+    if (kind == RelationKind::view) {
+      throw SqlError(SqlState::syntax_error, "a view cannot be unlogged");
+    }
   }
   const QualifiedName name = get_name(range);
-  const Schema& schema = resolve_creation_schema(name.schema);
+  const Schema& schema = resolve_creation_schema(range);
   if (skip_existing_class(schema.oid, name.name, if_not_exists)) {
     return std::nullopt;
   }
@@ -199,7 +236,8 @@ std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range
                   .kind = kind,
                   .access = make_default_access(
                       catalog, context.role_oid, schema.oid,
-                      kind == RelationKind::sequence ? GrantTarget::sequence : GrantTarget::table)};
+                      kind == RelationKind::sequence ? GrantTarget::sequence : GrantTarget::table),
+                  .is_unlogged = is_unlogged};
 }
 
 void DdlContext::require_unused_class_name(Oid schema_oid, std::string_view name) const {
@@ -214,7 +252,7 @@ const Relation* DdlContext::find_owned_relation(QualifiedName name, bool if_exis
     return nullptr;
   }
   if (!name.schema.empty()) {
-    std::ignore = catalog.resolve_schema(name.schema);
+    std::ignore = catalog.resolve_schema(name.schema, context.search_path);
   }
   const Relation& relation = catalog.resolve_relation(name, context.search_path);
   require_owner(relation);

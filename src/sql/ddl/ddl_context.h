@@ -63,7 +63,8 @@ class DdlContext {
   [[nodiscard]] bool skip_existing_class(Oid schema_oid, std::string_view name, bool if_not_exists);
 
   // The named schema, or the first of the search path. Requires the CREATE privilege.
-  [[nodiscard]] const Schema& resolve_creation_schema(std::string_view schema_name) const;
+  [[nodiscard]] const Schema& resolve_creation_schema(std::string_view schema_name);
+  [[nodiscard]] const Schema& resolve_creation_schema(const PgQuery__RangeVar& range);
   // Starts a descriptor that the current role owns. Nullopt if the name is taken and
   // `if_not_exists` is set.
   [[nodiscard]] std::optional<Relation> make_relation(const PgQuery__RangeVar& range,

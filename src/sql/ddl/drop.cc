@@ -27,7 +27,7 @@ std::string describe_column(const Relation& relation, ColumnIndex column) {
 Oid resolve_dropped_class(DdlContext& ddl, const PgQuery__DropStmt& statement, const Node& object) {
   const QualifiedName name = get_name(get_list_items(object));
   if (statement.missing_ok == 0 && !name.schema.empty()) {
-    std::ignore = ddl.catalog.resolve_schema(name.schema);
+    std::ignore = ddl.catalog.resolve_schema(name.schema, ddl.context.search_path);
   }
   const Oid oid = ddl.catalog.find_class_oid(name, ddl.context.search_path);
   const bool is_index = statement.remove_type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;

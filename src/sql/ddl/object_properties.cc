@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 
@@ -96,6 +97,30 @@ void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement) 
       Schema{.oid = ddl.editor.allocate_oid(),
              .name = name,
              .access = make_default_access(ddl.catalog, owner_oid, 0, GrantTarget::schema)});
+}
+
+void set_unlogged(DdlContext& ddl, const Relation& table, bool is_unlogged) {
+  if (is_temporary_schema(ddl.catalog, table.schema_oid)) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    "cannot change the persistence of temporary table \"{}\"", table.name);
+  }
+  if (table.is_unlogged == is_unlogged) {
+    return;
+  }
+  require_cluster_version_4(ddl, "an unlogged relation");
+  std::vector<const Relation*> relations = ddl.list_owned_sequences(table.oid);
+  relations.push_back(&table);
+  for (const Relation* relation : relations) {
+    ddl.editor.edit_relation(relation->oid,
+                             [&](Relation& edited) { edited.is_unlogged = is_unlogged; });
+  }
+  for (const Relation* child : ddl.list_user_relations()) {
+    for (const Constraint& constraint : child->constraints) {
+      if (const Relation* parent = ddl.catalog.find_relation(constraint.referenced_table_oid)) {
+        require_referable_persistence(ddl.catalog, *child, *parent);
+      }
+    }
+  }
 }
 
 void change_relation_owner(DdlContext& ddl, const Relation& relation,

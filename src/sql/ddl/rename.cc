@@ -84,7 +84,8 @@ void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string
     throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
   }
   require_renameable_object(ddl, 0, old_name);
-schema.name = name;
+  require_permanent_schemas(ddl.catalog, {schema.oid});
+  schema.name = name;
   ddl.editor.put_descriptor(std::move(schema));
 }
 
@@ -171,6 +172,7 @@ void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statemen
   }
   require_named_kind(*relation, statement.object_type);
   const Schema& schema = ddl.resolve_creation_schema(statement.newschema);
+  require_permanent_schemas(ddl.catalog, {relation->schema_oid, schema.oid});
   if (relation->sequence && relation->sequence->owning_table_oid != 0) {
     throw_sql_error(SqlState::feature_not_supported,
                     "cannot move an owned sequence into another schema");

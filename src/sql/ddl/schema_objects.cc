@@ -6,6 +6,7 @@
 
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/types/text.h"
@@ -40,7 +41,8 @@ const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
   Routine pattern;
   try {
     if (!name.schema.empty()) {
-      require_privilege(ddl.catalog, ddl.context.role_oid, ddl.catalog.resolve_schema(name.schema),
+      require_privilege(ddl.catalog, ddl.context.role_oid,
+                        ddl.catalog.resolve_schema(name.schema, ddl.context.search_path),
                         Privilege::usage);
     }
     for (const Node* argument : QUORATE_NODES(signature, objargs)) {
@@ -134,15 +136,28 @@ const Routine* find_same_signature(const DdlContext& ddl, const Routine& routine
   return nullptr;
 }
 
+void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid> schema_oids) {
+  for (const Oid oid : schema_oids) {
+    if (is_temporary_schema(catalog, oid)) {
+      throw_unsupported("moving objects into or out of a temporary schema");
+    }
+  }
+}
+
 void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) {
-  visit_other_dependencies(ddl.context, [&](const DefinitionSite& site, const ObjectReference& object) {
+  visit_other_dependencies(ddl.context, [&](const DefinitionSite& site,
+                                            const ObjectReference& object) {
     if (site.kind != DefinitionSite::Kind::routine || (oid != 0 && object.oid != oid)) {
       return;
     }
     const Routine& routine = ddl.catalog.resolve_routine(site.relation_oid);
-    if (routine.has_standard_body && convert_to_lower_case(routine.body + (oid == 0 ? routine.settings.at("search_path") : "")).find(convert_to_lower_case(name)) != std::string::npos) {
-      throw SqlError(SqlState::feature_not_supported, fmt::format("cannot rename or move \"{}\" because the body of {} names it", name, routine.describe_signature(ddl.context.evaluation->catalog)))
-        .with_hint("Replace that body with a quoted one first, or drop the routine.");
+    if (routine.has_standard_body &&
+        convert_to_lower_case(routine.body + (oid == 0 ? routine.settings.at("search_path") : ""))
+                .find(convert_to_lower_case(name)) != std::string::npos) {
+      throw SqlError(SqlState::feature_not_supported,
+                     fmt::format("cannot rename or move \"{}\" because the body of {} names it",
+                                 name, routine.describe_signature(ddl.context.evaluation->catalog)))
+          .with_hint("Replace that body with a quoted one first, or drop the routine.");
     }
   });
 }
@@ -151,9 +166,12 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
                      std::string_view name) {
   std::visit(
       [&]<typename Descriptor>(Descriptor& descriptor) {
-  require_renameable_object(ddl, descriptor.oid, descriptor.name);
+        require_renameable_object(ddl, descriptor.oid, descriptor.name);
         const Schema& schema = schema_name.empty() ? ddl.catalog.get_schema(descriptor.schema_oid)
                                                    : ddl.resolve_creation_schema(schema_name);
+        if (!schema_name.empty()) {
+          require_permanent_schemas(ddl.catalog, {descriptor.schema_oid, schema.oid});
+        }
         if (name.empty() && schema.oid == descriptor.schema_oid) {
           return;
         }

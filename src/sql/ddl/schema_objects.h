@@ -48,4 +48,7 @@ void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 // `oid` is that of the object or the column's relation, or zero for a schema.
 void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name);
 
+// Throws 0A000 if the source or destination of a move is temporary.
+void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid> schema_oids);
+
 }  // namespace quorate::sql

@@ -152,7 +152,8 @@ Oid create_column_sequence(DdlContext& ddl, const Relation& table, ColumnIndex c
                     .name = ddl.choose_name(table, std::span(&owner.name, 1), "seq"),
                     .kind = RelationKind::sequence,
                     .access = make_default_access(ddl.catalog, table.access.owner, table.schema_oid,
-                                                  GrantTarget::sequence)};
+                                                  GrantTarget::sequence),
+                    .is_unlogged = table.is_unlogged};
   for (const Node* option : options) {
     if (std::string_view(option->def_elem->defname) == "sequence_name") {
       relation.name = get_name(get_list_items(*option->def_elem->arg)).name;

@@ -86,6 +86,7 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);
 void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement);
 
 // object_properties.cc
+void set_unlogged(DdlContext& ddl, const Relation& table, bool is_unlogged);
 void require_schema_creation(const DdlContext& ddl, std::string_view name);
 void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement);
 void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& statement);

@@ -74,9 +74,10 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
 // Every constraint and constraint trigger of that name in the first schema that has one.
 std::vector<Constraint> resolve_constraints(QualifiedName name, const StatementContext& context) {
   const Catalog& catalog = *context.catalog;
-  const SearchPath schema_names = name.schema.empty()
-                                      ? context.search_path
-                                      : SearchPath(&catalog.resolve_schema(name.schema).name, 1);
+  const SearchPath schema_names =
+      name.schema.empty()
+          ? context.search_path
+          : SearchPath(&catalog.resolve_schema(name.schema, context.search_path).name, 1);
   std::vector<Constraint> constraints;
   for (const std::string& schema_name : schema_names) {
     for (const auto& [oid, table] : catalog.get_relations()) {

@@ -39,6 +39,11 @@ class UtilityClient {
   virtual void write_copy_data(std::string_view line) = 0;
   virtual void finish_copy_out() = 0;
 
+  // Returns the name of the session's temporary schema, which is in the search path from then on.
+  [[nodiscard]] virtual std::string reserve_temporary_schema() {
+    throw SqlError(SqlState::feature_not_supported, "temporary objects need a session");
+  }
+
   // Whether a cursor or portal of the session reads the relation.
   [[nodiscard]] virtual bool is_relation_in_use(Oid /*relation_oid*/) { return false; }
   // Throws 55006 if so. `command_name` is that of a statement that would change its rows or layout.

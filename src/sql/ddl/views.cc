@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/stored_definition.h"
@@ -58,6 +59,16 @@ bool expands_to_view(const ResolvedQuery& query, Oid view_oid, DdlContext& ddl) 
   });
 }
 
+bool reads_temporary_relation(DdlContext& ddl, const Node& query) {
+  return std::ranges::any_of(ddl.context.search_path, is_temporary_schema_name) &&
+         std::ranges::any_of(collect_references(*analyze_view_query(ddl, query, nullptr)),
+                             [&](const ObjectReference& object) {
+                               const Relation* relation = ddl.catalog.find_relation(object.oid);
+                               return relation != nullptr &&
+                                      is_temporary_schema(ddl.catalog, relation->schema_oid);
+                             });
+}
+
 }  // namespace
 
 void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
@@ -68,19 +79,23 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
   if (!is_plannable_statement(*statement.query)) {
     throw_sql_error(SqlState::feature_not_supported, "views must not contain SELECT INTO");
   }
-  const QualifiedName name = get_name(*statement.view);
+  PgQuery__RangeVar range = *statement.view;
+  if (static_cast<Persistence>(*range.relpersistence) == Persistence::permanent &&
+      reads_temporary_relation(ddl, *statement.query)) {
+    ddl.send_notice(fmt::format("view \"{}\" will be a temporary view", range.relname));
+    range.relpersistence = const_cast<char*>("t");
+  }
   const Relation* old_view =
-      statement.replace == 0 ? nullptr
-                             : ddl.catalog.find_relation(
-                                   {ddl.resolve_creation_schema(name.schema).name, name.name}, {});
+      statement.replace == 0
+          ? nullptr
+          : ddl.catalog.find_relation({ddl.resolve_creation_schema(range).name, range.relname}, {});
   if (old_view != nullptr) {
     require_relation_kind(*old_view, RelationKind::view);
     ddl.require_owner(*old_view);
   }
   const QueryPtr query = analyze_view_query(ddl, *statement.query, old_view);
-  Relation view = old_view != nullptr
-                      ? *old_view
-                      : *ddl.make_relation(*statement.view, RelationKind::view, false);
+  Relation view =
+      old_view != nullptr ? *old_view : *ddl.make_relation(range, RelationKind::view, false);
   view.columns.clear();
   const bool is_cyclic = expands_to_view(*query, view.oid, ddl);
   const std::vector<std::string> aliases = get_strings(QUORATE_NODES(statement, aliases));

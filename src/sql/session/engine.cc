@@ -58,6 +58,8 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       memory(options.query_memory_size, options.measure_free_memory),
       schema_service(manager, list_virtual_tables(options), &memory) {
   schema_service.create_routine_runner = create_routine_runner;
+  schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(
+      options.get_node_index);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
   schema_service.get_change_supervisor().set_session_emulator(

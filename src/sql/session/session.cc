@@ -136,7 +136,10 @@ void Session::State::record_effect(Effect effect) {
 
 RetryState Session::State::get_retry_state() const {
   const Settings& settings = environment.get_settings();
-  return {.transaction_effects = effects,
+  // As with a routine, only this session resolves the names of its temporary objects.
+  return {.transaction_effects = environment.has_temporary_schema()
+                                     ? effects | EffectSet{Effect::routine_call}
+                                     : effects,
           .transaction_retry_count = restart_point.get_restart_count(),
           .has_restart_point = settings.retries_implicit_transactions && restart_point.is_valid(),
           .replays_blocks = settings.replays_transactions};

@@ -4,6 +4,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/activity_views.h"
@@ -48,9 +49,14 @@ std::vector<Value> list_search_path(const FunctionCall& call, bool includes_impl
     names.emplace_back("pg_catalog");
   }
   for (const std::string& name : context.search_path) {
-    if (context.catalog->find_schema(name) != nullptr &&
-        std::ranges::find(names, name) == names.end()) {
+    if (context.catalog->find_schema(name) == nullptr || std::ranges::count(names, name) > 0) {
+      continue;
+    }
+    if (!is_temporary_schema_name(name) ||
+        std::ranges::count(context.search_path, temporary_schema_alias) > 0) {
       names.emplace_back(name);
+    } else if (includes_implicit_schema) {
+      names.insert(names.begin(), name);
     }
   }
   std::vector<Value> values(names.size());

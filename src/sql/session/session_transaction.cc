@@ -62,7 +62,9 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
        .attempt_kind = attempt_kind.value_or(AttemptKind::first),
        .is_replayable =
            is_in_block() ? settings.replays_transactions : settings.retries_implicit_transactions,
-       .local_replayer = settings.replays_transactions ? &replayer_ : nullptr,
+       .local_replayer = settings.replays_transactions && !environment_.has_temporary_schema()
+                             ? &replayer_
+                             : nullptr,
        .confirmation_scope = is_in_block() && settings.replays_transactions
                                  ? ConfirmationScope::last_command
                                  : ConfirmationScope::transaction});

@@ -6,11 +6,13 @@
 #include "sql/analysis/analysis.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
+#include "sql/ddl/change_supervisor.h"
 #include "sql/parser/nodes.h"
-#include "sql/types/evaluation_scope.h"
-#include "sql/types/scoped_assignment.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/write_classification.h"
+#include "sql/types/evaluation_scope.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -103,18 +105,43 @@ void StatementEnvironment::update_search_path() {
   search_path_.clear();
   search_path_key_.clear();
   skipped_schema_oids_.clear();
+  const auto add_schema = [this](std::string_view name) {
+    search_path_key_.append(search_path_.emplace_back(name)).push_back('\0');
+  };
+  if (has_temporary_schema() &&
+      std::ranges::count(settings_->search_path, temporary_schema_alias) == 0) {
+    add_schema(*temporary_schema_name_);
+  }
   for (const std::string& entry : settings_->search_path) {
+    if (entry == temporary_schema_alias && has_temporary_schema()) {
+      add_schema(*temporary_schema_name_);
+    }
     const std::string_view name = entry == "$user" ? get_role_name(role_oid) : entry;
     const Schema* schema = catalog_ ? catalog_->find_schema(name) : nullptr;
     if (schema != nullptr &&
         !has_privilege(*catalog_, role_oid, schema->access, Privilege::usage)) {
       skipped_schema_oids_.push_back(schema->oid);
-    } else {
-      search_path_key_.append(search_path_.emplace_back(name)).push_back('\0');
+    } else if (!is_temporary_schema_name(name)) {
+      add_schema(name);
     }
   }
   context_.search_path = search_path_;
   certify_skipped_schemas();
+}
+
+const std::string& StatementEnvironment::reserve_temporary_schema() {
+  if (!has_temporary_schema()) {
+    temporary_schema_name_ =
+        engine_.schema_service.get_change_supervisor().temporary_schemas.reserve_name();
+    update_search_path();
+  }
+  return *temporary_schema_name_;
+}
+
+void StatementEnvironment::release_temporary_schema() {
+  if (std::exchange(temporary_schema_name_, nullptr) != nullptr) {
+    update_search_path();
+  }
 }
 
 void StatementEnvironment::certify_skipped_schemas() {
@@ -241,7 +268,9 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
   statement->kind = source.kind;
   statement->is_parameterized_utility = source.is_parameterized_utility;
   statement->is_writing = statement->plan->is_writing || source.is_parameterized_utility;
-  statement->calls_writing_routine = statement->plan->body->calls_routine && !statement->is_writing && may_write_transitively(get_query_node(*parsed.node), context_);
+  statement->calls_writing_routine = statement->plan->body->calls_routine &&
+                                     !statement->is_writing &&
+                                     may_write_transitively(get_query_node(*parsed.node), context_);
   statement->catalog_version = catalog_version_;
   statement->search_path_key = search_path_key_;
   for (const Type type : statement->plan->parameter_types) {

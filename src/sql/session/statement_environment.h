@@ -28,6 +28,11 @@ class StatementEnvironment {
   void attach_transaction(Transaction& transaction);
   void detach_transaction() { context_.transaction = nullptr; }
 
+  // Returns its name. The node drops the schema after its release, or the end of the session.
+  const std::string& reserve_temporary_schema();
+  void release_temporary_schema();
+  [[nodiscard]] bool has_temporary_schema() const { return temporary_schema_name_ != nullptr; }
+
   // Returns the cached statement, whose plan may be outdated, or null.
   [[nodiscard]] StatementPointer find_cached_statement(std::string_view text,
                                                        std::span<const Type> type_hints);
@@ -83,6 +88,7 @@ class StatementEnvironment {
   EngineShard& shard_;
   std::shared_ptr<const Settings> settings_;
   std::uint64_t catalog_version_ = 0;
+  std::shared_ptr<const std::string> temporary_schema_name_;
   // The names of search_path_, each followed by a zero byte.
   std::string search_path_key_;
   // The schemas of the setting on which the current role lacks USAGE.

@@ -32,6 +32,9 @@ class SessionUtilityClient final : public UtilityClient {
       session_.send_notice(notice);
     }
   }
+  [[nodiscard]] std::string reserve_temporary_schema() override {
+    return session_.environment.reserve_temporary_schema();
+  }
   void begin_copy_in(const Relation& table, std::span<const ColumnIndex> columns,
                      bool is_binary) override {
     if (is_binary) {

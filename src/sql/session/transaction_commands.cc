@@ -1,5 +1,6 @@
 #include "sql/session/transaction_commands.h"
 
+#include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/frame_runner.h"
 #include "sql/session/prepared/statement_types.h"
@@ -104,6 +105,13 @@ void commit_transaction(SessionState& session) {
     }
     if (session.environment.get_schema().has_deferred_checks()) {
       check_deferred_constraints(session);
+    }
+    if (StatementContext& context = session.environment.get_context();
+        session.environment.has_temporary_schema() &&
+        session.transaction.find_attempt() != nullptr &&
+        session.transaction.find_attempt()->has_writes() && has_commit_actions(context))
+        [[unlikely]] {
+      run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
     }
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {

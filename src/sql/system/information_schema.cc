@@ -5,6 +5,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
@@ -138,7 +139,9 @@ void scan_tables(SystemScan& scan, const Relation& relation) {
   if (is_shown(scan, relation)) {
     const bool is_table = relation.kind == RelationKind::table;
     scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   get_kind_code(relation) == 'r' ? "BASE TABLE" : "VIEW",
+                   is_temporary_schema(scan.catalog, relation.schema_oid) ? "LOCAL TEMPORARY"
+                   : get_kind_code(relation) == 'r'                       ? "BASE TABLE"
+                                                                          : "VIEW",
                    format_yes_no(is_table || is_updatable(scan, relation))});
   }
 }
@@ -280,6 +283,7 @@ std::vector<bool> list_updatable_columns(StatementContext& context, const Relati
 
 bool is_shown(const SystemScan& scan, const Relation& relation) {
   return !relation.sequence && relation.kind != RelationKind::composite_type &&
+         !is_other_temporary_schema(scan.get_schema_name(relation), scan.context.search_path) &&
          std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
            return has_privilege(scan.catalog, scan.context.role_oid, relation.access,
                                 name.privilege);

@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/temporary_schema.h"
 #include "sql/system/function_arguments.h"
 #include "sql/system/information_schema.h"
 #include "sql/types/postgresql_objects.h"
@@ -169,11 +170,22 @@ void register_introspection_functions(FunctionRegistry& registry) {
   registry.add_function("pg_index_column_has_property", {types::regclass, int4, text}, boolean,
                         get_key_property, stable_options);
   registry.add_function(
-      "pg_my_temp_schema", {}, oid, [](const Call&) { return Value::from_integer(0); },
+      "pg_my_temp_schema", {}, oid,
+      [](const Call& call) {
+        const Schema* schema = get_catalog(call).find_schema(
+            expand_schema_alias(temporary_schema_alias, get_context(call).search_path));
+        return Value::from_integer(schema != nullptr ? schema->oid : 0);
+      },
       stable_options);
   registry.add_function(
       "pg_is_other_temp_schema", {oid}, boolean,
-      [](const Call&) { return Value::from_bool(false); }, stable_options);
+      [](const Call& call) {
+        const Schema* schema = get_catalog(call).find_schema(static_cast<Oid>(call.get_integer(0)));
+        return Value::from_bool(
+            schema != nullptr &&
+            is_other_temporary_schema(schema->name, get_context(call).search_path));
+      },
+      stable_options);
   registry.add_function(
       "pg_tablespace_location", {oid}, text, [](const Call&) { return Value::from_string(""); },
       stable_options);

@@ -6,6 +6,7 @@
 
 #include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/stored_definition.h"
@@ -59,6 +60,7 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
   visit_numbered_columns(relation, [&](const Column&, int number) { column_count = number; });
   const std::optional<double> row_count = find_row_count(relation, scan.context);
   scan.set_column("reltype", is_composite_type(relation.get_row_type()) ? relation.oid : 0);
+  scan.set_column("relpersistence", static_cast<char>(get_persistence(scan.catalog, relation)));
   scan.set_column("reltuples", Value::from_double(static_cast<float>(row_count.value_or(-1))));
   scan.emit_row(
       {relation.oid, relation.name, relation.schema_oid, relation.access.owner,

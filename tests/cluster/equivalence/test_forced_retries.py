@@ -63,6 +63,13 @@ FEATURES = {
         "EXCEPTION WHEN duplicate_table THEN PERFORM take_amount(KEY, AMOUNT); END $$",
         "DO $$ DECLARE c refcursor := 'cKEY'; BEGIN <OPEN c FOR TABLE counter|MOVE c>; END $$",
     ],
+    "temporary_tables": [
+        "CREATE TEMP TABLE IF NOT EXISTS copies (id int PRIMARY KEY, amount int) "
+        "<|ON COMMIT DROP|ON COMMIT DELETE ROWS>",
+        "INSERT INTO <copies|pg_temp.copies|public.copies> VALUES (KEY, AMOUNT)",
+        "UPDATE <copies|counter> SET amount = (SELECT amount + 1 FROM copies WHERE id = KEY)",
+        "<DROP TABLE IF EXISTS pg_temp.copies|DISCARD TEMP|TABLE copies>",
+    ],
     "nested_queries": [
         "COPY <items|(UPDATE counter SET amount = amount + 1 RETURNING amount)> TO STDOUT",
         "CREATE TABLE first.extraTAG AS WITH d AS (DELETE FROM copies RETURNING id) TABLE d",
@@ -122,7 +129,7 @@ def compare_sessions(subject, reference, mode, feature, seed):
             for request in generate_requests(generator, FEATURES[feature]):
                 compare_request(request, "query" if "COPY" in request else protocol)
             compare_request(EFFECT_QUERY)
-        compare_request("SELECT pg_advisory_unlock_all()")
+        compare_request("SELECT pg_advisory_unlock_all(); DISCARD TEMP")
     actual, expected = subject.read_state(), reference.read_state()
     assert actual == expected, "\n".join([*history, describe_difference(actual, expected)])
 

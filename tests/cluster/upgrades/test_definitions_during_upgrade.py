@@ -118,6 +118,8 @@ VERSION_4_STATEMENTS = [
     "CREATE FUNCTION get_one() RETURNS int RETURN 1",
     "CREATE PROCEDURE do_nothing() LANGUAGE sql AS ''",
     "CREATE DOMAIN positive AS int",
+    "CREATE TEMPORARY TABLE scratch ()",
+    "CREATE UNLOGGED TABLE cache ()",
     "CREATE TYPE extent AS (width int)",
     "ALTER TABLE grids ADD corner point",
     "ALTER TABLE grids ALTER address TYPE inet USING address::inet",

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "sql/catalog/privileges.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/frame_runner.h"
 #include "sql/session/settings/settings_memory.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
@@ -326,6 +328,7 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       }
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
+      session.environment.release_temporary_schema();
       session.transaction.get_locks().unlock_advisory_keys();
       session.environment.get_evaluation().variables.sequences = {};
       // Copy assignment would reuse the buffers of the discarded values.
@@ -342,6 +345,12 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       // A plan depends only on its cache key and the catalog, so a new one would be identical.
       return "DISCARD PLANS";
     default:
+      if (session.environment.has_temporary_schema()) {
+        run_with_snapshot(session, /*is_for_write=*/true, [&] {
+          session.transaction.mark_snapshot_used();
+          drop_temporary_objects(session.environment.get_context());
+        });
+      }
       return "DISCARD TEMP";
   }
 }

@@ -1,0 +1,56 @@
+#pragma once
+
+// A session's temporary objects are ordinary ones in a schema of its own, whose name the session
+// adds to its search path. See journal/temporary-tables.md.
+
+#include <algorithm>
+
+#include "sql/catalog/catalog.h"
+
+namespace quorate::sql {
+
+inline constexpr std::string_view temporary_schema_alias = "pg_temp";
+
+[[nodiscard]] inline bool is_temporary_schema_name(std::string_view name) {
+  return name.starts_with("pg_temp_");
+}
+
+[[nodiscard]] inline bool is_temporary_schema(const Catalog& catalog, Oid schema_oid) {
+  return is_temporary_schema_name(catalog.get_schema(schema_oid).name);
+}
+
+// Returns `name` unless it is the alias and the session has a temporary schema.
+[[nodiscard]] inline std::string_view expand_schema_alias(std::string_view name,
+                                                          SearchPath search_path) {
+  const auto entry = name == temporary_schema_alias
+                         ? std::ranges::find_if(search_path, is_temporary_schema_name)
+                         : search_path.end();
+  return entry != search_path.end() ? *entry : name;
+}
+
+[[nodiscard]] inline bool is_other_temporary_schema(std::string_view name, SearchPath search_path) {
+  return is_temporary_schema_name(name) && std::ranges::count(search_path, name) == 0;
+}
+
+// The values of pg_class.relpersistence.
+enum class Persistence : char { permanent = 'p', unlogged = 'u', temporary = 't' };
+
+[[nodiscard]] inline Persistence get_persistence(const Catalog& catalog, const Relation& relation) {
+  return is_temporary_schema(catalog, relation.schema_oid) ? Persistence::temporary
+         : relation.is_unlogged                            ? Persistence::unlogged
+                                                           : Persistence::permanent;
+}
+
+// Throws 42P16 unless `child` may have a foreign key to `parent`.
+inline void require_referable_persistence(const Catalog& catalog, const Relation& child,
+                                          const Relation& parent) {
+  const std::pair kinds(get_persistence(catalog, child), get_persistence(catalog, parent));
+  if (kinds.first != kinds.second &&
+      kinds != std::pair(Persistence::unlogged, Persistence::permanent)) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    R"(table "{}" cannot reference table "{}", which has another persistence)",
+                    child.name, parent.name);
+  }
+}
+
+}  // namespace quorate::sql

@@ -1,0 +1,39 @@
+#pragma once
+
+// The removal of temporary objects and their rows.
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "sql/catalog/schema_service.h"
+
+namespace quorate::sql {
+
+// The names of the temporary schemas of a node's sessions. Thread-safe.
+class TemporarySchemaRegistry {
+ public:
+  void set_node_index_source(std::function<std::int32_t()> get_node_index);
+  // The name is in use while the result lives. It does not create the schema.
+  [[nodiscard]] std::shared_ptr<const std::string> reserve_name();
+  // Drops this node's schemas whose names are not in use, those from before a restart included.
+  void drop_abandoned_schemas(SchemaService& service);
+
+ private:
+  [[nodiscard]] std::vector<Oid> list_abandoned_schemas(const Catalog& catalog);
+
+  std::mutex mutex_;
+  std::function<std::int32_t()> get_node_index_;
+  std::map<std::string, std::weak_ptr<const std::string>> names_;
+};
+
+[[nodiscard]] bool has_commit_actions(const StatementContext& context);
+// Performs ON COMMIT for the session's tables, as the last statement of its transaction.
+void run_commit_actions(StatementContext& context);
+
+// DISCARD TEMP.
+void drop_temporary_objects(StatementContext& context);
+
+}  // namespace quorate::sql
