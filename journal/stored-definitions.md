@@ -75,8 +75,8 @@ both releases of a mixed cluster and the conversion (`test_random_views.py`, wit
 - Handwritten samples of every form were thought to cover the text for older members. The first random
   views were refused: `(subquery, a) IN (...)` shares one subtree, whose text declares the same `FROM`
   items once per copy. The comparison now numbers them per occurrence.
-- An error for every definition that an earlier release may have damaged is not possible. A retyped `CHECK`
-  and a `regclass` constant of 0.1.0 are [stored like correct ones](bugs/ambiguous-definitions-of-earlier-releases.md),
+- An error for every definition that an earlier release may have damaged is not possible. A `CHECK` that 0.1.0
+  retyped is [stored like a correct one](bugs/ambiguous-definitions-of-earlier-releases.md),
   so it would refuse ordinary checks.
 
 ## Differences that stay

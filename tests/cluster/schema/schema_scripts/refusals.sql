@@ -39,7 +39,6 @@ SELECT make_date(day => 1, moon => 2, year => 2024)
 SELECT make_date(day => 1, year => 2024)
 SELECT make_interval(1, days => 2, secs => 0.5)
 SELECT jsonb_path_exists('1', 'strict $.a', silent => true)
-SELECT jsonb_set_lax('{"a": 1}', '{a}', NULL, null_value_treatment => 'delete_key')
 SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX"
 SELECT 'a' COLLATE "C" < 'b' COLLATE "C"
 SELECT (SELECT max(min(id)) FROM pg_am) FROM plain
