@@ -284,7 +284,10 @@ class StatementRunner {
     execute(ddl, syntax);
     check_row_type_changes(ddl);
     preserve_text_definitions(ddl);
-    wait_for_table_writers(*context_.transaction, list_changed_tables(ddl));
+    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
+    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
+      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl));
+    }
     ddl.editor.finish();
     return tag;
   }
