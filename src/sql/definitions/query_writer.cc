@@ -207,9 +207,10 @@ void QueryWriter::write_targets(const ResolvedQuery& query, ResultNames result_n
     const std::string& name =
         index < result_names.columns.size() ? result_names.columns[index].name : target.name;
     const std::string identifier = quote_identifier(name);
-    const bool has_name = find_reference(*target.value)
-                              ? text.ends_with("." + identifier)
-                              : !result_names.are_visible && name == "?column?";
+    const bool has_name =
+        find_reference(*target.value)
+            ? target.value->kind != ResolvedKind::whole_row && text.ends_with("." + identifier)
+            : !result_names.are_visible && name == "?column?";
     write_text(text, has_name ? "" : " AS " + identifier);
   }
 }

@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 
 #include "common/codec.h"
+#include "sql/catalog/domain.h"
 #include "sql/definitions/definition_site.h"
 #include "sql/definitions/definition_text.h"
 
@@ -31,8 +32,22 @@ std::optional<std::string> format_own_definition(const Relation& relation, std::
 
 std::optional<std::string> format_any_definition(std::string_view node, Oid relation_oid,
                                                  StatementContext& context, bool is_pretty) {
-  if (const Relation* relation = context.catalog->find_relation(relation_oid)) {
+  // pg_dump passes pg_type for the default of a domain.
+  if (const Relation* relation = context.catalog->find_relation(relation_oid);
+      relation != nullptr && relation->kind != RelationKind::virtual_table) {
     return format_own_definition(*relation, node, context, is_pretty);
+  }
+  for (const auto& [oid, domain] : context.catalog->get_domains()) {
+    if (!domain->default_expression.empty() &&
+        encode_node(domain->default_expression, domain->base_type) == node) {
+      return format_expression({}, domain->default_expression, {}, context, is_pretty);
+    }
+    for (const Constraint& check : domain->constraints) {
+      if (encode_node(check.check_expression, types::boolean) == node) {
+        return format_expression(domain->make_value_relation(), check.check_expression,
+                                 types::boolean, context, is_pretty);
+      }
+    }
   }
   for (const auto& [oid, relation] : context.catalog->get_relations()) {
     context.check_interrupts();

@@ -33,8 +33,13 @@ void scan_role_settings(SystemScan& scan) {
 void scan_default_privileges(SystemScan& scan) {
   for (const auto& [oid, role] : scan.catalog.get_roles()) {
     for (const DefaultPrivileges& defaults : role->default_privileges) {
+      const std::uint16_t privileges = get_all_privileges(defaults.target);
+      // An entry without grants revokes the initial one on functions.
       const Value list =
-          make_access_list(scan.catalog, defaults.access, get_all_privileges(defaults.target));
+          defaults.access.grants.empty()
+              ? Value::from_array(
+                    {Value::from_string(format_access_item(scan.catalog, oid, oid, privileges))})
+              : make_access_list(scan.catalog, defaults.access, privileges);
       // The entry of a schema only adds to the global one, so it omits the owner.
       const auto items = list.get_elements().subspan(defaults.schema_oid != 0 ? 1 : 0);
       scan.emit_row({defaults.oid, oid, defaults.schema_oid, static_cast<char>(defaults.target),

@@ -138,9 +138,12 @@ def test_dump_restores_routines_triggers_and_types(node):
         assert (result.returncode, result.stderr) == (0, "")
         return "".join(line for line in result.stdout.splitlines(True) if "restrict " not in line)
 
+    node.execute_sql("ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC")
     node.execute_sql(f"""{ACCOUNT_SCHEMA}; {INDEXED_SCHEMA};
         COMMENT ON FUNCTION deposit IS 'adds a step'; REVOKE ALL ON FUNCTION deposit FROM PUBLIC;
         ALTER FUNCTION deposit SECURITY DEFINER SET search_path = public, "Other";
+        CREATE DOMAIN label AS text DEFAULT 'none';
+        CREATE UNLOGGED TABLE cache (id int GENERATED ALWAYS AS IDENTITY, name label);
         ALTER TABLE account ENABLE ALWAYS TRIGGER recorded""")
     commands = "\\df+\n\\sf deposit\n\\dD\n\\dT\n\\d change\n\\d account\n"
     descriptions = run_client("psql", "-X", input_text=commands)
@@ -153,3 +156,4 @@ def test_dump_restores_routines_triggers_and_types(node):
     assert run_client("psql", "-X", input_text=commands) == descriptions
     assert node.execute_sql("SELECT deposit(), sum_numbers()") == [(1, 5050)]
     assert node.execute_sql("SELECT entry::text FROM history") == [("(0,1)",)]
+    assert node.execute_sql("INSERT INTO cache DEFAULT VALUES RETURNING name") == [("none",)]
