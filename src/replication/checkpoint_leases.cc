@@ -25,7 +25,11 @@ absl::StatusOr<CheckpointChunk> read_whole_chunk(Checkpoint& checkpoint, const C
   while (bytes.size() < size) {
     QUORATE_DECLARE_OR_RETURN(
         part, checkpoint.read_chunk(read.offset + bytes.size(), size - bytes.size()));
-    bytes = bytes.empty() ? std::move(part) : std::move(bytes) + part;
+    if (bytes.empty()) {
+      bytes = std::move(part);
+    } else {
+      bytes += part;
+    }
   }
   checkpoint.release_prefix(read.stored_size);
   return CheckpointChunk{std::move(bytes), read.offset + size == total_size};

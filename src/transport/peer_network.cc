@@ -60,7 +60,6 @@ class UdpPeerNetwork final : public PeerNetwork,
         deliveries_(std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
         stream_deliveries_(
             std::make_shared<DeliveryQueue>(protocol_executor, options.queue_byte_limit)),
-        stream_scope_(options.stream_scope),
         protocol_(local_node_, boot_id_, *this, options.queue_byte_limit) {}
 
   ~UdpPeerNetwork() override {
@@ -476,7 +475,8 @@ class UdpPeerNetwork final : public PeerNetwork,
     taken_messages_.clear();
   }
 
-  // Datagrams carry the transfer channel until the streams are connected.
+  // Datagrams carry the transfer channel until the streams are connected, and always between sites,
+  // where TCP is slow under loss and does not yield (journal/transfer-transport.md).
   bool send_on_streams(const OutboundMessage& outbound, MonotonicTime now) {
     if (outbound.channel != Channel::transfer || outbound.destinations.size() != 1 ||
         !links_.contains(outbound.destinations.front())) {
@@ -484,10 +484,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     }
     Link& link = links_.at(outbound.destinations.front());
     const PeerAddress& peer = link.address;
-    const bool is_in_scope =
-        stream_scope_ >=
-        (peer.site == local_node_.site ? StreamScope::local_site : StreamScope::all_sites);
-    if (is_in_scope && link.stream_boot_id &&
+    if (peer.site == local_node_.site && link.stream_boot_id &&
         outbound.message.size() >= min_streamed_message_size &&
         protocol_.get_routes().get_next_hop(peer.id) == peer.id) {
       link.stream_route_time = now;
@@ -595,7 +592,6 @@ class UdpPeerNetwork final : public PeerNetwork,
   const std::shared_ptr<AdminHandler> admin_handler_;
   const std::shared_ptr<DeliveryQueue> deliveries_;
   const std::shared_ptr<DeliveryQueue> stream_deliveries_;
-  const StreamScope stream_scope_;
   std::unique_ptr<ConnectionService> connections_;
   // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;

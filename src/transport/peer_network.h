@@ -15,9 +15,6 @@
 
 namespace quorate {
 
-// The peers whose transfer channel uses TLS streams. See journal/transfer-transport.md.
-enum class StreamScope : std::uint8_t { none, local_site, all_sites };
-
 struct PeerNetworkOptions {
   std::string cluster_name;
   // The node listens on local_node.address, for TCP and for UDP.
@@ -28,7 +25,6 @@ struct PeerNetworkOptions {
   AdminHandler admin_handler;
   // The memory budget's share for one queue. At most max_queue_byte_count.
   std::size_t queue_byte_limit = max_queue_byte_count;
-  StreamScope stream_scope = StreamScope::local_site;
 };
 
 // Counters run from process start.

@@ -46,7 +46,6 @@ struct Options {
   bool has_transfer = false;
   std::size_t donor_index = 3;
   std::size_t joiner_index = 4;
-  StreamScope stream_scope = StreamScope::local_site;
 };
 
 // The first bytes 2 and 3 are reserved on the reliable channels.
@@ -77,10 +76,7 @@ class Node {
     const auto credentials =
         TlsCredentials::load(get_node_credential_files(credentials_directory, peers[index].name))
             .value();
-    network_ = PeerNetwork::start({"benchmark", peers[index], credentials, nullptr,
-                                   max_queue_byte_count, options.stream_scope},
-                                  thread_)
-                   .value();
+    network_ = PeerNetwork::start({"benchmark", peers[index], credentials}, thread_).value();
     std::ranges::transform(peers, std::back_inserter(node_ids_), &PeerAddress::id);
   }
   ~Node() { thread_.stop(); }
@@ -338,8 +334,6 @@ int main(int argument_count, char** arguments) {
   app.add_option("--donor", options.donor_index, "0 and 1 are in east, 2 and 3 in central")
       ->check(CLI::Range(0, 4));
   app.add_option("--joiner", options.joiner_index, "Like --donor")->check(CLI::Range(0, 4));
-  app.add_option("--stream-scope", options.stream_scope,
-                 "TLS streams carry transfers nowhere (0), within sites (1) or everywhere (2)");
   bool is_verbose = false;
   app.add_flag("--verbose", is_verbose, "Log route changes and link counters");
   CLI11_PARSE(app, argument_count, arguments);
