@@ -15,7 +15,6 @@ namespace quorate::sql {
 
 class CatalogCache;
 class ChangeSupervisor;
-class ChangeWorkers;
 class FunctionRegistry;
 class NodeMemory;
 class RoutineRunner;
@@ -34,7 +33,6 @@ class SchemaService {
   [[nodiscard]] virtual TransactionManager& get_transaction_manager() = 0;
   [[nodiscard]] virtual CatalogCache& get_catalog_cache() = 0;
   [[nodiscard]] virtual SequenceAllocator& get_sequence_allocator() = 0;
-  [[nodiscard]] virtual ChangeWorkers& get_change_workers() = 0;
   [[nodiscard]] virtual ChangeSupervisor& get_change_supervisor() = 0;
   [[nodiscard]] virtual NodeMemory* find_memory() = 0;
   [[nodiscard]] virtual StatisticsService& get_statistics_service() = 0;

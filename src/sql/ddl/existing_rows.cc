@@ -5,10 +5,12 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/expression/expression.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/table_lock.h"
+#include "sql/table/table_parts.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/scoped_assignment.h"
@@ -22,30 +24,45 @@ constexpr std::size_t max_online_step_size = std::size_t{2} << 20U;
 
 using RowVisitor = absl::FunctionRef<void(Row& row, const Cursor& cursor)>;
 
-ReadMode get_read_mode(const ScanStep& step) {
-  return {step.online_range ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest};
+// Otherwise any write to the table before the commit would abort the change.
+void lock_nonempty_table(StatementContext& context, const Relation& table) {
+  if (measure_table(context, table, 0) > 0) {
+    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
+  }
 }
 
 std::optional<std::string> scan_rows(StatementContext& context, const Relation& table,
                                      std::span<const ColumnIndex> needed_columns,
                                      const ScanStep& step, RowVisitor visitor) {
-  // Otherwise any write to the table before the commit would abort the change.
-  if (!step.online_range && measure_table(context, table, 0) > 0) {
-    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
+  constexpr std::size_t rows_per_report = 16384;
+  if (!step.keys) {
+    lock_nonempty_table(context, table);
   }
-  const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-  const std::string prefix_end = get_prefix_end(prefix);
-  Cursor cursor =
-      context.transaction->scan(step.online_range.value_or(KeyRange{prefix, prefix_end}),
-                                ScanDirection::forward, get_read_mode(step));
+  const KeyInterval table_keys = get_index_keys(table.get_clustered_index());
+  const KeyRange keys = step.keys.value_or(table_keys.get_range());
+  Cursor cursor = context.transaction->scan(
+      keys, ScanDirection::forward,
+      {step.is_online ? ReadIntent::uncertified : ReadIntent::certified, Visibility::latest});
   const RowDecoder decoder(table, needed_columns);
   Row row(table.columns.size());
+  std::size_t row_count = 0;
+  auto report_progress = [&, reported_key = std::string(keys.begin),
+                          reported_count = row_count](std::string_view key) mutable {
+    if (step.progress != nullptr) {
+      step.progress->add_bytes(context.transaction->estimate_range_size({reported_key, key}));
+      step.progress->add_rows(row_count - std::exchange(reported_count, row_count));
+      reported_key = key;
+    }
+  };
   // Outside a fiber, no time slice notices slow rows.
   const std::uint32_t row_step_count = get_current_fiber() != nullptr ? 1 : 64;
-  std::size_t byte_count = 0;
-  for (std::size_t row_count = 0; cursor.next(); ++row_count) {
-    if (row_count == step.max_row_count ||
-        (step.online_range && byte_count > max_online_step_size)) {
+  for (std::size_t byte_count = 0; cursor.next(); ++row_count) {
+    const bool is_full =
+        row_count == step.max_row_count || (step.is_online && byte_count > max_online_step_size);
+    if (is_full || row_count % rows_per_report == rows_per_report - 1) {
+      report_progress(cursor.get_key());
+    }
+    if (is_full) {
       return std::string(cursor.get_key());
     }
     context.check_interrupts(row_step_count);
@@ -53,6 +70,7 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
     decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
     visitor(row, cursor);
   }
+  report_progress(keys.end);
   return std::nullopt;
 }
 
@@ -155,7 +173,7 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
   }
   if (constraint.kind == ConstraintKind::foreign_key) {
     const ForeignKey foreign_key(*context.catalog, table, constraint);
-    const ReadIntent intent = step.online_range ? ReadIntent::uncertified : ReadIntent::existence;
+    const ReadIntent intent = step.is_online ? ReadIntent::uncertified : ReadIntent::existence;
     return scan_rows(context, table, constraint.columns, step, [&](Row& row, const Cursor&) {
       if (!is_reference_satisfied(foreign_key, row, *context.transaction, intent)) {
         throw_missing_parent(foreign_key, row, context);
@@ -169,7 +187,55 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
   });
 }
 
+// Whether workers, which lack the session and its writes, give the same result, and may repeat it.
+bool can_validate_on_workers(StatementContext& context, const Relation& table,
+                             const Constraint& constraint) {
+  if (constraint.kind == ConstraintKind::foreign_key) {
+    const ForeignKey foreign_key(*context.catalog, table, constraint);
+    return !context.transaction->has_written_in(
+        get_index_keys(*foreign_key.parent_index).get_range());
+  }
+  if (constraint.kind == ConstraintKind::not_null) {
+    return true;
+  }
+  const StandaloneExpression check =
+      bind_table_expression(constraint.check_expression, context, table, types::boolean);
+  return check.volatility == Volatility::immutable && !check.root->calls_routine;
+}
+
+void validate_whole_table(StatementContext& context, const Relation& table,
+                          const Constraint& constraint, Progress* progress) {
+  lock_nonempty_table(context, table);
+  const KeyInterval keys = get_index_keys(table.get_clustered_index());
+  process_table_parts(
+      context,
+      {make_part_source(make_range_splitter(context, keys.get_range())),
+       can_validate_on_workers(context, table, constraint) ? count_usable_threads(context) : 0,
+       progress},
+      [&](StatementContext& part_context, const RangeSplitter::Part& part) -> PartCompletion {
+        validate_constraint(part_context, table, constraint, {.keys = part.get_range()});
+        return {};
+      });
+}
+
 }  // namespace
+
+OperationDescription describe_change(const StatementContext& context, const Relation& table,
+                                     Oid pending_oid) {
+  const auto describe = [&](std::string_view command, std::string_view phase) {
+    return describe_operation(context, command, phase, table,
+                              get_index_keys(table.get_clustered_index()).get_range());
+  };
+  if (pending_oid == table.oid || is_online_rewrite(table, pending_oid)) {
+    return describe("CLUSTER", "writing new heap");
+  }
+  if (table.find_index(pending_oid) == nullptr) {
+    return describe("ALTER TABLE", "validating constraint");
+  }
+  OperationDescription build = describe("CREATE INDEX", "building index: scanning table");
+  build.index_oid = pending_oid;
+  return build;
+}
 
 bool is_online_rewrite(const Relation& table, Oid pending_oid) {
   if (table.column_rewrite) {
@@ -180,14 +246,22 @@ bool is_online_rewrite(const Relation& table, Oid pending_oid) {
 }
 
 std::optional<std::string> process_existing_rows(StatementContext& context, const Relation& table,
-                                                 Oid pending_oid, const ScanStep& step) {
+                                                 Oid pending_oid, ScanStep step) {
+  std::optional<Progress> progress;
+  if (step.progress == nullptr) {
+    step.progress = &progress.emplace(describe_change(context, table, pending_oid));
+  }
   if (is_online_rewrite(table, pending_oid)) {
     return copy_to_next_storage(context, table, step);
   }
-  const Index* index = table.find_index(pending_oid);
-  return index != nullptr
-             ? build_index(context, table, *index, step)
-             : validate_constraint(context, table, *table.find_constraint(pending_oid), step);
+  if (const Index* index = table.find_index(pending_oid)) {
+    return build_index(context, table, *index, step);
+  }
+  if (step.is_online) {
+    return validate_constraint(context, table, *table.find_constraint(pending_oid), step);
+  }
+  validate_whole_table(context, table, *table.find_constraint(pending_oid), step.progress);
+  return std::nullopt;
 }
 
 void mark_complete(Relation& table, Oid pending_oid) {
@@ -254,21 +328,23 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
       create_write_plan(new_table, ModificationCause::rewrite, context);
   StatementModifications modifications;
   ModificationPipeline pipeline(*plan, modifications, context);
+  Progress progress(describe_change(context, old_table, old_table.oid));
   Row new_row(new_table.columns.size());
   std::optional<OwnerScope> owner;
   if (!transform) {
     owner.emplace(context, new_table);
   }
-  scan_rows(context, old_table, list_all_columns(old_table), {}, [&](Row& row, const Cursor&) {
-    for (std::size_t column = 0; column < new_row.size(); ++column) {
-      const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
-      new_row[column] = is_kept ? row[column] : Value();
-    }
-    if (transform) {
-      transform(row, new_row);
-    }
-    pipeline.insert_row(new_row);
-  });
+  scan_rows(context, old_table, list_all_columns(old_table), {.progress = &progress},
+            [&](Row& row, const Cursor&) {
+              for (std::size_t column = 0; column < new_row.size(); ++column) {
+                const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
+                new_row[column] = is_kept ? row[column] : Value();
+              }
+              if (transform) {
+                transform(row, new_row);
+              }
+              pipeline.insert_row(new_row);
+            });
   modifications.finish_statement(context);
 }
 

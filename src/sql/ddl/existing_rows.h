@@ -10,19 +10,26 @@
 #include <span>
 #include <string>
 
+#include "runtime/progress.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate::sql {
 
 struct ScanStep {
-  // The rows of an online step, which certifies no read: it conflicts only on the keys that it
-  // writes. Nullopt for a certified scan of the whole table.
-  std::optional<KeyRange> online_range;
+  // Nullopt for the whole table.
+  std::optional<KeyRange> keys;
+  // An online step certifies no read: it conflicts only on the keys that it writes.
+  bool is_online = false;
   std::size_t max_row_count = SIZE_MAX;
   // Reads each entry before writing it, which avoids conflicts on rows that writers have indexed.
   bool skips_existing_entries = false;
+  // Optional.
+  Progress* progress = nullptr;
 };
+
+[[nodiscard]] OperationDescription describe_change(const StatementContext& context,
+                                                   const Relation& table, Oid pending_oid);
 
 // Whether the change copies the table to its next storage.
 [[nodiscard]] bool is_online_rewrite(const Relation& table, Oid pending_oid);
@@ -32,8 +39,7 @@ struct ScanStep {
 // on a violation.
 [[nodiscard]] std::optional<std::string> process_existing_rows(StatementContext& context,
                                                                const Relation& table,
-                                                               Oid pending_oid,
-                                                               const ScanStep& step);
+                                                               Oid pending_oid, ScanStep step);
 void mark_complete(Relation& table, Oid pending_oid);
 
 // Counts the bytes of the table's rows, up to a little above `limit`, without certifying them.

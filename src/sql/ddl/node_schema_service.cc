@@ -3,7 +3,6 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/change_supervisor.h"
-#include "sql/ddl/change_workers.h"
 #include "sql/statistics/statistics_service.h"
 #include "sql/system/catalog_functions.h"
 #include "sql/system/virtual_table.h"
@@ -20,7 +19,6 @@ NodeSchemaService::NodeSchemaService(TransactionManager& transaction_manager,
           std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
       statistics_service_(std::make_unique<StatisticsService>(*this)),
-      change_workers_(std::make_unique<ChangeWorkers>()),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
 
 NodeSchemaService::~NodeSchemaService() {

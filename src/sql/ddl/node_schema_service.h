@@ -36,7 +36,6 @@ class NodeSchemaService final : public SchemaService {
   [[nodiscard]] SequenceAllocator& get_sequence_allocator() override {
     return *sequence_allocator_;
   }
-  [[nodiscard]] ChangeWorkers& get_change_workers() override { return *change_workers_; }
   [[nodiscard]] ChangeSupervisor& get_change_supervisor() override { return *change_supervisor_; }
   [[nodiscard]] NodeMemory* find_memory() override { return memory_; }
   [[nodiscard]] StatisticsService& get_statistics_service() override {
@@ -50,7 +49,6 @@ class NodeSchemaService final : public SchemaService {
   std::unique_ptr<CatalogCache> catalog_cache_;
   std::unique_ptr<SequenceAllocator> sequence_allocator_;
   std::unique_ptr<StatisticsService> statistics_service_;
-  std::unique_ptr<ChangeWorkers> change_workers_;
   std::unique_ptr<ChangeSupervisor> change_supervisor_;
 };
 

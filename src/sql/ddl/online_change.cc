@@ -9,7 +9,6 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/change_supervisor.h"
-#include "sql/ddl/change_workers.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/scan_partitions.h"
@@ -19,6 +18,7 @@
 #include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
+#include "transaction/parallel_ranges.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -114,6 +114,10 @@ bool is_node_failure(const std::exception& error) {
          dynamic_cast<const TransactionLimitError*>(&error) == nullptr;
 }
 
+std::int64_t get_allocated_size() {
+  return get_current_fiber() != nullptr ? get_fiber_allocated_size() : get_thread_allocated_size();
+}
+
 class OnlineChange {
  public:
   OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid,
@@ -130,15 +134,11 @@ class OnlineChange {
     supervisor.add_local_change(pending_oid_);
     const absl::Cleanup end_heartbeats = [&] { supervisor.remove_local_change(pending_oid_); };
     try {
-      bool prefers_workers = true;
       while (state_ == State::pending) {
         std::vector<std::size_t> indexes;
-        if (try_step(
-                [&](const Relation& table) { indexes = advance_change(table, prefers_workers); }) &&
+        if (try_step([&](const Relation& table) { indexes = advance_change(table); }) &&
             !indexes.empty()) {
-          prefers_workers = try_run_workers(indexes);
-        } else {
-          prefers_workers = true;
+          run_workers(indexes);
         }
       }
     } catch (const std::exception& error) {
@@ -281,18 +281,21 @@ class OnlineChange {
 
   // Returns the unfinished partitions if workers should scan them. Otherwise runs one step, and
   // completes the change if it was the last.
-  std::vector<std::size_t> advance_change(const Relation& table, bool prefers_workers) {
+  std::vector<std::size_t> advance_change(const Relation& table) {
     const Constraint* constraint = table.find_constraint(pending_oid_);
     std::vector<ScanPartition> partitions = load_scan_partitions(
-        *context_.transaction, table, pending_oid_,
+        context_, table, pending_oid_,
         constraint == nullptr || is_self_contained(*constraint, table, context_));
+    if (progress_ == nullptr) {
+      start_progress(table, partitions);
+    }
     std::vector<std::size_t> indexes;
     for (std::size_t index = 0; index < partitions.size(); ++index) {
       if (!partitions[index].is_finished()) {
         indexes.push_back(index);
       }
     }
-    if (prefers_workers && indexes.size() > 1) {
+    if (indexes.size() > 1) {
       return indexes;
     }
     if (!indexes.empty()) {
@@ -313,19 +316,38 @@ class OnlineChange {
     return {};
   }
 
-  bool try_run_workers(std::span<const std::size_t> indexes) {
+  void start_progress(const Relation& table, std::span<const ScanPartition> partitions) {
+    OperationDescription operation = describe_change(context_, table, pending_oid_);
+    operation.process_id = client_ != nullptr ? client_->get_process_id() : 0;
+    progress_ = std::make_shared<Progress>(operation);
+    // Another node may have begun the change.
+    std::uint64_t done_size = operation.total_size;
+    for (const ScanPartition& partition : partitions) {
+      done_size -= std::min(done_size, context_.transaction->estimate_range_size(
+                                           {partition.next_key, partition.end_key}));
+    }
+    progress_->add_bytes(done_size);
+  }
+
+  void run_workers(std::span<const std::size_t> indexes) {
     SchemaService& service = session_.get_service();
     const EvaluationContext evaluation = *context_.evaluation;
-    const auto run_worker = [&](std::size_t index, std::function<void()> check_interrupts) {
-      StandaloneContext worker(service, std::move(check_interrupts));
+    const auto run_worker = [&](std::size_t task_index, const BackgroundTasks& tasks) {
+      WorkerClient client(tasks);
+      StandaloneContext worker(service, [&] { tasks.check_cancellation(); });
       worker.context.role_oid = context_.role_oid;
       worker.evaluation.settings = evaluation.settings;
-      OnlineChange change(worker.context, table_oid_, pending_oid_, worker.memory.get());
+      OnlineChange change(worker.context, table_oid_, pending_oid_, worker.memory.get(), &client);
       change.lock_timeout_ = lock_timeout_;
-      change.scan_partition(index);
+      change.progress_ = progress_;
+      change.scan_partition(indexes[task_index]);
     };
-    return service.get_change_workers().try_run_tasks(indexes, run_worker,
-                                                      evaluation.check_interrupts);
+    // The workers have accounts of their own, and other threads free what their commits allocate.
+    const absl::Cleanup forget_allocations = [initial_size = get_allocated_size()] {
+      add_thread_allocated_size(initial_size - get_allocated_size());
+    };
+    run_background_tasks(indexes.size(), lanes_per_thread * get_background_thread_count(),
+                         run_worker, evaluation.check_interrupts);
   }
 
   // Returns once the partition is finished or outdated, or the change is no longer pending.
@@ -343,11 +365,13 @@ class OnlineChange {
 
   void scan_next_rows(const Relation& table, std::size_t index, ScanPartition& partition) {
     const bool is_build = table.find_constraint(pending_oid_) == nullptr;
-    const ScanStep step{.online_range = KeyRange{partition.next_key, partition.end_key},
+    const ScanStep step{.keys = KeyRange{partition.next_key, partition.end_key},
+                        .is_online = true,
                         .max_row_count = is_build
                                              ? std::min(step_row_count_, max_build_step_row_count)
                                              : step_row_count_,
-                        .skips_existing_entries = has_conflicted_};
+                        .skips_existing_entries = has_conflicted_,
+                        .progress = progress_.get()};
     partition.next_key =
         process_existing_rows(context_, table, pending_oid_, step).value_or(partition.end_key);
     write_scan_partition(*context_.transaction, pending_oid_, index, partition);
@@ -361,6 +385,8 @@ class OnlineChange {
   Oid table_oid_;
   Oid pending_oid_;
   State state_ = State::pending;
+  // Shared with the workers.
+  std::shared_ptr<Progress> progress_;
   std::size_t step_row_count_ = max_build_step_row_count / 4;
   bool has_conflicted_ = false;
   // A completed NOT NULL constraint leaves only its column's flag.

@@ -4,43 +4,18 @@
 
 #include "common/codec.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/table/row_codec.h"
+#include "sql/table/table_parts.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr std::uint64_t min_divided_table_size = std::uint64_t{1} << 20U;
+constexpr std::uint64_t min_partition_size = std::uint64_t{512} << 10U;
+// Releases before cluster version 4 expect exactly this many.
+constexpr std::size_t min_partition_count = 4;
+constexpr std::size_t max_partition_count = 16;
 
 std::string make_partition_key(Oid pending_oid, std::size_t index) {
   return make_progress_key(pending_oid) + static_cast<char>(index);
-}
-
-// Empty if the range has no row.
-std::string find_edge_key(Transaction& transaction, KeyRange range, ScanDirection direction) {
-  Cursor cursor = transaction.scan(range, direction, {ReadIntent::uncertified});
-  return cursor.next() ? std::string(cursor.get_key()) : std::string();
-}
-
-// Bisects the eight bytes after the rows' common prefix for the key at which `size` bytes end.
-std::string find_split_key(const Transaction& transaction, std::string_view first_key,
-                           std::string_view last_key, std::uint64_t size) {
-  const std::string_view prefix =
-      first_key.substr(0, std::ranges::mismatch(first_key, last_key).in1 - first_key.begin());
-  const auto make_key = [&](std::uint64_t number) {
-    std::string key(prefix);
-    for (int shift = 56; shift >= 0; shift -= 8) {
-      key.push_back(static_cast<char>(number >> shift));
-    }
-    return key;
-  };
-  std::uint64_t number = 0;
-  for (std::uint64_t bit = std::uint64_t{1} << 63U; bit != 0; bit >>= 1U) {
-    const std::string key = make_key(number | bit);
-    if (key <= first_key || transaction.estimate_range_size({first_key, key}) < size) {
-      number |= bit;
-    }
-  }
-  return make_key(number);
 }
 
 }  // namespace
@@ -65,37 +40,30 @@ void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t
   transaction.put(make_partition_key(pending_oid, index), encode(partition));
 }
 
-std::vector<ScanPartition> load_scan_partitions(Transaction& transaction, const Relation& table,
+std::vector<ScanPartition> load_scan_partitions(StatementContext& context, const Relation& table,
                                                 Oid pending_oid, bool is_divisible) {
+  Transaction& transaction = *context.transaction;
   std::vector<ScanPartition> partitions;
-  for (std::size_t index = 0; index < max_scan_partition_count; ++index) {
-    if (auto partition = read_scan_partition(transaction, table, pending_oid, index)) {
-      partitions.push_back(std::move(*partition));
-    }
+  while (auto partition = read_scan_partition(transaction, table, pending_oid, partitions.size())) {
+    partitions.push_back(std::move(*partition));
   }
-  if (partitions.size() == max_scan_partition_count) {
+  if (partitions.size() >= min_partition_count) {
     return partitions;
   }
   const Index& clustered_index = table.get_clustered_index();
-  const std::string prefix = make_storage_prefix(clustered_index.storage_id);
-  const std::string prefix_end = get_prefix_end(prefix);
-  const KeyRange range{prefix, prefix_end};
-  const std::uint64_t table_size = is_divisible ? transaction.estimate_range_size(range) : 0;
-  std::vector<std::string> bounds(max_scan_partition_count + 1, prefix_end);
-  bounds[0] = prefix;
-  if (table_size >= min_divided_table_size) {
-    const std::string first_key = find_edge_key(transaction, range, ScanDirection::forward);
-    const std::string last_key = find_edge_key(transaction, range, ScanDirection::reverse);
-    for (std::size_t index = 1; index < max_scan_partition_count; ++index) {
-      bounds[index] = std::clamp(find_split_key(transaction, first_key, last_key,
-                                                table_size / max_scan_partition_count * index),
-                                 bounds[index - 1], prefix_end);
-    }
-  }
+  const KeyInterval keys = get_index_keys(clustered_index);
+  RangeSplitter splitter = make_range_splitter(context, keys.get_range());
+  const std::size_t count_limit = !is_divisible ? 1
+                                  : transaction.get_cluster_version() < ClusterVersion::v4
+                                      ? min_partition_count
+                                      : max_partition_count;
+  std::vector<RangeSplitter::Part> parts = splitter.take_parts(
+      std::clamp<std::size_t>(splitter.get_remaining_size() / min_partition_size, 1, count_limit));
+  parts.resize(std::max(parts.size(), min_partition_count), {keys.end, keys.end});
   partitions.clear();
-  for (std::size_t index = 0; index < max_scan_partition_count; ++index) {
+  for (std::size_t index = 0; index < parts.size(); ++index) {
     partitions.push_back({clustered_index.storage_id, clustered_index.next_storage_id,
-                          bounds[index], bounds[index + 1]});
+                          parts[index].begin, parts[index].end});
     write_scan_partition(transaction, pending_oid, index, partitions.back());
   }
   return partitions;

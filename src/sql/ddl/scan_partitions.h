@@ -10,11 +10,10 @@
 #include <vector>
 
 #include "sql/catalog/descriptors.h"
+#include "sql/context/statement_context.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
-
-inline constexpr std::size_t max_scan_partition_count = 4;
 
 struct ScanPartition {
   // The clustered index's. If either has changed since, the scan starts again.
@@ -34,9 +33,9 @@ struct ScanPartition {
                                                                Oid pending_oid, std::size_t index);
 void write_scan_partition(Transaction& transaction, Oid pending_oid, std::size_t index,
                           const ScanPartition& partition);
-// Returns max_scan_partition_count partitions, after storing new ones if there are none. A table
+// Returns all partitions, after storing new ones if there are none. A table
 // that is small, or not `is_divisible`, is entirely in the first.
-[[nodiscard]] std::vector<ScanPartition> load_scan_partitions(Transaction& transaction,
+[[nodiscard]] std::vector<ScanPartition> load_scan_partitions(StatementContext& context,
                                                               const Relation& table,
                                                               Oid pending_oid, bool is_divisible);
 
