@@ -26,7 +26,7 @@ class FunctionRegistry;
 struct QueryMemoryPool {
   std::size_t capacity = SIZE_MAX;
   std::atomic<std::size_t> used_byte_count = 0;
-  // Reserved for the workers of parallel scans. It is separate, and at most half of `capacity`.
+  // Reserved for the workers of parallel scans. It is separate, and at most `capacity`.
   std::atomic<std::size_t> worker_byte_count = 0;
 };
 

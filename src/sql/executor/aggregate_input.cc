@@ -22,7 +22,7 @@ class PartialCall {
         distinct_inputs_(instance, inputs_.size(), inputs_.size()) {}
 
   void add_group() {
-    charge_.add_bytes(AggregateState::estimated_size);
+    charge_.add_bytes(is_count_ ? sizeof(std::int64_t) : AggregateState::estimated_size);
     row_counts_.push_back(0);
     if (!is_mergeable_) {
       listed_inputs_.emplace_back();

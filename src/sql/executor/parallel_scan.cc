@@ -18,7 +18,7 @@ constexpr std::uint64_t first_session_work = 1024;
 constexpr std::uint64_t first_partial_read_work = 65536;
 // Starting and joining the workers takes about a fifth of this.
 constexpr double min_parallel_work = 32768;
-constexpr double min_range_work = 8192;
+constexpr double min_range_work = 16384;
 constexpr double max_range_work = 262144;
 constexpr double bytes_per_work_unit = 256;
 // Storage estimates sizes by the block.
@@ -37,7 +37,7 @@ class LaneReservation {
     if (pool_ != nullptr) {
       std::size_t reserved = pool_->worker_byte_count;
       do {
-        byte_count_ = std::min(max_byte_count, (pool_->capacity / 2 - reserved) / 2);
+        byte_count_ = std::min(max_byte_count, (pool_->capacity - reserved) / 2);
       } while (!pool_->worker_byte_count.compare_exchange_weak(reserved, reserved + byte_count_));
     }
   }
@@ -52,7 +52,10 @@ class LaneReservation {
   }
 
   [[nodiscard]] std::size_t get_lane_count() const {
-    return std::min(thread_count_ * lanes_per_thread, byte_count_ / min_lane_memory);
+    // Room for more groups gains more than a thread's second lane.
+    const std::size_t max_count = byte_count_ / min_lane_memory;
+    return std::clamp(max_count / 2, std::min(thread_count_, max_count),
+                      thread_count_ * lanes_per_thread);
   }
   [[nodiscard]] std::size_t get_thread_count() const {
     return std::min(thread_count_, get_lane_count());
@@ -196,12 +199,15 @@ class ParallelScan::WorkerRun {
     constexpr double max_growth_factor = 8;
     const auto lane_count = static_cast<double>(workers_.size());
     const double size_per_work = size / static_cast<double>(current_.storage_work + 1);
+    // Groups take up to twice as much again while they are built, but may stop growing with the
+    // range.
+    const double result_share = setup_->aggregation ? 1.0 / 4 : 1.0 / 16;
     // Small ranges toward the end let the lanes finish together.
     const double balanced_size = static_cast<double>(splitter_.get_remaining_size()) / lane_count;
     range_size_ = std::min(
         {std::clamp(balanced_size, min_range_work * size_per_work, max_range_work * size_per_work),
          size * (is_read_in_full_ ? max_growth_factor : 2),
-         size * static_cast<double>(reservation_.get_lane_memory()) / 16 /
+         size * static_cast<double>(reservation_.get_lane_memory()) * result_share /
              static_cast<double>(current_.memory_size + 1)});
   }
 
@@ -355,7 +361,7 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   if (setup == nullptr || reservation.get_lane_count() == 0) {
     return false;
   }
-  setup->context.memory_limit = reservation.get_lane_memory() / 2;
+  setup->context.memory_limit = reservation.get_lane_memory();
   setup->reduce_rows = reducer_;
   setup->aggregation = aggregation_;
   setup->early_slots = early_slots_;

@@ -249,8 +249,9 @@ class IndexScanOperator final : public Operator {
 
   void fetch_row() {
     instance.get_context().check_interrupts(seek_step_count);
-    instance.storage_work += seek_work;
-    current_cursor_->fetch_row(row_);
+    instance.storage_work += current_cursor_->fetch_row(row_)
+                                 ? seek_work
+                                 : static_cast<std::uint64_t>(sequential_fetch_cost);
   }
 
   // Returns false if a NULL makes the range empty.

@@ -13,7 +13,6 @@ namespace {
 constexpr double assumed_virtual_table_row_count = 300;
 constexpr double secondary_entry_cost = 0.7;
 constexpr double row_fetch_cost = 10;
-constexpr double sequential_fetch_cost = 2;
 // A scan without a key conflicts with every writer of its table, so it has to save this much.
 constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.

@@ -295,12 +295,17 @@ class JoinPlanner {
         conditions.push_back(condition);
       }
     }
+    ExpressionList ascending_keys = request.ascending_keys;
+    std::erase_if(ascending_keys, [slots = collect_slots(conditions)](const ExpressionPtr& key) {
+      return !key->slots.intersects(slots);
+    });
     const auto get_bit_count = [](double count) {
       return static_cast<int>(std::ceil(std::log2(std::min(count, 1e30))));
     };
-    PlannedNode& planned = planned_inputs_[{
-        input_index, left != nullptr ? get_bit_count(request.start_count) : -1,
-        get_bit_count(request.row_limit.value_or(0) + 1), request.ordering.empty(), conditions}];
+    PlannedNode& planned =
+        planned_inputs_[{input_index, left != nullptr ? get_bit_count(request.start_count) : -1,
+                         get_bit_count(request.row_limit.value_or(0) + 1), request.ordering.empty(),
+                         conditions, ascending_keys}];
     if (planned.node == nullptr) {
       planned = optimizer_.optimize(input, std::move(conditions), request);
     }
@@ -398,9 +403,10 @@ class JoinPlanner {
   SlotSet region_slots_;
   // The fraction of its rows that the parent reads from the join order under consideration.
   double read_fraction_ = 1;
-  // By input, the magnitudes of its start count and row limit, whether an order is requested, and
-  // its conditions.
-  std::map<std::tuple<std::size_t, int, int, bool, ExpressionList>, PlannedNode> planned_inputs_;
+  // By input, the magnitudes of its start count and row limit, whether an order is requested,
+  // its conditions, and the ascending keys that they read.
+  std::map<std::tuple<std::size_t, int, int, bool, ExpressionList, ExpressionList>, PlannedNode>
+      planned_inputs_;
 };
 
 PlannedNode Optimizer::optimize_join(const PlanNodePtr& node, ExpressionList conditions,

@@ -14,6 +14,8 @@ namespace quorate::sql {
 inline constexpr double seek_cost = 15;
 // Opening a range positions an iterator in every layer of storage.
 inline constexpr double range_seek_cost = 80;
+// Of a row that closely follows the one fetched before.
+inline constexpr double sequential_fetch_cost = 2;
 inline constexpr double sort_row_cost = 3;
 inline constexpr double hash_row_cost = 3;
 

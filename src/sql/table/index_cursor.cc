@@ -204,10 +204,10 @@ bool IndexCursor::find_in_row_cursor() {
   return false;
 }
 
-void IndexCursor::fetch_row(std::span<Value> row) {
+bool IndexCursor::fetch_row(std::span<Value> row) {
   if (reads_neighbouring_rows_ && find_in_row_cursor()) {
     layout_->decoder_.decode_value(row_cursor_.value().get_value(), row);
-    return;
+    return false;
   }
   ValueBuffer buffer;
   std::string& row_value = buffer.bytes;
@@ -216,6 +216,7 @@ void IndexCursor::fetch_row(std::span<Value> row) {
                     layout_->index_->name);
   }
   layout_->decoder_.decode_value(row_value, row);
+  return true;
 }
 
 }  // namespace quorate::sql

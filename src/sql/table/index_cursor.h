@@ -101,7 +101,8 @@ class IndexCursor {
     }
     return true;
   }
-  void fetch_row(std::span<Value> row);
+  // Returns true if it needed a point read.
+  bool fetch_row(std::span<Value> row);
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().

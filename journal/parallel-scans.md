@@ -1,0 +1,60 @@
+# Parallel scans
+
+## Problem
+
+A scan used one thread, which alternated between reading 256 KiB and passing single rows through six
+layers. On 480 million events, `count(*)` did 2 to 3.6 million rows a second and `GROUP BY` 1.6 million, at
+5 to 13% of the disk's rate. `verify` read 88 MB/s. Index builds had a thread pool and a key bisection of
+their own, and the sampler had a second bisection.
+
+The limits on 8 processors: a disk of 1,000 MB/s delivers 75 million compressed events of 13 bytes a
+second. That leaves 107 ns of processor time per row before the processors limit a scan instead.
+
+## Who reports errors
+
+| Option | Outcome |
+|---|---|
+| Parallel plan nodes, chosen by the planner, as in PostgreSQL | Not built. A cached plan of a once empty table would stay serial, every function would need a safety label, and rows, errors and float sums would depend on timing |
+| A thread-safe `Transaction` | Not built. Every point read of a small write would pay for it |
+| Speculative workers | Chosen |
+
+The session starts each scan itself, and hands the rest over when it has seen how much work an entry
+causes. Workers run copies of the operators on a reader that has only the snapshot. The session takes
+their results, and their reads, in key order. If a worker throws anything, the session scans that range
+itself. That one rule covers errors, the transaction's own writes, catalog look-ups, results that exceed a
+worker's memory, wide rows, and subqueries that nobody has computed yet. Repeated failures double the
+session's share, so a query that workers cannot run wastes a logarithmic number of ranges.
+
+It also makes batches cheap. A worker may evaluate a filter over 128 rows before the next step, because
+it does not matter which error it meets first. A batch is an array of ordinary slot frames, so the
+evaluator and the decoders are unchanged.
+
+Sums of floats and intervals, ordered and `DISTINCT` aggregates have no exact partial state. Workers
+group their inputs into arrays, and the session adds them in order. That keeps results reproducible, at
+the price of one serial step per value.
+
+## Threads
+
+Lanes are fibers on event loops of niceness 10, not threads. A step of an index build waits for its
+commit and a scan for the disk, and neither may hold a thread meanwhile. Two lanes per thread are the
+read-ahead: one computes while the other's read is in flight. No asynchronous read was added to the
+cursors, so a scan that stays in the session still waits for each read.
+
+## Wrong guesses
+
+- **A wrong answer.** A look-up's reset emptied its hash table but left it marked complete, which no
+  serial run could notice. Workers borrowed it before the next execution had opened it, and a prepared join
+  lost every match. A fuzzer that repeats its statements found it.
+- **Each worker built its own hash table.** An anti-join read 3 million rows 16 times and took 4.3 s,
+  against PostgreSQL's 0.29. The session now builds large tables, and lends them.
+- **The cheapest index is not the best first input.** A covering index on a random code saved 30% of the
+  scan, and turned the merge with the next table into a million random probes.
+- **Projecting the work ignored `LIMIT`.** A page of 50 rows built a table of 67,000 rows for the probes that
+  the whole scan would have made: 30 ms against 0.8.
+- **A result does not always shrink with its range.** With 3,600 groups and 2 MiB per lane, the ranges shrank
+  until they no longer reduced anything: 640 ns per row, and 3.5 million rows a second. Aggregates now get
+  four times the share, and memory goes to larger lanes before second ones.
+- **Virtual calls were not the largest cost of a row.** The profile was full of 24-byte copies of values that
+  had just been written in parts, which the processor cannot forward. Batches put a loop between the write
+  and the read.
+- **`(a.k = b.k AND ...) OR (a.k = b.k AND ...)` was a cross product:** over 6 s against 17 ms.
