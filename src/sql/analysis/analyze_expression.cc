@@ -181,6 +181,9 @@ ResolvedPtr ExpressionAnalyzer::analyze_type_cast(const PgQuery__TypeCast& cast)
       cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type)
           ? analyze_array(*cast.arg->a_array_expr, get_element_type(type))
           : analyze_expression(*cast.arg);
+  if (type.is(types::anyarray) && is_array_type(operand->type)) {
+    return operand;
+  }
   // ROW(...)::record is compared as one value, in which NULL fields are equal.
   if (operand->kind == ResolvedKind::row_constructor && type.is(types::record)) {
     return make_resolved({.kind = ResolvedKind::cast,

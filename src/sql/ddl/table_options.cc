@@ -114,10 +114,11 @@ void require_ignorable_option(const PgQuery__DefElem& option) {
   const std::string text = is_present(option.arg) ? get_option_text(option) : "true";
   try {
     const Value value = parse_text_value(text, is_boolean ? types::boolean : types::float8, {});
-    if (is_boolean ||
-        (bound == std::end(bounds) ? value.get_double() >= -1
-                                   : std::rint(value.get_double()) >= std::get<1>(*bound) &&
-                                         std::rint(value.get_double()) <= std::get<2>(*bound))) {
+    if (is_boolean || (bound == std::end(bounds)
+                           ? value.get_double() >= -1 &&
+                                 (!name.ends_with("_scale_factor") || value.get_double() <= 100)
+                           : std::rint(value.get_double()) >= std::get<1>(*bound) &&
+                                 std::rint(value.get_double()) <= std::get<2>(*bound))) {
       return;
     }
   } catch (const SqlError& error) {

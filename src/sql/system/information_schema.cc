@@ -149,9 +149,16 @@ void scan_tables(SystemScan& scan, const Relation& relation) {
 void scan_views(SystemScan& scan, const Relation& relation) {
   if (relation.kind == RelationKind::view && is_shown(scan, relation)) {
     const bool accepts_writes = is_updatable(scan, relation);
+    const auto format_trigger_flag = [&](TriggerEvent event) {
+      return format_yes_no(std::ranges::any_of(relation.triggers, [&](const Trigger& trigger) {
+        return trigger.timing == TriggerTiming::instead_of && trigger.has_event(event);
+      }));
+    };
     scan.emit_row({scan.get_schema_name(relation), relation.name,
                    format_view_definition(relation, scan.context), format_yes_no(accepts_writes),
-                   format_yes_no(accepts_writes)});
+                   format_yes_no(accepts_writes), format_trigger_flag(TriggerEvent::update),
+                   format_trigger_flag(TriggerEvent::remove),
+                   format_trigger_flag(TriggerEvent::insert)});
   }
 }
 
@@ -381,8 +388,8 @@ std::vector<SystemRowSource> list_information_schema_sources() {
        nullptr, scan_columns},
       {"information_schema.views",
        "table_catalog=quorate, table_schema, table_name, view_definition, check_option=NONE, "
-       "is_updatable, is_insertable_into, is_trigger_updatable=NO, is_trigger_deletable=NO, "
-       "is_trigger_insertable_into=NO",
+       "is_updatable, is_insertable_into, is_trigger_updatable, is_trigger_deletable, "
+       "is_trigger_insertable_into",
        nullptr, scan_views},
       {"information_schema.sequences",
        "sequence_catalog=quorate, sequence_schema, sequence_name, data_type, numeric_precision, "

@@ -208,3 +208,26 @@ def test_copy_is_refused_as_in_postgres(servers, setup, clause):
         return SUCCESS
 
     assert try_copy(servers[0]) == try_copy(servers[1])
+
+
+def test_views_show_their_triggers(servers):
+    def list_flags(connection):
+        with connection.transaction(force_rollback=True):
+            connection.execute("""
+                CREATE VIEW totals AS SELECT count(*) FROM parcels;
+                CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql
+                    AS 'BEGIN RETURN NULL; END';
+                CREATE TRIGGER skip_row INSTEAD OF INSERT OR DELETE ON totals
+                    FOR EACH ROW EXECUTE FUNCTION skip_row()""")
+            return connection.execute("""
+                SELECT is_trigger_updatable, is_trigger_deletable, is_trigger_insertable_into
+                FROM information_schema.views WHERE table_name = 'totals'""").fetchall()
+
+    assert list_flags(servers[0]) == list_flags(servers[1]) == [("NO", "YES", "YES")]
+
+
+def test_syntax_error_has_hint(servers):
+    for connection in servers:
+        with pytest.raises(psycopg.errors.SyntaxError) as raised:
+            connection.execute("SELECT * FROM (SELECT 1)")
+        assert "FROM (SELECT ...)" in raised.value.diag.message_hint

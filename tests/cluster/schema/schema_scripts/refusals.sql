@@ -34,6 +34,10 @@ SELECT '{{},{}}'::text[]
 SELECT '{"a": 1}'::jsonb #- '{{a}}'
 SELECT date_bin('200000000 days', timestamp '2024-02-01', '2024-01-01')
 SELECT any_out(1)
+SELECT ARRAY[1]::anyarray
+SELECT 1::anyarray
+SELECT count(attmissingval::anyarray) FROM pg_attribute
+CREATE TABLE sparse (id int) WITH (autovacuum_analyze_scale_factor = 110)
 SELECT make_date(day => 1, month => 2, year => 2024)
 SELECT make_date(day => 1, moon => 2, year => 2024)
 SELECT make_date(day => 1, year => 2024)

@@ -1,0 +1,42 @@
+# Differences in PostgreSQL's regression suite
+
+The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
+the other. 32,555 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
+a feature that gives 0A000. This entry explains the 662 different values, the 11 different orders and the 81 statements that only
+PostgreSQL refused.
+
+## Different values
+
+| Files | Cause |
+|---|---|
+| `stats_ext` (334), `join_hash`, `memoize`, `merge`, `incremental_sort`, `explain`, `subselect` | A function returns the text or the estimates of `EXPLAIN` |
+| `stats` (45), `plancache` | The counters of `pg_stat_*` and of generic plans are NULL |
+| `window` (30), `tsrf`, `tuplesort`, `inet`, `groupingsets` | The order of ties, or of a query without `ORDER BY` |
+| `opr_sanity` (28), `type_sanity`, `misc_sanity`, `sanity_check`, `sysviews`, `rules`, `btree_index`, `init_privs`, `tidscan`, `misc_functions`, `polymorphism`, `collate.icu.utf8` | They inspect PostgreSQL's implementation: support functions, foreign key triggers, system views' text, WAL, histograms, ICU |
+| `alter_table`, `reloptions`, `create_index`, `cluster`, `tablespace`, `strings`, `mvcc`, `insert`, `vacuum`, `fast_default`, `enum` | Storage: TOAST, file nodes, sizes, `indisclustered`, ignored options, `enumsortorder`, the names of colliding array types |
+| `create_view`, `updatable_views`, `create_function_sql`, `create_procedure`, `collate` | Equivalent text of a definition |
+| `advisory_lock` | The harness passes PostgreSQL's OID to both servers |
+| `limit`, `portals`, `rowsecurity`, `xmlmap`, `transactions`, `temp`, `prepare` | An earlier refusal that a rollback cannot undo, such as `FETCH BACKWARD` |
+| `sequence`, `truncate` | Sequences are allocated in blocks |
+| `password` | `pg_authid` hides verifiers |
+| `jsonb_jsonpath` | The `id` of `keyvalue()` is an offset in the storage format |
+| `guc` | `vacuum_cost_delay` is rounded to milliseconds |
+
+Gaps in the catalogs: `information_schema.routine_*_usage` are empty, `pg_shdepend` omits default privileges, and
+`information_schema` calls a view updatable if the view below it has an `INSTEAD OF` trigger.
+
+## Accepted only here
+
+- PostgreSQL's own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint,
+  options of `VACUUM` and of operator classes, reserved setting prefixes.
+- Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
+- `LATERAL` references to the target of `UPDATE`, and comparisons of records with different field types.
+- Some invalid definitions of polymorphic and PL/pgSQL functions.
+
+## Limits that PostgreSQL shares
+
+These were listed as defects. PostgreSQL 15 has them too, so they are in the manual.
+
+- It prints a view as `VALUES ()` for a table without columns, and as `'-2562047788:00:54.775808'::interval` for the minimum
+  interval. It parses neither.
+- One `translate` of a huge value ran for 10.4 s under a `statement_timeout` of 300 ms.
