@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "group/quorum.h"
 #include "runtime/background_tasks.h"
+#include "runtime/scheduler_slice.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/nodes_view.h"
@@ -37,6 +38,10 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
       runtime_directory_(open_runtime_directory(node)) {
   spdlog::info("starting: version={} node={} memory_budget={} sql_thread_count={}", QUORATE_VERSION,
                node.name, resources_.memory_budget, resources_.sql_thread_count);
+  for (EpollLoop* thread :
+       std::initializer_list<EpollLoop*>{&protocol_thread_, &log_thread_, &apply_thread_}) {
+    thread->post(shorten_scheduler_slice);
+  }
   try {
     open_data_directory();
     open_replica();

@@ -12,6 +12,7 @@
 #include "common/assert.h"
 #include "common/random.h"
 #include "runtime/epoll_loop.h"
+#include "runtime/scheduler_slice.h"
 #include "transport/connection_service.h"
 #include "transport/datagram_protocol.h"
 #include "transport/delivery_queue.h"
@@ -89,6 +90,7 @@ class UdpPeerNetwork final : public PeerNetwork,
           socket_->get_receive_buffer_byte_count(), recommended_receive_buffer_byte_count);
     }
     loop_.post([this] {
+      shorten_scheduler_slice();
       const bool is_watched = loop_.watch_descriptor(socket_->get_descriptor(), EPOLLIN, *this);
       QUORATE_ASSERT(is_watched, "cannot watch the UDP socket: errno={}", errno);
     });
