@@ -7,6 +7,12 @@
 #include "replication/origin.h"
 
 namespace quorate {
+namespace {
+
+// With a second task queued, the apply thread does not wait for the protocol thread.
+constexpr int max_task_count = 2;
+
+}  // namespace
 
 Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer& tracer,
                  MarkerHandler handle_marker)
@@ -61,7 +67,7 @@ void Applier::apply_stable_batches() {
   parts_.lag_meter.record_progress(parts_.group.compute_stable_upper_bound(),
                                    parts_.group.get_last_quorum_time(), get_sequence_number());
   release_entries();
-  if (!is_busy_ && installation_) {
+  if (task_count_ == 0 && installation_) {
     start_installation();
   }
   if (replacement_.get_checkpoint_floor()) {
@@ -70,12 +76,16 @@ void Applier::apply_stable_batches() {
   if (replacement_.is_in_progress() && get_lag() <= parts_.options.max_lag / 4) {
     replacement_.record_catch_up();
   }
-  const SequenceNumber first_sequence_number = get_sequence_number() + 1;
+  if (task_count_ == 0) {
+    dispatched_sequence_number_ = get_sequence_number();
+  }
   const SequenceNumber last_sequence_number = released_sequence_number_;
-  if (is_busy_ || first_sequence_number > last_sequence_number) {
+  if (task_count_ == max_task_count || (task_count_ > 0 && installation_) ||
+      !dispatched_sequence_number_ || *dispatched_sequence_number_ >= last_sequence_number) {
     return;
   }
-  is_busy_ = true;
+  const SequenceNumber first_sequence_number = *dispatched_sequence_number_ + 1;
+  ++task_count_;
   // From version 4 on, every node follows the restart rule, so one rollback cannot lose an entry.
   // Until then, a node that is rolled back to before a configuration change counts quorums as it
   // did then.
@@ -84,15 +94,14 @@ void Applier::apply_stable_batches() {
       (parts_.group.can_rollback_lose_entry(last_sequence_number) ||
        view_.configuration_sequence_number !=
            parts_.group.get_log().get_latest_view().configuration_sequence_number);
-  ApplyTask task{.state = state_,
-                 .boot = parts_.group.get_identity().boot,
+  ApplyTask task{.boot = parts_.group.get_identity().boot,
                  .batches = parts_.cache.read(first_sequence_number, last_sequence_number,
                                               parts_.options.max_apply_byte_count),
                  .last_sequence_number = last_sequence_number,
                  .is_sync_needed = is_sync_needed};
-  dispatched_sequence_number_ = task.batches.empty()
-                                    ? first_sequence_number
-                                    : task.batches.back().get_last_position().sequence_number;
+  dispatched_sequence_number_ =
+      task.batches.empty() ? std::nullopt
+                           : std::optional(task.batches.back().get_last_position().sequence_number);
   parts_.apply_executor.post([this, task = std::move(task)]() mutable {
     parts_.thread.post_deferrable_event(
         [this, result = run_task(std::move(task))](MonotonicTime time) mutable {
@@ -103,9 +112,10 @@ void Applier::apply_stable_batches() {
 }
 
 absl::StatusOr<ReplayResult> Applier::run_task(ApplyTask task) {
+  StorageState state = parts_.storage.get_applied_state();
   if (task.batches.empty()) {
-    absl::StatusOr<SharedBytes> bytes = parts_.log.read(task.state.position.sequence_number + 1,
-                                                        parts_.options.max_apply_byte_count);
+    absl::StatusOr<SharedBytes> bytes =
+        parts_.log.read(state.position.sequence_number + 1, parts_.options.max_apply_byte_count);
     if (bytes.ok()) {
       task.batches = parse_batches(*std::move(bytes), task.last_sequence_number);
     } else if (!absl::IsAborted(bytes.status())) {
@@ -118,7 +128,7 @@ absl::StatusOr<ReplayResult> Applier::run_task(ApplyTask task) {
         parts_.log.sync_stable_position(task.batches.back().get_last_position()));
   }
   auto result =
-      apply_batches(task.batches, std::move(task.state), task.boot, parts_.storage, handle_marker_);
+      apply_batches(task.batches, std::move(state), task.boot, parts_.storage, handle_marker_);
   if (result.ok()) {
     result->first_submission_times = origin_.complete_submissions(result->outcomes);
   }
@@ -130,7 +140,7 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
     parts_.thread.stop_replica(result.status());
     return;
   }
-  is_busy_ = false;
+  --task_count_;
   state_ = std::move(result->state);
   parts_.counters.applied_commit_count += result->commit_count;
   parts_.counters.applied_small_commit_count += result->small_commit_count;
@@ -163,13 +173,14 @@ void Applier::start_installation() {
     installation.callback(absl::OkStatus());
     return;
   }
-  is_busy_ = true;
+  ++task_count_;
+  dispatched_sequence_number_.reset();
   installed_sequence_number_ = installation.position.sequence_number;
   Storage& storage = parts_.storage;
   parts_.thread.run_async(
       parts_.apply_executor, [&storage] { return storage.install_staged_checkpoint(); },
       [this, &storage, callback = std::move(installation.callback)](absl::Status status) mutable {
-        is_busy_ = false;
+        --task_count_;
         if (status.ok()) {
           state_ = storage.get_applied_state();
           view_ = decode_applied_view(state_);

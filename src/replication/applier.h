@@ -20,7 +20,7 @@ namespace quorate {
 class CommitTracer;
 class Origin;
 
-// Feeds stable batches to the storage, from the cache or else from the log, one task at a time, and
+// Feeds stable batches to the storage, from the cache or else from the log, and
 // completes the origin's submissions from the same thread. It does not wait for the local log's
 // sync, but the storage's flushes do (journal/apply-before-sync.md).
 class Applier {
@@ -64,9 +64,9 @@ class Applier {
   }
   // When the storage reached get_sequence_number().
   [[nodiscard]] MonotonicTime get_apply_time() const { return apply_time_; }
-  // True if entries wait for the end of the running task.
+  // True if entries wait for the end of a pending task.
   [[nodiscard]] bool has_backlog() const {
-    return is_busy_ && released_sequence_number_ > dispatched_sequence_number_;
+    return task_count_ > 0 && released_sequence_number_ > dispatched_sequence_number_;
   }
   [[nodiscard]] const View& get_view() const { return view_; }
   // The stable entries, in the local log or not, that the storage lacks.
@@ -82,7 +82,6 @@ class Applier {
   };
 
   struct ApplyTask {
-    StorageState state;
     BootId boot;
     // Read from the log if empty.
     std::vector<Batch> batches;
@@ -106,14 +105,14 @@ class Applier {
   StorageState state_;
   MonotonicTime apply_time_;
   SequenceNumber released_sequence_number_;
-  // The running task applies at least the entries through this one.
-  SequenceNumber dispatched_sequence_number_;
+  // The last entry of the pending tasks. Unknown while one reads the log or installs a checkpoint.
+  std::optional<SequenceNumber> dispatched_sequence_number_;
   // The last entry that the log has been told is stable.
   SequenceNumber recorded_sequence_number_;
   View view_;
   AbsenceTracker absences_{view_, parts_.thread.current_time};
   std::atomic<ClusterVersion> cluster_version_ = view_.cluster_version;
-  bool is_busy_ = false;
+  int task_count_ = 0;
   StorageReplacement replacement_{parts_.storage.get_statistics().is_damaged};
   std::optional<Installation> installation_;
 };
