@@ -76,7 +76,7 @@ WORK = {
     "insert": list_insert_jobs,
     "update": list_update_jobs,
     "index": lambda _: list_statement_jobs(["CREATE INDEX ON shipments (depot, route)"]),
-    "scan": lambda _: list_statement_jobs(["SELECT max(details) FROM shipments"] * 12),
+    "scan": lambda _: list_statement_jobs(["SELECT max(details) FROM shipments"] * 120),
 }
 
 

@@ -10,7 +10,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t min_entry_count = 16;
-constexpr std::size_t max_sparse_entry_count = 4096;
+constexpr std::size_t max_sparse_entry_count = 16384;
 
 std::size_t get_home_index(std::uint32_t hash, std::size_t entry_count) {
   return static_cast<std::size_t>((static_cast<__uint128_t>(hash) * entry_count) >> 32U);

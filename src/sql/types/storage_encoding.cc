@@ -267,10 +267,12 @@ constexpr std::array<std::uint8_t, 256> fixed_value_sizes = [] {
 [[gnu::always_inline]] inline void assign_value(Value& output, std::string_view encoding) {
   const unsigned tag = static_cast<std::uint8_t>(encoding[0]);
   const std::string_view body(encoding.data() + 1, encoding.size() - 1);
-  if (tag > null_tag && tag < floating_tag) {
-    output = Value::from_integer(read_signed_bytes(body));
-  } else if (tag >= small_integer_tag && tag < short_string_tag) {
-    output = Value::from_integer(tag - small_integer_tag);
+  // A column often mixes both forms of integers, so no branch tells them apart.
+  const auto is_small = static_cast<unsigned>(tag - small_integer_tag < small_integer_tag);
+  if ((is_small | static_cast<unsigned>(tag - 1 < floating_tag - 1)) != 0) {
+    encoding.remove_prefix(1 - is_small);
+    output = Value::from_integer(read_signed_bytes(encoding) -
+                                 std::int64_t{is_small} * small_integer_tag);
   } else if (tag >= short_string_tag && body.size() <= Value::inline_capacity) {
     std::destroy_at(&output);
     new (&output) Value(Value::from_string(body));
