@@ -317,11 +317,14 @@ void QueryAnalyzer::add_from_call(ResolvedPtr call, std::string_view name, NodeL
   for (const RecordField& field : *fields) {
     entry.add_column(field.name, field.type);
   }
+  const std::size_t index = is_composite_type(call->type)
+                                ? context_.catalog->get_relation(call->type.oid).columns.size()
+                                : std::min<std::size_t>(definitions.size(), 1);
   source.calls.push_back(is_expanded ? call
                                      : make_resolved({.kind = ResolvedKind::record_columns,
                                                       .type = call->type,
                                                       .arguments = {call},
-                                                      .index = definitions.empty() ? 0U : 1U,
+                                                      .index = static_cast<std::uint32_t>(index),
                                                       .record_shape = fields}));
 }
 

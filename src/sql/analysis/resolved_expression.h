@@ -73,7 +73,8 @@ enum class ResolvedKind : std::uint8_t {
   all_elements,
   subquery,          // `index` is a SubqueryForm; one operator_call per compared column
   default_argument,  // an omitted argument of a user's routine
-  // In FROM, a call whose rows are expanded to `record_shape`. `index` is 1 if that was written.
+  // In FROM, a call whose rows are expanded to `record_shape`. `index` is 1 if that was written,
+  // and for a composite type the number of its relation's columns, hidden ones included.
   record_columns,
 };
 

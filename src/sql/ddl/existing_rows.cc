@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/ddl/owner_scope.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/expression.h"
 #include "sql/table/foreign_keys.h"
@@ -13,7 +14,6 @@
 #include "sql/table/table_parts.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
-#include "sql/types/scoped_assignment.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -73,19 +73,6 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
   report_progress(keys.end);
   return std::nullopt;
 }
-
-// The functions of a table's indexes and columns are its owner's code, which must not get the
-// privileges of a superuser who maintains the table.
-class OwnerScope {
- public:
-  OwnerScope(StatementContext& context, const Relation& table)
-      : role_(context.role_oid, table.access.owner),
-        defining_role_(context.defining_role_oid, table.access.owner) {}
-
- private:
-  ScopedAssignment<Oid> role_;
-  ScopedAssignment<Oid> defining_role_;
-};
 
 [[noreturn]] void throw_duplicated_key(StatementContext& context, const Relation& table,
                                        const Index& index, const Row& row) {

@@ -218,21 +218,6 @@ std::string extract_standard_body(std::string_view statement_text) {
   return {begin != nullptr ? begin : end, end};
 }
 
-bool mentions_name(const Routine& routine, std::string_view name) {
-  const std::string lower_name = convert_to_lower_case(name);
-  if (convert_to_lower_case(routine.body).find(lower_name) == std::string::npos) {
-    return false;
-  }
-  bool is_mentioned = false;
-  std::string_view previous;
-  visit_tokens(routine.body, [&](const Token& token) {
-    is_mentioned |= token.text == "(" && (convert_to_lower_case(previous) == name ||
-                                          previous == fmt::format("\"{}\"", name));
-    previous = token.is_comment() ? previous : token.text;
-  });
-  return is_mentioned;
-}
-
 // The stored entries of an index would no longer be those that its expressions yield.
 void require_unindexed_function(DdlContext& ddl, const Routine& old_routine,
                                 const Routine& routine) {
@@ -260,7 +245,7 @@ void require_unindexed_function(DdlContext& ddl, const Routine& old_routine,
     for (const auto& entry : ddl.catalog.get_routines()) {
       const Routine& other = ddl.catalog.resolve_routine(entry.first);
       if (std::ranges::count(callers, other.oid, &Routine::oid) == 0 &&
-          mentions_name(other, callers[index]->name)) {
+          mentions_name(other.body, callers[index]->name)) {
         callers.push_back(&other);
       }
     }

@@ -9,6 +9,7 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/parser/tokens.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -144,6 +145,19 @@ void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid
   }
 }
 
+bool mentions_name(std::string_view text, std::string_view name) {
+  const std::string identifier = quote_identifier(name);
+  bool is_mentioned = false;
+  visit_tokens(text, [&](const Token& token) {
+    const std::string lower_text = convert_to_lower_case(token.text);
+    is_mentioned |= lower_text == name || token.text == identifier ||
+                    token.text == fmt::format("\"{}\"", name) ||
+                    (token.kind == PG_QUERY__TOKEN__SCONST &&
+                     lower_text.find(convert_to_lower_case(name)) != std::string::npos);
+  });
+  return is_mentioned;
+}
+
 void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) {
   visit_other_dependencies(ddl.context, [&](const DefinitionSite& site,
                                             const ObjectReference& object) {
@@ -152,8 +166,8 @@ void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) 
     }
     const Routine& routine = ddl.catalog.resolve_routine(site.relation_oid);
     if (routine.has_standard_body &&
-        convert_to_lower_case(routine.body + (oid == 0 ? routine.settings.at("search_path") : ""))
-                .find(convert_to_lower_case(name)) != std::string::npos) {
+        (mentions_name(routine.body, name) ||
+         (oid == 0 && mentions_name(routine.settings.at("search_path"), name)))) {
       throw SqlError(SqlState::feature_not_supported,
                      fmt::format("cannot rename or move \"{}\" because the body of {} names it",
                                  name, routine.describe_signature(ddl.context.evaluation->catalog)))

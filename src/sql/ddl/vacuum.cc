@@ -6,6 +6,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/owner_scope.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
 
@@ -67,8 +68,9 @@ std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContex
   std::set<Oid> table_oids = resolve_tables(statement, context);
   if (!is_vacuum || has_option(statement, "analyze")) {
     for (const Oid oid : table_oids) {
-      StatisticsService::from_context(context).analyze_table(context.catalog->get_relation(oid),
-                                                             context);
+      const Relation& table = context.catalog->get_relation(oid);
+      const OwnerScope owner(context, table);
+      StatisticsService::from_context(context).analyze_table(table, context);
     }
   }
   std::erase_if(table_oids, [&](Oid oid) {

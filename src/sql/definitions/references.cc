@@ -30,6 +30,9 @@ class ReferenceCollector final : public TreeVisitor {
       references_.insert({node.get_overload().routine_oid});
     }
     if (node.kind == ResolvedKind::record_columns) {
+      for (std::size_t index = 0; is_composite_type(node.type) && index < node.index; ++index) {
+        add_column(node.type.oid, index);
+      }
       for (const RecordField& field : *node.record_shape) {
         add_type(field.type);
       }

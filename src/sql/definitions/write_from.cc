@@ -54,12 +54,16 @@ std::string QueryWriter::write_relation_name(Oid oid) {
 }
 
 void QueryWriter::write_function_source(const FunctionSource& source) {
+  const auto has_definition_list = [](const ResolvedExpression& item) {
+    return item.kind == ResolvedKind::record_columns && !is_composite_type(item.type) &&
+           item.index != 0;
+  };
   const auto write_call_syntax = [&](const ResolvedPtr& item) {
     const bool is_expanded = item->kind == ResolvedKind::record_columns;
     const ResolvedPtr& call = is_expanded ? item->arguments[0] : item;
     if (is_printed_as_call(*call) && !find_reference(*call)) {
       write_expression(*call);
-      if (is_expanded && item->index != 0) {
+      if (has_definition_list(*item)) {
         write_text(" AS (");
         write_separated(*item->record_shape, [&](const RecordField& field) {
           write_text(quote_identifier(field.name), " ", format_type_name(field.type));
@@ -76,8 +80,7 @@ void QueryWriter::write_function_source(const FunctionSource& source) {
     return call->kind == ResolvedKind::set_call && call->get_overload().name == "unnest" &&
            call->get_overload().routine_oid == 0;
   };
-  if (source.calls.size() == 1 &&
-      (source.calls[0]->kind != ResolvedKind::record_columns || source.calls[0]->index == 0)) {
+  if (source.calls.size() == 1 && !has_definition_list(*source.calls[0])) {
     write_call_syntax(source.calls[0]);
   } else if (std::ranges::all_of(source.calls, is_unnest)) {
     write_text("UNNEST(");

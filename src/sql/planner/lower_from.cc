@@ -23,27 +23,26 @@ bool is_simple_query(const ResolvedQuery& query) {
 }
 
 // Gives a function's row the fields that FROM expects. A stored query keeps those of its creation,
-// so it finds them by name once the row type has more.
+// which stay the first ones of the row type.
 Value conform_record(const FunctionCall& call) {
   const std::vector<RecordField>& expected = call.function.output_columns;
   const std::vector<RecordField>& actual = *call[0].get_record_shape();
   if (actual == expected) {
     return call[0];
   }
-  const bool matches_names = is_composite_type(call.function.result_type);
+  const bool has_all_fields = is_composite_type(call.function.result_type)
+                                  ? actual.size() >= expected.size()
+                                  : actual.size() == expected.size();
   std::vector<Value> fields;
   for (const auto& [name, type] : expected) {
-    auto field = matches_names ? std::ranges::find(actual, name, &RecordField::name) : actual.end();
-    if (field == actual.end() && actual.size() == expected.size()) {
-      field = actual.begin() + std::ssize(fields);
-    }
-    const auto cast = field != actual.end() ? find_cast(field->type, type, CastContext::assignment)
-                                            : std::nullopt;
+    const auto cast = has_all_fields
+                          ? find_cast(actual[fields.size()].type, type, CastContext::assignment)
+                          : std::nullopt;
     if (!cast) {
       throw SqlError(SqlState::datatype_mismatch,
                      "function return row and query-specified return row do not match");
     }
-    fields.push_back(cast->apply(call[0].get_elements()[field - actual.begin()], call.context));
+    fields.push_back(cast->apply(call[0].get_elements()[fields.size()], call.context));
   }
   return Value::from_record(std::move(fields),
                             std::make_shared<std::vector<RecordField>>(expected));

@@ -11,6 +11,7 @@
 #include "sql/expression/plan_node.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/nodes.h"
+#include "sql/routines/program_builder.h"
 #include "sql/routines/routine_runtime.h"
 
 namespace quorate::sql {
@@ -172,6 +173,21 @@ const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex inde
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));
   return *variants.insert(variants.begin(), std::move(prepared));
+}
+
+std::shared_ptr<const Program> CompiledRoutine::parse_dynamic_text(std::string_view text,
+                                                                   std::size_t argument_count) {
+  constexpr std::size_t max_cached_size = 1024;
+  if (dynamic_program_ != nullptr && text == dynamic_text_ &&
+      dynamic_program_->variables.size() == argument_count) {
+    return dynamic_program_;
+  }
+  auto program = std::make_shared<const Program>(parse_dynamic_statements(text, argument_count));
+  if (text.size() <= max_cached_size) {
+    dynamic_text_ = text;
+    dynamic_program_ = program;
+  }
+  return program;
 }
 
 CompiledPointer try_compile_block(const Node& statement, StatementContext& context) {

@@ -29,6 +29,10 @@ class CompiledRoutine {
     return add_prepared_fragment(index, values, allows_expression, context);
   }
 
+  // Parses the text of an EXECUTE, unless it equals the previous one.
+  [[nodiscard]] std::shared_ptr<const Program> parse_dynamic_text(std::string_view text,
+                                                                  std::size_t argument_count);
+
   Routine routine;
   ResolutionStamp stamp;
   std::vector<Type> argument_types;
@@ -51,6 +55,8 @@ class CompiledRoutine {
 
   // By FragmentIndex, newest first.
   std::vector<std::vector<PreparedPointer>> prepared_fragments_;
+  std::string dynamic_text_;
+  std::shared_ptr<const Program> dynamic_program_;
 };
 
 using CompiledPointer = boost::local_shared_ptr<CompiledRoutine>;

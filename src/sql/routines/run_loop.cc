@@ -57,11 +57,6 @@ void Activation::execute(const instructions::StartQueryLoop& loop) {
 }
 
 bool Activation::assign_next(Scope& loop, const TargetList& targets) {
-  if (auto* integers = std::get_if<IntegerLoop>(&loop.state)) {
-    const std::int64_t value = std::exchange(integers->next, integers->next + integers->step);
-    variables_[targets[0].variable] = Value::from_integer(value);
-    return integers->step > 0 ? value <= integers->last : value >= integers->last;
-  }
   if (const auto* rows = std::get_if<QueryLoop>(&loop.state)) {
     const bool has_row = rows->query->advance();
     if (has_row || !loop.has_iterated) {
@@ -100,7 +95,15 @@ bool Activation::assign_next(Scope& loop, const TargetList& targets) {
 
 void Activation::execute(const instructions::Iterate& iteration) {
   Scope& loop = scopes_.back();
-  if (assign_next(loop, iteration.targets)) {
+  bool has_value = false;
+  if (auto* integers = std::get_if<IntegerLoop>(&loop.state)) {
+    const std::int64_t value = std::exchange(integers->next, integers->next + integers->step);
+    variables_[iteration.targets[0].variable] = Value::from_integer(value);
+    has_value = integers->step > 0 ? value <= integers->last : value >= integers->last;
+  } else {
+    has_value = assign_next(loop, iteration.targets);
+  }
+  if (has_value) {
     loop.has_iterated = true;
   } else {
     close_scopes(scopes_.size() - 1);

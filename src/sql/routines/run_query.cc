@@ -52,11 +52,12 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
     types.push_back(type);
     values.push_back(value);
   }
-  const Program program = parse_dynamic_statements(text.get_string(), values.size());
-  if (requires_one && program.fragments.size() != 1) {
+  const std::shared_ptr<const Program> program =
+      routine_->parse_dynamic_text(text.get_string(), values.size());
+  if (requires_one && program->fragments.size() != 1) {
     throw SqlError(SqlState::invalid_cursor_definition, "cannot open multi-query plan as cursor");
   }
-  for (const SqlFragment& fragment : program.fragments) {
+  for (const SqlFragment& fragment : program->fragments) {
     visit_fragment(fragment, values, [&] {
       return boost::make_local_shared<PreparedFragment>(
           fragment,

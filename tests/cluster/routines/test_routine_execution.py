@@ -124,6 +124,7 @@ def test_maintenance_runs_functions_as_the_table_owner(node):
             RESET ROLE""")
         connection.execute("CREATE INDEX ON notes (require_clerk(id))")
         connection.execute("VACUUM FULL notes")
+        connection.execute("ANALYZE notes")
         assert get_sqlstate(connection, "INSERT INTO notes VALUES (2)") == "P0004"
 
 

@@ -28,6 +28,10 @@ class SessionHost final : public RoutineHost {
   void require_client() const override {}
 
   [[nodiscard]] bool has_own_settings(const Routine& routine) const override {
+    if (routine.has_standard_body && !routine.is_security_definer && routine.settings.size() == 1) {
+      const auto& [name, value] = *routine.settings.begin();
+      return find_setting_value(session_.environment.get_settings(), name) != value;
+    }
     return routine.is_security_definer || !routine.settings.empty();
   }
 

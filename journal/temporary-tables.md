@@ -1,0 +1,21 @@
+# Temporary tables are ordinary tables
+
+**Problem.** Migration tools, scripts and stored functions create temporary tables. They need every table feature: indexes, constraints, sequences, savepoints, and undo when a transaction runs again.
+
+## Options
+
+| | A session-local store | Ordinary objects in a schema per session |
+|---|---|---|
+| Size | Estimated at 2,500 lines; not built | About 500 lines |
+| New mechanisms | A catalog overlay with its own OIDs and version; a second write buffer beneath reads, savepoints and commits; exceptions in locking, certification, sequences and parallel scans | An entry in the search path, and removal |
+| A write costs | No round trip | A commit |
+| Creation conflicts with | Nothing | Every concurrent schema change |
+
+The second was chosen because it leaves the commit path unchanged. Its weakness is the last row: many clients that each create a table with `ON COMMIT DROP` per request run one after another, and each creation empties the plan caches. That workload needs the local store.
+
+## Decisions
+
+- **Names.** The schema's real name is put in the search path, so the plan caches, whose keys contain that path, need no change. Look-ups of functions skip it.
+- **Replay.** The sequencer builds its search path from the settings, and would write to a permanent table of the same name. A session with a temporary schema is therefore not replayed.
+- **Removal.** The name contains the node's index. Each node drops those of its schemas that no session of the running process has reserved. One rule thus covers disconnection, `DISCARD ALL` and crashes, and closing a connection waits for no commit. A lock held by the session would also cover nodes that never return, but a node that was briefly cut off would lose the tables of live sessions.
+- **`ON COMMIT DELETE ROWS`** removes the keys instead of truncating, because truncation is a schema change.
