@@ -9,4 +9,8 @@ quorate_add_module(PkgConfig::mariadb quorate_common nlohmann_json::nlohmann_jso
 
 add_executable(quorate-bench main.cc)
 target_link_libraries(quorate-bench PRIVATE quorate_bench CLI11::CLI11)
+if(NOT QUORATE_SANITIZERS)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(quorate-bench PRIVATE PkgConfig::jemalloc)
+endif()
 install(TARGETS quorate-bench)

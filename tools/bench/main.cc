@@ -15,6 +15,9 @@
 #include "bench/runner.h"
 #include "bench/tpcc/tpcc.h"
 
+// Read by jemalloc. The state of thousands of connections exceeds the TLB with small pages.
+const char* malloc_conf = "thp:always,metadata_thp:auto,narenas:16";
+
 namespace quorate::bench {
 namespace {
 
