@@ -196,7 +196,7 @@ std::set<LockId> LockClient::list_lasting_blockers(std::uint64_t number) const {
   if (const QueuedLock* waiter = table_copy_.find_lock({client_id_, number})) {
     table_copy_.visit_blockers(*waiter, /*visits_only_first=*/true,
                                [&ids](const LockRequest& blocker) {
-                                 if (blocker.kind != LockKind::retry) {
+                                 if (!blocker.is_for_retry()) {
                                    ids.insert(blocker.id);
                                  }
                                });

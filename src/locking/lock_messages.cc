@@ -13,7 +13,7 @@ constexpr char extended_claim_tag = 'M';
 constexpr std::uint8_t stored_lock_format_version = 1;
 
 void validate_request(const LockRequest& request) {
-  if (request.kind > LockKind::reference || request.mode > LockMode::access_exclusive) {
+  if (request.kind > LockKind::shared_retry || request.mode > LockMode::access_exclusive) {
     throw DecodeError(fmt::format("lock request has kind={} and mode={}",
                                   static_cast<int>(request.kind), static_cast<int>(request.mode)));
   }

@@ -32,6 +32,8 @@ enum class LockKind : std::uint8_t {
   modification,
   // The parents that a holder of explicit locks references. Gives way in a deadlock.
   reference,
+  // As `retry`, but shares the intervals that the transaction only reads.
+  shared_retry,
 };
 
 // Names a request, or an owner: the session whose requests do not conflict with each other.
@@ -58,8 +60,8 @@ struct LockRequest {
   // The sequencer assigns both.
   BootId boot;
   std::string node_name;
-  // For LockKind::modification: one for each interval, of which `mode` is the strongest. If it is
-  // empty, every interval has `mode`.
+  // For the kinds of cluster version 4: one for each interval, of which `mode` is the strongest. If
+  // it is empty, every interval has `mode`.
   std::vector<LockMode> interval_modes;
 
   [[nodiscard]] LockMode get_mode(std::size_t interval_index) const {
@@ -69,12 +71,13 @@ struct LockRequest {
   [[nodiscard]] bool is_explicit() const {
     return kind <= LockKind::advisory || kind == LockKind::modification;
   }
-  [[nodiscard]] bool has_lifetime() const {
-    return kind == LockKind::retry || kind == LockKind::write;
+  [[nodiscard]] bool is_for_retry() const {
+    return kind == LockKind::retry || kind == LockKind::shared_retry;
   }
+  [[nodiscard]] bool has_lifetime() const { return is_for_retry() || kind == LockKind::write; }
   // Whether it ends, in that state, so that a deadlock fails no statement.
   [[nodiscard]] bool is_preemptible(bool is_granted) const {
-    return is_granted ? !is_explicit() : kind == LockKind::retry || kind == LockKind::reference;
+    return is_granted ? !is_explicit() : is_for_retry() || kind == LockKind::reference;
   }
   void serialize(auto& archive) {
     archive(id, owner_number, kind, mode, intervals, lifetime, process_id, boot, node_name);

@@ -4,6 +4,19 @@
 #include <deque>
 
 namespace quorate {
+namespace {
+
+constexpr std::size_t max_overtaking_candidate_count = 16;
+constexpr int max_overtaken_count = 8;
+
+bool is_small_retry_lock(const LockRequest& request) {
+  constexpr std::size_t max_interval_count = 32;
+  // The mode `removal` reserves the keys of a commit that has already waited for its turn.
+  return request.is_for_retry() && request.mode != LockMode::removal &&
+         request.intervals.size() <= max_interval_count;
+}
+
+}  // namespace
 
 void LockTable::acquire_lock(LockRequest request, bool may_wait) {
   const LockId id = request.id;
@@ -28,7 +41,46 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
 
 void LockTable::remove_lock(LockId id, LockState state) {
   if (const QueuedLock* lock = queues_.find_lock(id)) {
+    std::vector<LockId> waiter_ids;
+    if (lock->is_granted() && is_small_retry_lock(lock->request)) {
+      queues_.visit_waiters(*lock, /*includes_indirect=*/true, [&](const QueuedLock& waiter) {
+        if (waiter_ids.size() < max_overtaking_candidate_count &&
+            is_small_retry_lock(waiter.request)) {
+          waiter_ids.push_back(waiter.request.id);
+        }
+      });
+    }
     erase_lock(*lock, state);
+    restore_invariants();
+    for (const LockId waiter_id : waiter_ids) {
+      if (const QueuedLock* waiter = queues_.find_lock(waiter_id);
+          waiter != nullptr && !waiter->is_granted()) {
+        try_overtake_waiters(*waiter);
+      }
+    }
+  }
+}
+
+// A retry that waits for one of its keys would keep the queues of all others from moving. See
+// journal/standard-workloads.md.
+void LockTable::try_overtake_waiters(const QueuedLock& lock) {
+  if (queues_.is_blocked(lock.request, front_rank)) {
+    return;
+  }
+  std::set<LockId> blocker_ids;
+  bool may_overtake = true;
+  queues_.visit_blockers(lock, /*visits_only_first=*/false, [&](const LockRequest& blocker) {
+    may_overtake = may_overtake && is_small_retry_lock(blocker) &&
+                   overtaken_counts_[blocker.id] < max_overtaken_count;
+    if (may_overtake) {
+      blocker_ids.insert(blocker.id);
+    }
+  });
+  if (may_overtake) {
+    for (const LockId id : blocker_ids) {
+      ++overtaken_counts_[id];
+    }
+    grant_lock(lock);
     restore_invariants();
   }
 }
@@ -37,6 +89,7 @@ void LockTable::erase_lock(const QueuedLock& lock, LockState state) {
   events_.push_back({lock.request.id, state});
   queues_.visit_waiters(lock, /*includes_indirect=*/false,
                         [this](const QueuedLock& waiter) { add_grant_candidate(waiter); });
+  overtaken_counts_.erase(lock.request.id);
   queues_.erase_lock(lock);
 }
 

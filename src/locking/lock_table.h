@@ -11,8 +11,9 @@
 namespace quorate {
 
 // Grants locks on keys and ranges in the order of arrival, and resolves each deadlock as it forms.
-// A request passes earlier ones only if they wait for its owner. Performs no I/O and reads no
-// clock, so identical calls produce identical events. Not thread-safe.
+// A request passes earlier ones only if they wait for its owner, or if all are the implicit locks
+// of retries and its keys would otherwise be idle. Performs no I/O and reads no clock, so identical
+// calls produce identical events. Not thread-safe.
 class LockTable {
  public:
   // Precondition: request.id is new.
@@ -37,6 +38,8 @@ class LockTable {
   void add_grant_candidate(const QueuedLock& lock);
   // Afterwards every waiting request is blocked, and no owner waits for itself.
   void restore_invariants();
+  // Precondition: `lock` is waiting.
+  void try_overtake_waiters(const QueuedLock& lock);
   void grant_lock(const QueuedLock& lock);
   // Returns a shortest cycle, starting at a request of `owner`, or nothing.
   [[nodiscard]] std::vector<WaitEdge> find_cycle(LockId owner) const;
@@ -47,6 +50,8 @@ class LockTable {
   // Both are empty between calls. Candidates are in queue order.
   std::map<std::pair<LockRank, std::uint64_t>, LockId> grant_candidates_;
   std::set<LockId> owners_to_check_;
+  // How often try_overtake_waiters() has delayed each request.
+  std::map<LockId, int> overtaken_counts_;
 };
 
 }  // namespace quorate

@@ -15,6 +15,7 @@
 
 #include "certification/key_interval_set.h"
 #include "common/time.h"
+#include "locking/lock_mode.h"
 
 namespace quorate {
 
@@ -23,6 +24,8 @@ struct ConflictHistory {
   int abort_count = 0;
   // What a retry should lock.
   std::vector<KeyInterval> intervals;
+  // One for each interval, or empty if all are exclusive.
+  std::vector<LockMode> interval_modes;
   // One abort has wasted enough work to justify a lock.
   bool is_large = false;
   // The last conflict was on a key that the transaction had only read.

@@ -152,8 +152,8 @@ LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
 
 void list_locks(StatementContext& context,
                 absl::FunctionRef<void(std::span<const Value>)> emit_row) {
-  constexpr std::array<std::string_view, 7> cause_names = {
-      "statement", "statement", "retry", "commit", "commit", "write", "reference"};
+  constexpr std::array<std::string_view, 8> cause_names = {
+      "statement", "statement", "retry", "commit", "commit", "write", "reference", "retry"};
   TransactionManager& manager =
       context.evaluation->get_service<SessionState>().environment.get_engine().transaction_manager;
   for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {

@@ -134,7 +134,8 @@ bool ImplicitLocks::lock_history() {
   const int doubling_count = is_own_row_retry ? std::clamp(history_->abort_count - 1, 0, 7) : 0;
   try {
     lock_intervals(history_->intervals, lifetime,
-                   std::min(lifetime * (1 << doubling_count), max_lifetime));
+                   std::min(lifetime * (1 << doubling_count), max_lifetime),
+                   history_->interval_modes);
   } catch (const NotPrimaryError&) {
     // It may be a stale read. A write is refused later.
     return false;
@@ -143,13 +144,19 @@ bool ImplicitLocks::lock_history() {
 }
 
 void ImplicitLocks::lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
-                                   Duration blocker_timeout) {
+                                   Duration blocker_timeout, std::vector<LockMode> interval_modes) {
   if (intervals.empty()) {
     return;
   }
   ++transaction_.services.counters.implicit_lock_count;
-  std::unique_ptr<LockHandle> handle = requester_.submit_request(
-      {{.kind = LockKind::retry, .intervals = std::move(intervals), .lifetime = lifetime}});
+  LockRequest request{
+      .kind = LockKind::retry, .intervals = std::move(intervals), .lifetime = lifetime};
+  if (!interval_modes.empty()) {
+    request.kind = LockKind::shared_retry;
+    request.mode = std::ranges::max(interval_modes);
+    request.interval_modes = std::move(interval_modes);
+  }
+  std::unique_ptr<LockHandle> handle = requester_.submit_request({std::move(request)});
   if (requester_.wait_for_decision(*handle, blocker_timeout) == LockState::granted) {
     retry_lock_ = std::move(handle);
   }
@@ -346,6 +353,23 @@ KeyInterval ImplicitLocks::find_read_interval(std::string_view key) const {
   return KeyInterval::from_read(found.value_or(CertifiedRead{.key = key}));
 }
 
+// An attempt may have ended before its writes, so one that keeps losing shares nothing.
+std::vector<LockMode> ImplicitLocks::choose_interval_modes(const ConflictHistory& history) const {
+  const WriteIndex& index = transaction_.writes.get_index();
+  if (history.abort_count >= min_covering_abort_count ||
+      index.estimate_key_count() >= min_large_key_count ||
+      transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+    return {};
+  }
+  std::vector<LockMode> modes;
+  for (const KeyInterval& interval : history.intervals) {
+    const bool is_shared =
+        is_row_key(interval.begin) && !index.contains_key_in({interval.begin, interval.end});
+    modes.push_back(is_shared ? LockMode::share : LockMode::exclusive);
+  }
+  return std::ranges::count(modes, LockMode::share) > 0 ? modes : std::vector<LockMode>();
+}
+
 void ImplicitLocks::record_conflict(const ConflictError& conflict) {
   SessionLocks* session = requester_.find_session();
   const bool is_client_retriable = kind_ == AttemptKind::client_retriable;
@@ -362,8 +386,10 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
     session->history_ = std::move(history_);
     return;
   }
-  // After an attempt that has outlasted its lock, other writers get their turn.
-  if (!history_ || (retry_lock_ && !retry_lock_->is_granted())) {
+  // After an attempt that has outlasted its lock, other writers get their turn. A shared lock may
+  // instead have given way to another holder's write.
+  if (!history_ ||
+      (retry_lock_ && !retry_lock_->is_granted() && history_->interval_modes.empty())) {
     history_ = std::make_unique<ConflictHistory>();
   }
   transaction_.record_cursor_ranges();
@@ -386,6 +412,7 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
     }
   }
   history.is_large = is_large && is_row_key(conflict.key);
+  history.interval_modes = choose_interval_modes(history);
   history.has_read_conflict = !transaction_.writes.contains_key(conflict.key);
   history.attempt_duration = get_attempt_duration();
   history.abort_time = SystemClock().get_monotonic_time();

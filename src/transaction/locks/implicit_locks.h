@@ -50,7 +50,7 @@ class ImplicitLocks {
   // Keeps other commits away from the intervals until this attempt ends. Waits, but
   // gives up after `blocker_timeout` behind one explicit lock, because later requests wait too.
   void lock_intervals(std::vector<KeyInterval> intervals, Duration lifetime,
-                      Duration blocker_timeout);
+                      Duration blocker_timeout, std::vector<LockMode> interval_modes = {});
 
   void release_retry_lock() { retry_lock_.reset(); }
 
@@ -65,6 +65,8 @@ class ImplicitLocks {
   [[nodiscard]] std::vector<LockHandle*> get_handles() const;
 
  private:
+  // For ConflictHistory::interval_modes.
+  [[nodiscard]] std::vector<LockMode> choose_interval_modes(const ConflictHistory& history) const;
   // A bounded number of intervals that cover the written keys, and the rows read.
   [[nodiscard]] std::vector<KeyInterval> cover_keys() const;
   // Contains every written key. Precondition: the commit has begun.

@@ -80,6 +80,29 @@ TEST_F(LockTableTest, ImplicitLockGivesWayInADeadlock) {
   EXPECT_EQ(acquire_lock(22, "a"), "22:waiting 11:lost 22:granted");
 }
 
+TEST_F(LockTableTest, RetryOvertakesAWaitingRetryEightTimes) {
+  acquire_lock(11, "a");
+  acquire_lock(21, "b", exclusive, LockKind::retry);
+  acquire_lock(991, "ab", exclusive, LockKind::retry);
+  for (std::uint64_t number = 21; number < 101; number += 10) {
+    acquire_lock(number + 10, "b", exclusive, LockKind::retry);
+    EXPECT_EQ(release_lock(number), fmt::format("{}:released {}:granted", number, number + 10));
+  }
+  acquire_lock(111, "b", exclusive, LockKind::retry);
+  EXPECT_EQ(release_lock(101), "101:released");
+  EXPECT_EQ(release_lock(11), "11:released 991:granted");
+}
+
+TEST_F(LockTableTest, SharedRetriesAreGrantedTogetherButPassNoExplicitLock) {
+  acquire_lock(11, "a", exclusive, LockKind::retry);
+  acquire_lock(21, "a", share, LockKind::shared_retry);
+  acquire_lock(31, "a", exclusive, LockKind::retry);
+  acquire_lock(41, "a", share, LockKind::shared_retry);
+  acquire_lock(51, "a");
+  acquire_lock(61, "a", share, LockKind::shared_retry);
+  EXPECT_EQ(release_lock(11), "11:released 21:granted 41:granted");
+}
+
 TEST_F(LockTableTest, ProbeEndsWithTheHolderAndDelaysNobody) {
   acquire_lock(11, "a");
   acquire_lock(21, "a");
@@ -151,7 +174,7 @@ bool has_true_deadlock(const std::map<LockId, QueuedLock>& locks) {
   WaitGraph graph{};
   for (const auto& [id, waiter] : locks) {
     for (const auto& [holder_id, holder] : locks) {
-      if (!waiter.is_granted() && waiter.request.kind != LockKind::retry &&
+      if (!waiter.is_granted() && !waiter.request.is_for_retry() &&
           waiter.request.kind != LockKind::reference && holder.is_granted() &&
           holder.request.is_explicit() && do_requests_conflict(waiter.request, holder.request)) {
         graph.at(waiter.request.owner_number) |= 1U << holder.request.owner_number;
@@ -165,17 +188,16 @@ LockMode draw_mode(std::mt19937_64& random) {
   return random() % 2 == 0 ? exclusive : static_cast<LockMode>(random() % lock_mode_count);
 }
 
-LockRequest draw_request(std::mt19937_64& random, std::uint64_t number) {
-  LockRequest request{
-      {1, number},
-      random() % owner_count,
-      random() % 2 == 0 ? LockKind::modification : static_cast<LockKind>(random() % 7),
-      draw_mode(random)};
+LockRequest draw_request(std::mt19937_64& random, std::uint64_t number, LockKind common_kind) {
+  LockRequest request{{1, number},
+                      random() % owner_count,
+                      random() % 2 == 0 ? common_kind : static_cast<LockKind>(random() % 7),
+                      draw_mode(random)};
   for (std::uint64_t count = 1 + random() % 2; count > 0; --count) {
     const auto first = static_cast<char>('a' + random() % 8);
     const auto last = static_cast<char>(random() % 4 == 0 ? first + random() % 4 : first);
     request.intervals.push_back({{first}, {last, '\0'}});
-    if (request.kind == LockKind::modification) {
+    if (request.kind == common_kind) {
       request.interval_modes.push_back(draw_mode(random));
       request.mode = std::ranges::max(request.interval_modes);
     }
@@ -185,7 +207,7 @@ LockRequest draw_request(std::mt19937_64& random, std::uint64_t number) {
 
 TEST(SeededLockTableTest, KeepsItsInvariantsAndReportsOnlyTrueDeadlocks) {
   std::map<LockState, int> event_counts;
-  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+  for (std::uint64_t seed = 0; seed < 600; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     LockTable table;
@@ -213,7 +235,10 @@ TEST(SeededLockTableTest, KeepsItsInvariantsAndReportsOnlyTrueDeadlocks) {
     };
     for (std::uint64_t number = 1; number < 150 || !reported.empty(); ++number) {
       if (number < 150 && random() % 24 >= reported.size()) {
-        table.acquire_lock(draw_request(random, number), random() % 8 != 0);
+        table.acquire_lock(
+            draw_request(random, number,
+                         seed < 300 ? LockKind::modification : LockKind::shared_retry),
+            random() % 8 != 0);
       } else {
         const auto index = static_cast<std::ptrdiff_t>(random() % reported.size());
         table.remove_lock(std::next(reported.begin(), index)->first, LockState::released);
