@@ -55,6 +55,8 @@ def choose_settings(generator):
 def choose_reference_protocol(request, protocol):
     """A pipeline around an INCREMENT must equal the same statements in one Query message."""
     is_comparable = INCREMENT in request and not any(word in request for word in GROUP_WORDS)
+    # As in PostgreSQL, pg_prepared_statements shows the whole message that contained PREPARE.
+    is_comparable &= "PREPARE" not in request
     return "query" if protocol == "pipeline" and is_comparable else protocol
 
 
