@@ -104,6 +104,8 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
     return;
   } else if (const auto* acknowledgement = std::get_if<Acknowledgement>(&message)) {
     peer->second.handle_acknowledgement(*acknowledgement);
+    peer->second.record_acknowledgement_use(acknowledgement->position.sequence_number <=
+                                            get_stable_sequence_number());
     log_.update_stability();
     confirmation_.update_confirmation();
   } else if (sender != sequencer_ || !is_election_requested()) {
@@ -486,7 +488,8 @@ void GroupMember::send_heartbeats() {
                    .epoch_history = select_epoch_history_for(peer),
                    .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4,
                    .delays = node == sequencer_ ? context_.nodes.get_delays(context_.identity.node)
-                                                : NodeDelays()}});
+                                                : NodeDelays(),
+                   .accepts_sparse_acknowledgements = peer.are_acknowledgements_redundant()}});
   }
 }
 

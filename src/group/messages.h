@@ -157,6 +157,8 @@ struct Heartbeat {
   bool has_tagged_fields = false;
   // Only to the sender's sequencer.
   NodeDelays delays;
+  // The destination's recent acknowledgements all arrived when their entries were already stable.
+  bool accepts_sparse_acknowledgements = false;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
@@ -172,7 +174,8 @@ struct Heartbeat {
     if (has_tagged_fields) {
       serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed),
                               tag_field<2>(status.file_nodes), tag_field<10>(delays),
-                              tag_field<11>(status.requests_election));
+                              tag_field<11>(status.requests_election),
+                              tag_field<50>(accepts_sparse_acknowledgements));
     }
   }
 };

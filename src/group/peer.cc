@@ -10,6 +10,7 @@ namespace {
 constexpr Duration round_trip_window = std::chrono::minutes(5);
 // A node that has become synced takes longer than this to lag again.
 constexpr Duration max_lag_report_interval = std::chrono::seconds(1);
+constexpr int sparse_acknowledgements_per_round_trip = 4;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
   delays_ = heartbeat.delays;
+  accepts_sparse_acknowledgements_ = heartbeat.accepts_sparse_acknowledgements;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   const Duration round_trip_time =
       std::max(current_time - echo.send_time - echo.hold_duration, Duration(0));
@@ -48,6 +50,16 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
                                   : std::max(highest_wall_time_offset_, wall_time_offset_);
   handle_acknowledgement({status_.incarnation, status_.acknowledged_position});
   record_round_trip(round_trip_time, current_time);
+  return true;
+}
+
+bool Peer::try_begin_acknowledgement(MonotonicTime current_time) {
+  if (accepts_sparse_acknowledgements_ &&
+      current_time - acknowledgement_send_time_ <
+          get_round_trip_time() / sparse_acknowledgements_per_round_trip) {
+    return false;
+  }
+  acknowledgement_send_time_ = current_time;
   return true;
 }
 

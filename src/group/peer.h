@@ -22,6 +22,12 @@ class Peer {
   // names the new one: until then, that disk could return from a snapshot and still vote.
   void update_record(Incarnation named_incarnation);
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
+  // `is_redundant`: the acknowledged entries were already stable.
+  void record_acknowledgement_use(bool is_redundant) {
+    redundant_acknowledgement_count_ = is_redundant ? redundant_acknowledgement_count_ + 1 : 0;
+  }
+  // Returns false if a later acknowledgement or a heartbeat may replace the one that is due.
+  [[nodiscard]] bool try_begin_acknowledgement(MonotonicTime current_time);
   // The peer is reachable if it answered a heartbeat sent after `cutoff_time`. Returns true if
   // that changed.
   bool update_reachability(MonotonicTime cutoff_time, MonotonicTime current_time);
@@ -34,6 +40,9 @@ class Peer {
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
   [[nodiscard]] const Acknowledgement& get_acknowledgement() const { return acknowledgement_; }
+  [[nodiscard]] bool are_acknowledgements_redundant() const {
+    return redundant_acknowledgement_count_ >= min_redundant_count;
+  }
   // Empty unless the peer follows this node.
   [[nodiscard]] const NodeDelays& get_delays() const { return delays_; }
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
@@ -52,6 +61,8 @@ class Peer {
   }
 
  private:
+  static constexpr std::uint64_t min_redundant_count = 200;
+
   // Call it before the accepted heartbeat replaces the status.
   void record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime current_time);
   void record_round_trip(Duration round_trip_time, MonotonicTime current_time);
@@ -71,6 +82,9 @@ class Peer {
   MonotonicTime status_send_time_;
   std::optional<MonotonicTime> lag_start_time_;
   Acknowledgement acknowledgement_;
+  std::uint64_t redundant_acknowledgement_count_ = 0;
+  bool accepts_sparse_acknowledgements_ = false;
+  MonotonicTime acknowledgement_send_time_;
   PeerRecord record_;
   // The peer's wall time minus the own monotonic time, as if the latest heartbeat had no transit.
   Duration wall_time_offset_{0};

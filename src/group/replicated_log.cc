@@ -192,8 +192,8 @@ void ReplicatedLog::send_acknowledgement() {
                  acknowledgement_.position);
   acknowledgement_ = acknowledgement;
   std::vector<NodeId> destinations;
-  for (const auto& [node, peer] : context_.nodes.get_peers()) {
-    if (peer.is_reachable()) {
+  for (auto& [node, peer] : context_.nodes.get_peers()) {
+    if (peer.is_reachable() && peer.try_begin_acknowledgement(context_.current_time)) {
       destinations.push_back(node);
     }
   }
