@@ -128,6 +128,16 @@ void GroupMember::set_network_delays(NodeDelays delays) {
   handover_.set_measured_delays(std::move(delays));
 }
 
+// A new sequencer admits nothing while the peers appear to lag by the duration of its election.
+void GroupMember::set_service_status(const ServiceStatus& status) {
+  const SequenceNumber view_sequence_number = get_log().get_stable_view().sequence_number;
+  if (service_status_.applied_sequence_number < view_sequence_number &&
+      status.applied_sequence_number >= view_sequence_number) {
+    context_.request_heartbeat();
+  }
+  service_status_ = status;
+}
+
 GroupEffects GroupMember::take_effects() {
   context_.effects.log_write = context_.disk.start_write(is_verified(), context_.current_time);
   send_heartbeats();

@@ -52,7 +52,7 @@ class GroupMember {
   }
   // Call it once per delay_interval, with what the network has measured.
   void set_network_delays(NodeDelays delays);
-  void set_service_status(const ServiceStatus& status) { service_status_ = status; }
+  void set_service_status(const ServiceStatus& status);
   // Whether the sequencer has long been unable to order, because every quorum has a peer that does
   // not apply its entries. The primary component then does not count as working.
   void set_ordering_blocked(bool is_blocked) { is_ordering_blocked_ = is_blocked; }
