@@ -82,5 +82,10 @@ Of 496 permutations at this level that use supported SQL, 316 gave the same outp
 | 2 | `eval-plan-qual` | `pg_class` cannot be updated |
 | 1 | `tuplelock-update` | An autocommit statement that has taken a session's advisory lock is not run again, and gets 40001 |
 
+Those numbers precede the waits of schema changes. With them, 26 permutations of `alter-table-2` differ instead of 37.
+All get 40001: in those examined, a change does not wait for a block that has only locked rows. `alter-table-1` can no longer be
+compared, because `VALIDATE CONSTRAINT` and writers wait for each other, and its steps assume that they do not.
+`sequence-ddl` is unchanged.
+
 The first run found two defects. Such an advisory lock also prevented the retry of a statement in a block, and
 a block got 40001 for the change of a table that it had only read.

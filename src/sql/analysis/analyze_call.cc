@@ -205,8 +205,14 @@ ResolvedList ExpressionAnalyzer::analyze_call_arguments(const PgQuery__FuncCall&
       continue;
     }
     const std::string_view parameter_name = node->named_arg_expr->name;
+    const auto& overloads = context_.functions->get_overloads(name);
+    if (overloads.empty()) {
+      // The resolution of the call reports whether PostgreSQL has the function.
+      arguments.push_back(analyze_expression(*node->named_arg_expr->arg));
+      continue;
+    }
     std::optional<std::size_t> position;
-    for (const FunctionDefinition* overload : context_.functions->get_overloads(name)) {
+    for (const FunctionDefinition* overload : overloads) {
       const auto match = std::ranges::find(overload->parameter_names, parameter_name);
       if (match != overload->parameter_names.end()) {
         position = match - overload->parameter_names.begin();

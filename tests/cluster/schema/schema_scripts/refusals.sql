@@ -34,6 +34,8 @@ SELECT '{{},{}}'::text[]
 SELECT '{"a": 1}'::jsonb #- '{{a}}'
 SELECT date_bin('200000000 days', timestamp '2024-02-01', '2024-01-01')
 SELECT any_out(1)
+SELECT jsonb_set_lax('{}', '{a}', replacement => '1'); -- expect 0A000
+SELECT missing_function(wait => false)
 SELECT ARRAY[1]::anyarray
 SELECT 1::anyarray
 SELECT count(attmissingval::anyarray) FROM pg_attribute
