@@ -65,7 +65,9 @@ bool Cursor::observe_next_rows() {
   if (std::exchange(state.is_started, true) && state.current_row == nullptr) {
     return false;
   }
-  if (state.current_row == nullptr || ++state.current_row == state.batch_end) {
+  if (state.current_row != nullptr && state.current_row + 1 != state.batch_end) {
+    ++state.current_row;
+  } else {
     // If the read throws, the previous row is no longer valid.
     state.current_row = nullptr;
     state.forget_observed_rows();

@@ -346,8 +346,14 @@ class OnlineChange {
     const absl::Cleanup forget_allocations = [initial_size = get_allocated_size()] {
       add_thread_allocated_size(initial_size - get_allocated_size());
     };
-    run_background_tasks(indexes.size(), lanes_per_thread * get_background_thread_count(),
-                         run_worker, evaluation.check_interrupts);
+    try {
+      run_background_tasks(indexes.size(), lane_count_, run_worker, evaluation.check_interrupts);
+    } catch (const SqlError& error) {
+      // Wide rows may fit one at a time. The partitions have stored their positions.
+      if (error.sqlstate != SqlState::out_of_memory || std::exchange(lane_count_, 1) == 1) {
+        throw;
+      }
+    }
   }
 
   // Returns once the partition is finished or outdated, or the change is no longer pending.
@@ -385,6 +391,7 @@ class OnlineChange {
   Oid table_oid_;
   Oid pending_oid_;
   State state_ = State::pending;
+  std::size_t lane_count_ = lanes_per_thread * get_background_thread_count();
   // Shared with the workers.
   std::shared_ptr<Progress> progress_;
   std::size_t step_row_count_ = max_build_step_row_count / 4;

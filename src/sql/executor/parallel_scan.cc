@@ -23,6 +23,7 @@ constexpr double max_range_work = 262144;
 constexpr double bytes_per_work_unit = 256;
 // Storage estimates sizes by the block.
 constexpr std::uint64_t min_estimated_size = std::uint64_t{16} << 10U;
+constexpr std::uint64_t assumed_block_remainder = std::uint64_t{2} << 10U;
 constexpr std::size_t min_lane_memory = std::size_t{2} << 20U;
 constexpr std::size_t max_lane_memory = std::size_t{8} << 20U;
 
@@ -344,7 +345,7 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   const StatementContext& context = instance.get_context();
   // The estimate omits the rest of the current block.
   const auto remaining_size = static_cast<double>(
-      context.transaction->estimate_range_size({keys->begin, keys->end}) + min_estimated_size / 8);
+      context.transaction->estimate_range_size({keys->begin, keys->end}) + assumed_block_remainder);
   const double remaining_ratio =
       remaining_size / static_cast<double>(entry_count * cursor.get_entry_size());
   const double remaining_work =

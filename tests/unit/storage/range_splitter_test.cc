@@ -10,9 +10,9 @@ namespace quorate {
 namespace {
 
 TEST(RangeSplitterTest, PartsOfSkewedKeysHaveAboutTheRequestedSize) {
-  std::vector<std::string> keys;
-  for (std::uint64_t number = 0; number < 100'000; ++number) {
-    keys.push_back(fmt::format("https://example.com/{}", number * number));
+  std::vector<std::string> keys(100'000);
+  for (std::uint64_t number = 0; number < keys.size(); ++number) {
+    keys[number] = fmt::format("https://example.com/{}", number * number);
   }
   std::ranges::sort(keys);
   std::size_t estimate_count = 0;
