@@ -1,8 +1,8 @@
 # Differences in PostgreSQL's regression suite
 
 The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
-the other. 32,555 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
-a feature that gives 0A000. This entry explains the 662 different values, the 11 different orders and the 81 statements that only
+the other. 32,860 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
+a feature that gives 0A000. This entry explains the 658 different values, the 11 different orders and the 74 statements that only
 PostgreSQL refused.
 
 ## Different values
@@ -22,6 +22,13 @@ PostgreSQL refused.
 | `jsonb_jsonpath` | The `id` of `keyvalue()` is an offset in the storage format |
 | `guc` | `vacuum_cost_delay` is rounded to milliseconds |
 
+Differences of routines:
+
+- A volatile function in a cursor `WITH HOLD` does not see the block's later writes (`portals`).
+- An uncorrelated function beside a correlated one in `ROWS FROM` runs again for each outer row (`rangefuncs`).
+- A `DELETE` succeeds where PostgreSQL gives 27000, and a `BEFORE` trigger's condition may read `NEW.tableoid`. The different
+  values of `triggers` come after these two.
+
 Gaps in the catalogs: `information_schema.routine_*_usage` are empty, `pg_shdepend` omits default privileges, and
 `information_schema` calls a view updatable if the view below it has an `INSTEAD OF` trigger.
 
@@ -31,7 +38,8 @@ Gaps in the catalogs: `information_schema.routine_*_usage` are empty, `pg_shdepe
   options of `VACUUM` and of operator classes, reserved setting prefixes.
 - Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
 - `LATERAL` references to the target of `UPDATE`, and comparisons of records with different field types.
-- Some invalid definitions of polymorphic and PL/pgSQL functions.
+- Some invalid definitions of polymorphic and PL/pgSQL functions, and results whose field types need a cast.
+- `DROP USER` in `object_address`, which was not examined.
 
 ## Limits that PostgreSQL shares
 
