@@ -10,6 +10,7 @@
 #include <fmt/ranges.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 namespace quorate {
@@ -19,6 +20,14 @@ constexpr Duration min_update_interval = std::chrono::seconds(1);
 // /proc/interrupts grows with the square of the processor count.
 constexpr int interval_per_update_duration = 500;
 constexpr Duration max_update_interval = std::chrono::seconds(10);
+
+void set_thread_affinity(int thread_id, const ProcessorSet& processors) {
+  cpu_set_t affinity{};
+  for (const int processor : processors) {
+    CPU_SET(processor, &affinity);
+  }
+  sched_setaffinity(thread_id, sizeof(affinity), &affinity);
+}
 
 }  // namespace
 
@@ -92,17 +101,15 @@ ProcessorSet get_thread_affinity(int thread_id) {
 
 void restrict_threads(const ProcessorSet& previous, const ProcessorSet& selected) {
   const ProcessorSet allowed = get_thread_affinity(getpid());
-  cpu_set_t affinity{};
-  for (const int processor : selected) {
-    CPU_SET(processor, &affinity);
-  }
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
     const int thread_id = std::stoi(entry.path().filename());
+    const bool is_background =
+        getpriority(PRIO_PROCESS, thread_id) > getpriority(PRIO_PROCESS, getpid());
+    const ProcessorSet& target = is_background ? allowed : selected;
     if (const ProcessorSet current = get_thread_affinity(thread_id);
-        thread_id != getpid() && current != selected &&
-        (current == previous || current == allowed)) {
-      sched_setaffinity(thread_id, sizeof(affinity), &affinity);
+        thread_id != getpid() && current != target && (current == previous || current == allowed)) {
+      set_thread_affinity(thread_id, target);
     }
   }
 }
@@ -122,6 +129,9 @@ void InterruptAvoidance::update_affinities() {
     std::ranges::set_difference(allowed, selected, std::back_inserter(excluded));
     spdlog::info("avoiding the processors that handle most device interrupts: processors={}",
                  excluded);
+  }
+  // A new thread has the affinity of its creator.
+  if (selected != selected_ || selected != allowed) {
     restrict_threads(selected_, selected);
     selected_ = std::move(selected);
   }

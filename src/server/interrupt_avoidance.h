@@ -43,7 +43,7 @@ class ProcessorSelector {
 // Empty if the thread has exited. Zero is the calling thread.
 [[nodiscard]] ProcessorSet get_thread_affinity(int thread_id);
 // Gives `selected` to the process's threads whose affinity is `previous` or that of the main
-// thread. The main thread keeps what the operator has allowed, as does a thread that was pinned.
+// thread. The main thread and those of lower priority may use all that the operator has allowed.
 void restrict_threads(const ProcessorSet& previous, const ProcessorSet& selected);
 
 // Applies a ProcessorSelector to this process, on a thread of its own.

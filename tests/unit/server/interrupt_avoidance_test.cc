@@ -6,6 +6,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include "common/thread_priority.h"
+
 namespace quorate {
 namespace {
 
@@ -70,7 +72,7 @@ TEST_F(ProcessorSelectorTest, AtMostAnEighthOfTheAllowedProcessorsIsExcluded) {
   EXPECT_EQ(list_excluded_after_second(increases), ProcessorSet());
 }
 
-TEST(ThreadRestrictionTest, MainThreadAndPinnedThreadsKeepTheirAffinity) {
+TEST(ThreadRestrictionTest, MainPinnedAndBackgroundThreadsAreExempt) {
   const ProcessorSet allowed = get_thread_affinity(getpid());
   if (allowed.size() < 2) {
     GTEST_SKIP() << "needs two processors";
@@ -83,6 +85,10 @@ TEST(ThreadRestrictionTest, MainThreadAndPinnedThreadsKeepTheirAffinity) {
     EXPECT_EQ(get_thread_affinity(getpid()), allowed);
     restrict_threads(allowed, last);
     EXPECT_EQ(get_thread_affinity(0), first);
+    lower_thread_priority(1);
+    restrict_threads(first, first);
+    const bool is_background = getpriority(PRIO_PROCESS, 0) > getpriority(PRIO_PROCESS, getpid());
+    EXPECT_EQ(get_thread_affinity(0), is_background ? allowed : first);
     restrict_threads(first, allowed);
     EXPECT_EQ(get_thread_affinity(0), allowed);
   }).join();
