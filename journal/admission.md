@@ -69,3 +69,9 @@ write has a header several times the size of its key, and the first spill moves 
 ones, as on btrfs and ZFS. `FS_NOCOW_FL` covers only btrfs without snapshots, and a signal handler
 that remaps the file was too fragile. Except on ext4, XFS and tmpfs, the mapping is now read-only and
 each store is a `pwrite`. Its cost was not measured.
+
+## The greatest delay instead of the least
+
+The window followed the least of the last four delays, which ignores the stalls that make the p99. It now follows the greatest while there are small commits, with a
+target of 10 ms and a minimum of 96 KiB, and otherwise the least with a target of 60 ms. On `3f28fe8`, beside 25,000 writes a second whose p99 was 46 ms alone, a load in transactions of 1 MB
+went from 80 MB/s at a p99 of 141 ms to 53 MB/s at 88, and one of 50 MB from 47 MB/s at 120 ms to 45 at 88. These single runs were not repeated on the present code.

@@ -42,3 +42,72 @@ is flat: system calls and context switches are half of it, and only certificatio
 next batches without a round trip through the protocol thread, and direct I/O. By the stages above, each can gain 0.1 to 0.2 ms.
 
 Switching ten variants every second on a machine shared with compilers showed nothing: the noise was 20 ms.
+
+## Fewer batches and wake-ups
+
+At 60,000 writes a second the protocol, network, log and apply threads of five nodes use 4.2 cores, and at 120,000 the same. So the
+number of batches sets their cost, and the entries hardly count.
+
+**The roofline.** The work per entry is about 13 us per write: 7.5 for five insertions, and about 2 each for certifying, for compressing
+and encrypting, and for encoding and decoding. A batch needs at least seven wake-ups on each node (its arrival, three for the
+sync, the sync's end, the deciding acknowledgement and the applier), a sync and four datagrams. These virtual machines spend about 0.7 ms
+per node on that, so 1,000 batches a second cost 57 us per write at the peak. The profile is flat: of a protocol thread's time, sending
+is 16%, waking others 9%, `epoll` 7% and receiving 5%. Only fewer batches change it much, and they add latency.
+
+| Change | Why |
+|---|---|
+| Batches a twelfth of the round trip apart, at most 1 ms, on a microsecond timer | 0.4 ms had been rounded up to 1 ms or the next packet, whichever came first |
+| No limit on network cycles, and no compression below 4 KiB | The interval limits the same wake-ups, without sleeping on an acknowledgement's path |
+| Submissions and apply results wait for the next wake-up, behind a timer that each step moves | Under load the timer rarely fires |
+| A second apply task | The applier does not wait for that result to be taken |
+| Scheduler slices of 0.1 ms for these threads | On 12 busy processors, the mean wait per wake-up fell from 250 to 80-110 us for the log, and from 380 to 210-250 for the applier. The protocol thread, which uses its share, gained nothing |
+| Four acknowledgements per round trip to a node for which the last 200 were redundant | Protocol threads at 87 / 87 / 82% of a core against 88 / 93 / 86, at 12,000 a second on a shared machine. The receiver decides, so no node needs the others' distances |
+| Reads of an unchanged catalog skip the conflict index | Not measured alone; all certification is 6.5% of the protocol threads |
+
+## Measurements
+
+One build switched between the variants every 1.2 to 1.5 s, in random order, five to eight times each, at 60,000 writes a second on 3 million parcels and one disk.
+It lacked the second apply task and the sparse acknowledgements, and had short slices only where named. In the quiet run the host stole 0.01 processors.
+Variants that should be equal differ by 0.5 ms and 8 us.
+
+| Quiet run | East's p50, ms | p99 of the median window, by site | CPU per write, us | Of that, these threads |
+|---|---|---|---|---|
+| **Batches every 1 ms** | 15.9 | 18.3, 18.0, 27.6 | 188 | 70 |
+| Every 1.5 ms | 16.4 | 19.2, 18.8, 27.8 | 172 | 60 |
+| Every 1 ms, submissions every 0.2 instead of 0.4 | 15.8 | 18.4, 18.1, 27.9 | 196 | 74 |
+| Every 0.7 ms, and 0.2 | 15.7 | 19.0, 18.8, 28.7 | 220 | 84 |
+| No forwarding within east | 15.7 | 17.8, 17.6, 26.5 | 182 | 70 |
+| **Short slices** | 15.9 | 17.8, 17.7, 27.0 | 187 | 72 |
+
+| With 1.1 processors of steal | East's p50, ms | West's p99 | CPU per write, us | These threads |
+|---|---|---|---|---|
+| Every 0.4 ms, no deferred events | 16.9 | 34.3 | 216 | 82 |
+| Every 1 ms, no deferred events | 17.5 | 36.5 | 212 | 74 |
+| **Every 1 ms** | 16.8 | 33.6 | 200 | 72 |
+| Every 2 ms | 18.6 | 33.8 | 176 | 57 |
+| Applying on the protocol thread | 17.5 | 34.9 | 189 | 64 |
+| No network thread on the sequencer | 16.8 | 34.9 | 199 | 66 |
+| Both | 17.1 | 33.2 | 194 | 60 |
+| No compression | 16.8 | 33.3 | 198 | 69 |
+
+The two designs with fewer threads were temporary patches, and were not kept. Applying on the protocol thread delays every acknowledgement behind 0.15 ms of insertions,
+and behind the storage's page faults. A sequencer's single thread would be about 70% busy at the peak. **120 us per write is out of reach this way:** SQL alone takes 102.
+
+## The slowest 1%
+
+`commit_stages.py tail` reads the stages of the slowest 1% of one sampled commit per batch. That sample is the batch's oldest, and often a replay, which waits for one more batch.
+In the west, in ms:
+
+| | Submission | Ordering | Log write | Quorum | Apply |
+|---|---|---|---|---|---|
+| 60,000/s, mean | 0.48 | 22.8 | 0.69 | 0.24 | 0.30 |
+| Slowest 1% | 0.8 | 24.2 | 1.1 | 1.6 | 0.8 |
+| 120,000/s, mean | 0.76 | 26.8 | 2.5 | 1.6 | 1.5 |
+| Slowest 1% | 1.4 | 34.4 | 3.2 | 2.8 | 2.2 |
+
+At the peak no stage stands out any more. Following them led to [second round trips](conflict-prediction.md), [new segments](apply-before-sync.md#new-segments) and the slices.
+
+At 120,000 a second the client sees a p99 of 84 ms where these stages add up to 44, and plain reads have 29. The servers use 17 of their 23 processors, every wake-up
+waits 0.1 to 0.2 ms for one, and each SQL loop is 72% busy. Four loops per node, SQL at niceness 5 and batches every 2 ms all stayed within the noise, at 80 to 115 ms; the best
+separate run had 51, 59 and 56 ms, and saturated at 157,000. **The target of 40 ms is missed**, and 90 of the 144 us per write are SQL. 250,000 a second would need 92 us in the servers and 32 in
+the client, which takes 40 to 57.

@@ -43,3 +43,5 @@ At 150,000 transactions of 450 bytes a second, the sequencer's network thread se
 | 2% | Parity |
 
 Every packet is encrypted once per destination. [Compression and relays](sequencer-bandwidth.md) have since cut those packets. Encrypting a block once for all destinations under a per-sender key, and a sending thread per peer, were not built.
+
+The limit on the cycle rate has since been [replaced by a longer batch interval](commit-pipeline.md#fewer-batches-and-wake-ups).
