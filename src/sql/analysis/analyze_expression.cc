@@ -177,7 +177,7 @@ ResolvedPtr ExpressionAnalyzer::dispatch_expression(const Node& node) {
 
 ResolvedPtr ExpressionAnalyzer::analyze_type_cast(const PgQuery__TypeCast& cast) {
   const Type type = coercer_.resolve_type(*cast.type_name);
-  const ResolvedPtr operand =
+  ResolvedPtr operand =
       cast.arg->node_case == PG_QUERY__NODE__NODE_A_ARRAY_EXPR && is_array_type(type)
           ? analyze_array(*cast.arg->a_array_expr, get_element_type(type))
           : analyze_expression(*cast.arg);
