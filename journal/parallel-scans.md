@@ -58,3 +58,6 @@ cursors, so a scan that stays in the session still waits for each read.
   had just been written in parts, which the processor cannot forward. Batches put a loop between the write
   and the read.
 - **`(a.k = b.k AND ...) OR (a.k = b.k AND ...)` was a cross product:** over 6 s against 17 ms.
+- **Skipping JSON containers without branches gained nothing.** In two alternating runs on a busy machine, a
+  containment test went from 478 and 434 ms to 398 and 406, and a sum of nested fields from 258 and 283 to 597
+  and 496. It was dropped. `jsonb` is stored as text, and only a binary form would close that gap.

@@ -138,6 +138,9 @@ void Verifier::begin_computation(const Marker& request, std::shared_ptr<const Sn
     const ChecksumResult result = compute_result(request, *snapshot);
     --pending_count_;
     if (!is_stopping_ && !forget_if_abandoned(request)) {
+      for (const std::string& problem : result.index_problems) {
+        spdlog::error("index check failed: problem={:?}", problem);
+      }
       submit_marker(
           {.comparison_id = request.comparison_id, .sender_name = node_name_, .result = result},
           [](const Outcome&) {});
@@ -192,9 +195,6 @@ ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& s
     } catch (const std::exception& error) {
       result.index_problems = {fmt::format("the indexes were not checked: {}", error.what())};
     }
-  }
-  for (const std::string& problem : result.index_problems) {
-    spdlog::error("index check failed: problem={:?}", problem);
   }
   return result;
 }
