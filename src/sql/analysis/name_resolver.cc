@@ -5,6 +5,7 @@
 
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/temporary_schema.h"
 
 namespace quorate::sql {
 namespace {
@@ -36,6 +37,7 @@ std::unique_ptr<Scope> NestedScope::make_scope(const NameResolver& names) {
 
 NameResolver::NameResolver(const StatementContext& context, const AnalysisOptions& options)
     : catalog_(*context.catalog),
+      search_path_(context.search_path),
       stored_text_rules_(options.stored_text_rules),
       variables_(options.variables),
       has_row_types_(stored_text_rules_ == nullptr && has_row_types(context)) {}
@@ -233,7 +235,8 @@ const RangeEntry& NameResolver::resolve_entry(NodeList qualifiers) const {
   }
   const std::string_view alias = get_string(*qualifiers.back());
   const Schema* schema = qualifiers.size() > 1
-                             ? catalog_.find_schema(get_string(*qualifiers[qualifiers.size() - 2]))
+                             ? catalog_.find_schema(expand_schema_alias(
+                                   get_string(*qualifiers[qualifiers.size() - 2]), search_path_))
                              : nullptr;
   bool is_out_of_reach = false;
   const RangeEntry* aliased_entry = nullptr;

@@ -54,6 +54,7 @@ class NameResolver {
   [[nodiscard]] bool is_name_in_scope(NodeList parts) const;
 
   const Catalog& catalog_;
+  const SearchPath& search_path_;
   const StoredTextRules* stored_text_rules_;
   const StatementVariables* variables_;
   bool has_row_types_;

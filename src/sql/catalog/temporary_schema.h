@@ -51,6 +51,11 @@ inline void require_referable_persistence(const Catalog& catalog, const Relation
                     R"(table "{}" cannot reference table "{}", which has another persistence)",
                     child.name, parent.name);
   }
+  if (parent.commit_action == CommitAction::delete_rows &&
+      child.commit_action == CommitAction::preserve_rows) {
+    throw_unsupported(
+        "a foreign key from a table that keeps its rows to one with ON COMMIT DELETE ROWS");
+  }
 }
 
 }  // namespace quorate::sql

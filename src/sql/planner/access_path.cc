@@ -24,9 +24,10 @@ constexpr std::size_t max_considered_union_count = 8;
 constexpr double max_merged_range_count = 100;
 
 // The entries of such an index follow the default settings, and a query those of its session.
-bool depends_on_settings(const BoundIndex& index) {
-  const auto is_dependent = [](const ExpressionPtr& expression) {
-    return expression->volatility != Volatility::immutable;
+bool depends_on_settings(const BoundIndex& index, Estimator& estimator) {
+  const auto is_dependent = [&](const ExpressionPtr& expression) {
+    return expression->volatility != Volatility::immutable &&
+           !(expression->calls_routine && estimator.assume_default_settings(*expression));
   };
   return std::ranges::any_of(index.keys, is_dependent) ||
          std::ranges::any_of(index.predicate_conjuncts, is_dependent);
@@ -163,7 +164,7 @@ class AccessPathPlanner {
                                         find_key_subquery};
     std::vector<IndexMatch> matches;
     for (const BoundIndex& index : scan_.table->indexes) {
-      if (!index.index->is_ready || depends_on_settings(index) ||
+      if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
           may_have_foreign_zone_rules(index)) {
         continue;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sql/catalog/routine.h"
 #include "sql/planner/predicates.h"
 #include "sql/statistics/statistics_service.h"
 
@@ -257,6 +258,31 @@ double Estimator::estimate_magnitude(const ExpressionPtr& expression, double def
     assumptions_.magnitudes.push_back({expression, value});
   }
   return value;
+}
+
+bool Estimator::assume_default_settings(const Expression& expression) {
+  static const FunctionDefinition definition{
+      .name = "has_default_settings",
+      .options = {.volatility = Volatility::stable},
+      .scalar_function = [](const FunctionCall& call) {
+        const ValueSettings& settings = call.context.get_settings();
+        const std::string& zone_name = settings.time_zone.get_name();
+        return Value::from_bool(settings.extra_float_digits > 0 && !settings.prints_iso_intervals &&
+                                (call.get_bool(0) || zone_name == "UTC" || zone_name == "Etc/UTC"));
+      }};
+  const auto& routine = expression.function.owned_definition;
+  const bool sets_zone =
+      routine != nullptr &&
+      context_.catalog->resolve_routine(routine->routine_oid).settings.contains("TimeZone") &&
+      std::ranges::count(expression.arguments, Volatility::immutable, &Expression::volatility) ==
+          std::ssize(expression.arguments);
+  const std::shared_ptr<Expression> condition =
+      make_expression({.kind = ExpressionKind::function,
+                       .type = types::boolean,
+                       .arguments = {make_constant(Value::from_bool(sets_zone), types::boolean)},
+                       .function = {.definition = &definition, .result_type = types::boolean}});
+  condition->is_foldable = assumptions_.are_checked;
+  return decide_condition(condition) == true;
 }
 
 std::optional<bool> Estimator::decide_condition(const ExpressionPtr& condition) {

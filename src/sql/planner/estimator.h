@@ -38,6 +38,8 @@ class Estimator {
   [[nodiscard]] double estimate_magnitude(const ExpressionPtr& expression, double default_value);
   // Whether `condition` is true in every execution of the plan, or in none. Nullopt if unknown.
   [[nodiscard]] std::optional<bool> decide_condition(const ExpressionPtr& condition);
+  // Whether `expression` has the same value as under the default settings. Adds a guard.
+  [[nodiscard]] bool assume_default_settings(const Expression& expression);
 
  private:
   struct TableState {

@@ -41,6 +41,7 @@ Value make_trigger_value(TriggerVariable variable, TriggerCall& call, const Cata
       break;
   }
   std::vector<Value> arguments;
+  arguments.reserve(trigger.arguments.size());
   for (const std::string& argument : trigger.arguments) {
     arguments.push_back(Value::from_string(argument));
   }

@@ -23,7 +23,14 @@ void RoutineHost::require_client() const {
 void RoutineHost::run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) {
   std::vector<std::string> schema_names = {context_.catalog->get_schema(routine.schema_oid).name,
                                            "public"};
+  EvaluationContext& evaluation = *context_.evaluation;
+  const ScopedAssignment settings(evaluation.settings, ValueSettings(evaluation.get_settings()));
+  const ScopedAssignment override_defaults(evaluation.uses_default_settings, false);
   for (const auto& [name, value] : routine.settings) {
+    if (name == "TimeZone") {
+      evaluation.settings.time_zone = TimeZone::find_by_setting(value).value_or(TimeZone());
+      continue;
+    }
     if (name != "search_path") {
       throw_unsupported(fmt::format("SET {} of a function in an online schema change", name));
     }
@@ -39,7 +46,8 @@ void RoutineHost::run_with_settings(const Routine& routine, absl::FunctionRef<vo
   run_body();
 }
 
-std::uint64_t RoutineHost::run_command(const Command& /*command*/, std::vector<Oid> /*used_oids*/) {
+std::uint64_t RoutineHost::run_command(const Command& /*command*/,
+                                       const std::vector<Oid>& /*used_oids*/) {
   throw_missing_client();
 }
 

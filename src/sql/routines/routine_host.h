@@ -46,7 +46,7 @@ class RoutineHost {
   }
   // Returns the row count. `used_oids` are the relations of the statements that routines are
   // running.
-  virtual std::uint64_t run_command(const Command& command, std::vector<Oid> used_oids);
+  virtual std::uint64_t run_command(const Command& command, const std::vector<Oid>& used_oids);
 
   // Chooses a name if there is none, and returns it.
   virtual std::string open_cursor(std::optional<std::string_view> name, const Command& query,

@@ -61,6 +61,7 @@ Value Activation::make_result(std::optional<FragmentIndex> fragment) {
       return Value::from_string("");
     }
     std::vector<Value> outputs;
+    outputs.reserve(routine.output_variables.size());
     for (const VariableIndex variable : routine.output_variables) {
       outputs.push_back(variables_[variable]);
     }

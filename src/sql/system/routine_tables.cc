@@ -60,6 +60,7 @@ void scan_procedure_row(SystemScan& scan, const Routine& routine) {
     }
   }
   std::vector<Value> settings;
+  settings.reserve(routine.settings.size());
   for (const auto& [name, value] : routine.settings) {
     settings.push_back(Value::from_string(fmt::format("{}={}", name, value)));
   }

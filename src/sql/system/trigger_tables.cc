@@ -11,6 +11,7 @@ namespace {
 void scan_triggers(SystemScan& scan, const Relation& relation) {
   for (const Trigger& trigger : relation.triggers) {
     std::vector<Value> column_numbers;
+    column_numbers.reserve(trigger.columns.size());
     for (const ColumnIndex column : trigger.columns) {
       column_numbers.push_back(Value::from_integer(column + 1));
     }

@@ -28,7 +28,7 @@ INCREMENT = "UPDATE public.counter SET amount = amount + 1 WHERE id = 1"
 # These use session state that a rollback does not restore.
 NONTRANSACTIONAL_WORDS = ("setval", "lastval", "currval", "PREPARE", "DEALLOCATE", "DISCARD")
 # These tell a pipeline from a Query message, as in PostgreSQL.
-GROUP_WORDS = ("DECLARE", "DISCARD", "LOCK")
+GROUP_WORDS = ("DECLARE", "DISCARD", "LOCK", "PREPARE")
 # A statement without a result after this long is assumed to wait for the other transaction.
 LOCK_WAIT_SECONDS = 0.2
 
@@ -55,8 +55,6 @@ def choose_settings(generator):
 def choose_reference_protocol(request, protocol):
     """A pipeline around an INCREMENT must equal the same statements in one Query message."""
     is_comparable = INCREMENT in request and not any(word in request for word in GROUP_WORDS)
-    # As in PostgreSQL, pg_prepared_statements shows the whole message that contained PREPARE.
-    is_comparable &= "PREPARE" not in request
     return "query" if protocol == "pipeline" and is_comparable else protocol
 
 

@@ -158,3 +158,21 @@ def test_dump_restores_routines_triggers_and_types(node):
     assert node.execute_sql("SELECT deposit(), sum_numbers()") == [(1, 5050)]
     assert node.execute_sql("SELECT entry::text FROM history") == [("(0,1)",)]
     assert node.execute_sql("INSERT INTO cache DEFAULT VALUES RETURNING name") == [("none",)]
+
+
+@pytest.mark.parametrize("clause", ["", "SET TimeZone = 'Asia/Tokyo'"])
+def test_index_over_a_function_gives_the_results_of_a_scan(node, clause):
+    query = "SELECT count(*) FROM events WHERE get_hour(time) = '2020-01-01 05'"
+    with node.open_connection() as connection:
+        connection.execute(f"""
+            CREATE FUNCTION get_hour(timestamptz) RETURNS text IMMUTABLE {clause}
+                RETURN to_char($1, 'YYYY-MM-DD HH24');
+            CREATE TABLE events AS SELECT timestamptz '2020-01-01Z' + i * interval '1 hour' AS time
+                FROM generate_series(0, 30000) i""")
+        connection.execute("CREATE INDEX hours ON events (get_hour(time))")
+        connection.execute("INSERT INTO events VALUES ('2019-12-31 20:00Z'), ('2019-12-31 20:30Z')")
+        for zone in ["UTC", "Asia/Tokyo", "UTC"]:
+            connection.execute(f"SET TimeZone = '{zone}'")
+            assert connection.execute(query).fetchone() == (2 if clause or zone != "UTC" else 1,)
+            plan = str(connection.execute(f"EXPLAIN {query}").fetchall())
+            assert ("hours" in plan) == (zone == "UTC" or clause != "")

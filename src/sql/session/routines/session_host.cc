@@ -42,11 +42,17 @@ class SessionHost final : public RoutineHost {
     TransactionSettings& settings = session_.transaction.get_settings();
     const TransactionSettings::Checkpoint before = settings.create_checkpoint();
     absl::Cleanup restore_settings = [&] { settings.restore_checkpoint(before); };
+    // In an index or a constraint, the clauses override the defaults rather than the session.
+    bool& uses_defaults = context_.evaluation->uses_default_settings;
     settings.change_settings(/*is_local=*/true, [&](Settings& changed) {
+      if (uses_defaults) {
+        changed.value_settings = {};
+      }
       for (const auto& [name, value] : routine.settings) {
         assign_setting(changed, convert_to_lower_case(name), value);
       }
     });
+    const ScopedAssignment override_defaults(uses_defaults, false);
     const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
     const ScopedAssignment is_read_only(
         context_.is_read_only, context_.is_read_only || session_.transaction.is_read_only());
@@ -99,12 +105,12 @@ class SessionHost final : public RoutineHost {
     };
   }
 
-  std::uint64_t run_command(const Command& command, std::vector<Oid> used_oids) override {
+  std::uint64_t run_command(const Command& command, const std::vector<Oid>& used_oids) override {
     const Node& node = *command.parsed.node;
     const ScopedAssignment is_grouped(session_.has_multiple_statements, true);
     switch (get_statement_kind(node)) {
       case StatementKind::utility:
-        return run_utility(command, std::move(used_oids));
+        return run_utility(command, used_oids);
       case StatementKind::set:
         std::ignore = run_set_command(session_, *node.variable_set_stmt);
         context_.is_read_only = session_.transaction.is_read_only();

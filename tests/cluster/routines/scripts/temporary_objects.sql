@@ -15,7 +15,7 @@ UPDATE stops SET name = name || '!' WHERE name = 'second';
 COMMIT;
 EXECUTE list_stops;
 TABLE public.stops;
-SELECT count_stops(), count(*), current_schema::text, cardinality(current_schemas(true)) FROM pg_temp.stops;
+SELECT count_stops(), count(pg_temp.stops.id), current_schema::text, cardinality(current_schemas(true)) FROM pg_temp.stops;
 SELECT 'pg_temp.stops'::regclass::text, 'public.stops'::regclass::text, pg_is_other_temp_schema(pg_my_temp_schema());
 CREATE VIEW stop_names AS SELECT name FROM stops;
 CREATE VIEW public.stop_ids AS SELECT id FROM stops;
