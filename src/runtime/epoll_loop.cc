@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <utility>
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -147,7 +148,11 @@ int EpollLoop::wait_for_events(std::span<epoll_event> events) {
     if (timeout_ms < 0 || delay < std::chrono::milliseconds(timeout_ms)) {
       const timespec timeout{.tv_sec = delay.count() / 1'000'000,
                              .tv_nsec = delay.count() % 1'000'000 * 1000};
-      return epoll_pwait2(epoll_descriptor_, events.data(), capacity, &timeout, nullptr);
+      // epoll_pwait2() would need Linux 5.11.
+      pollfd descriptor{.fd = epoll_descriptor_, .events = POLLIN};
+      return ppoll(&descriptor, 1, &timeout, nullptr) > 0
+                 ? epoll_wait(epoll_descriptor_, events.data(), capacity, 0)
+                 : 0;
     }
   }
   return epoll_wait(epoll_descriptor_, events.data(), capacity, timeout_ms);
