@@ -26,7 +26,14 @@ The simulator checks each flush against the node's synced batches, and finds a p
 
 Five nodes on one disk stall together, so this machine can show little. At 60,000 writes a second, switching it off changed
 nothing (west's p99 27.0 ms against 27.5). In one noisy run at 120,000, west's slowest 1% waited 51 ms for the log without it and 7 ms with it.
-With one node's `fdatasync` blocked, its commits now complete; before, none did.
+
+A preloaded library made the syncs of one east node take 100 ms, at 5,000 writes a second on tmpfs. Three alternating runs, with the data check:
+
+| That node's clients | p50, ms | p99, ms |
+|---|---|---|
+| Before (8ca1328) | 170 / 170 / 172 | 387 / 385 / 387 |
+| Now | 14.9 / 15.9 / 15.8 | 19.2 / 22.8 / 23.2 |
+| Now, on its neighbor | 14.9 / 15.9 / 15.9 | 19.5 / 23.3 / 23.6 |
 
 ## What failed
 

@@ -64,6 +64,9 @@ is 16%, waking others 9%, `epoll` 7% and receiving 5%. Only fewer batches change
 | Four acknowledgements per round trip to a node for which the last 200 were redundant | Protocol threads at 87 / 87 / 82% of a core against 88 / 93 / 86, at 12,000 a second on a shared machine. The receiver decides, so no node needs the others' distances |
 | Reads of an unchanged catalog skip the conflict index | Not measured alone; all certification is 6.5% of the protocol threads |
 
+Within one site the interval stays 0.4 ms. Three nodes on tmpfs, in a closed loop on a shared machine, went from 1,968 / 2,296 / 1,644 writes a second (8ca1328) to
+2,304 / 2,570 / 2,850 with 3 connections, and from 13,300 / 18,400 / 17,400 to 19,200 / 20,000 / 26,100 with 48. Those builds differ in other work too.
+
 ## Measurements
 
 One build switched between the variants every 1.2 to 1.5 s, in random order, five to eight times each, at 60,000 writes a second on 3 million parcels and one disk.
