@@ -41,6 +41,8 @@ A domain is its base type plus an OID, so operators, indexes and storage do not 
 
 A handled error costs about 10 µs, nearly all in the unwinding of a C++ exception.
 
+Without routines, `evening-sort` costs the same: in five simultaneous runs of ea49f6a0 and its parent on one node, the CPU per write differed by −1.9% to +1.3%.
+
 The benchmark's reroute as a function, on three nodes with the emulated network at 8,000 writes/s, in two alternating runs of 15 s on a busy machine:
 
 | | `evening-sort` | `function-sort` |

@@ -115,7 +115,7 @@ ResolvedPtr ExpressionAnalyzer::dispatch_expression(const Node& node) {
     case PG_QUERY__NODE__NODE_A_CONST:
       return analyze_constant(*node.a_const);
     case PG_QUERY__NODE__NODE_COLUMN_REF:
-      return names_.resolve_column(*node.column_ref).value;
+      return analyze_column_or_call(*node.column_ref).value;
     case PG_QUERY__NODE__NODE_PARAM_REF:
       return coercer_.make_parameter(*node.param_ref);
     case PG_QUERY__NODE__NODE_A_EXPR:
@@ -442,7 +442,7 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
       } else if (ends_with_star(parts)) {
         names_.expand_star(columns, parts.first(parts.size() - 1));
       } else {
-        columns.push_back(names_.resolve_column(*node.column_ref));
+        columns.push_back(analyze_column_or_call(*node.column_ref));
         columns.back().name = get_string(*parts.back());
       }
     } catch (SqlError& error) {

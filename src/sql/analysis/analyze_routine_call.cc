@@ -228,6 +228,40 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
           fields.empty() ? nullptr : std::make_shared<std::vector<RecordField>>(std::move(fields))};
 }
 
+NamedValue ExpressionAnalyzer::analyze_column_or_call(const PgQuery__ColumnRef& reference) try {
+  return names_.resolve_column(reference);
+} catch (const SqlError& error) {
+  const NodeList parts = QUORATE_NODES(reference, fields);
+  if (error.sqlstate != SqlState::undefined_column || parts.size() != 2 ||
+      context_.catalog->list_routines({{}, get_string(*parts[1])}, context_.search_path).empty()) {
+    throw;
+  }
+  Node star = *parts[1];
+  star.node_case = PG_QUERY__NODE__NODE_A_STAR;
+  std::array row_parts = {reference.fields[0], &star};
+  PgQuery__ColumnRef row = reference;
+  row.fields = row_parts.data();
+  // No variable is bound to this location.
+  row.location = -1;
+  Node argument = star;
+  argument.node_case = PG_QUERY__NODE__NODE_COLUMN_REF;
+  argument.column_ref = &row;
+  Node* arguments = &argument;
+  try {
+    return {.value = analyze_function_call({.n_funcname = 1,
+                                            .funcname = &reference.fields[1],
+                                            .n_args = 1,
+                                            .args = &arguments,
+                                            .location = reference.location},
+                                           /*is_from_item=*/false)};
+  } catch (const SqlError& call_error) {
+    throw SqlError(call_error.sqlstate == SqlState::undefined_function ||
+                           call_error.sqlstate == SqlState::undefined_table
+                       ? error
+                       : call_error);
+  }
+}
+
 AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__FuncCall& call) {
   const NestedScope scope(names_);
   scope->clause = {.name = "CALL arguments"};

@@ -55,6 +55,8 @@ class ExpressionAnalyzer {
     RecordShape fields;
   };
   RoutineCall analyze_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
+  // Unless `t` has such a column, t.f stands for the call f(t.*) of a user's function.
+  NamedValue analyze_column_or_call(const PgQuery__ColumnRef& reference);
   AnalyzedStatement analyze_call_statement(const PgQuery__FuncCall& call);
 
   // analyze_window.cc

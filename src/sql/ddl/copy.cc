@@ -304,6 +304,9 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
   const Relation& table =
       catalog.resolve_relation(get_name(*statement.relation), context.search_path);
   const bool is_input = statement.is_from != 0;
+  if (is_input && table.kind == RelationKind::view && !table.triggers.empty()) {
+    throw_unsupported("COPY into a view");
+  }
   if (table.kind != RelationKind::table &&
       (is_input || table.kind != RelationKind::virtual_table)) {
     throw_sql_error(SqlState::wrong_object_type, "cannot copy {} {} \"{}\"",

@@ -102,3 +102,7 @@ ALTER TABLE lanes DROP height;
 ALTER TABLE lanes RENAME width TO old_width;
 ALTER TABLE lanes ADD width int DEFAULT 3;
 TABLE lane_sizes;
+CREATE FUNCTION area(lanes) RETURNS int LANGUAGE sql AS 'SELECT $1.width * $1.height';
+SELECT l.area FROM lanes l WHERE l.area > 1;
+SELECT c.area FROM calls c;
+DO $$ DECLARE r lanes; BEGIN PERFORM r.area; END $$;
