@@ -50,7 +50,7 @@ bool BatchReader::try_collect_steps(const PlanNode& node) {
     steps_.insert(steps_.begin(), step);
     scan_ = step->find_details<ScanNode>();
     if (scan_ != nullptr) {
-      return scan_->layout->is_covering();
+      return scan_->layout->is_covering() && step->children.empty();
     }
     if (step->find_details<FilterNode>() == nullptr &&
         step->find_details<ProjectNode>() == nullptr) {

@@ -259,7 +259,7 @@ class LookupOperator final : public HashingOperator {
         estimated_build_work_(static_cast<std::uint64_t>(
             std::clamp<double>(node.children[0]->estimate.get_total_cost(),
                                min_expected_selective_work, min_selective_work))) {
-    plan_instance.lookups[&node] = this;
+    plan_instance.sharing_operators[&node] = this;
     if (direct_ == nullptr) {
       input_.expect_full_read();
     }
@@ -311,7 +311,7 @@ class LookupOperator final : public HashingOperator {
       uses_table_ = should_build() && merge_cursor_.find_matches(table, direct_work_);
     } else {
       if (state_ != BuildState::complete && can_build_ && should_build() &&
-          static_cast<double>(direct_work_) >= 2 * lookup_.expected_direct_cost) {
+          static_cast<double>(direct_work_) >= get_min_work_before_hashing()) {
         continue_build(direct_work_ * get_build_ratio());
       }
       uses_table_ = state_ == BuildState::complete;
@@ -360,6 +360,13 @@ class LookupOperator final : public HashingOperator {
   }
   // The work that the build may do for each unit that direct probes have done.
   [[nodiscard]] std::uint64_t get_build_ratio() const { return expects_build() ? 16 : 1; }
+
+  // The start of a build that is unlikely to finish would only double the cost of the probes.
+  [[nodiscard]] double get_min_work_before_hashing() const {
+    const double input_cost = node_.children[0]->estimate.get_total_cost();
+    return std::max(2 * lookup_.expected_direct_cost,
+                    lookup_.is_direct_selective && !lookup_.expects_build ? input_cost / 4 : 0);
+  }
 
   [[nodiscard]] bool should_build() const {
     if (direct_ == nullptr) {

@@ -25,6 +25,8 @@ struct SharedResult {
   std::optional<Value> value;
   RowHashTable* rows = nullptr;
   RowStore* rows_with_nulls = nullptr;
+  // Of a driving scan that intersects two indexes. It lasts only until the scan starts again.
+  const std::vector<bool>* row_bitmap = nullptr;
 };
 
 // An aggregate that the workers of the scans below it should apply to each of their key ranges.
@@ -85,7 +87,8 @@ class Operator {
   // For a scan: as open(), but skips the entries below these values of the index's first keys.
   // Returns false, without an effect, if it cannot.
   virtual bool try_open_from([[maybe_unused]] std::span<const Value> leading_keys) { return false; }
-  // For a LookupNode. Nullopt if workers should run it themselves. See prepare_workers().
+  // For a LookupNode or a driving scan. Nullopt if workers should run it themselves. See
+  // prepare_workers().
   virtual std::optional<SharedResult> share_result([[maybe_unused]] double remaining_ratio) {
     return std::nullopt;
   }

@@ -72,7 +72,7 @@ class LaneReservation {
 // For EXPLAIN ANALYZE, which shows the nodes from `root` to the driving scan as started only once.
 void uncount_starts(PlanStatistics& statistics, const PlanNode& root) {
   for (const PlanNode* node = &root; node != nullptr && !statistics.empty();
-       node = node->children.empty() ? nullptr : node->children[0].get()) {
+       node = is_row_by_row(*node) ? node->children[0].get() : nullptr) {
     statistics[node].start_count -= std::min<std::uint64_t>(statistics[node].start_count, 1);
   }
 }
@@ -255,8 +255,7 @@ const PlanNode* find_driving_scan(const PlanNode& node) {
   constexpr double min_searched_row_count = 1000;
   for (const PlanNode* current = &node;; current = current->children[0].get()) {
     if (const auto* scan = current->find_details<ScanNode>()) {
-      const bool is_divisible =
-          scan->index != nullptr && !scan->merges_ranges && current->children.empty();
+      const bool is_divisible = scan->index != nullptr && !scan->merges_ranges;
       return is_divisible && (scan->key_prefix.empty() ||
                               current->estimate.row_count >= min_searched_row_count ||
                               node.estimate.cost >= min_parallel_work)

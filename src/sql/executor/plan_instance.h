@@ -104,7 +104,7 @@ class PlanInstance final : public ExecutionState {
   std::uint64_t modified_row_count = 0;
   // By SetOperationNode::work_table_index.
   std::vector<RowStore*> work_tables;
-  absl::flat_hash_map<const PlanNode*, Operator*> lookups;
+  absl::flat_hash_map<const PlanNode*, Operator*> sharing_operators;
   // Empty except under EXPLAIN ANALYZE.
   PlanStatistics statistics;
 

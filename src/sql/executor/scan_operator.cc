@@ -25,17 +25,26 @@ class RowBitmap {
         false);
   }
   void release_memory() { bits_ = std::vector<bool>(); }
-  [[nodiscard]] std::vector<bool>::reference get_bit(const TableReference& table,
-                                                     const Frame& frame) {
+  void insert_row(const TableReference& table, const Frame& frame) {
+    bits_[locate_bit(table, frame)] = true;
+  }
+  [[nodiscard]] bool contains_row(const TableReference& table, const Frame& frame) const {
+    return (*tested_bits_)[locate_bit(table, frame)];
+  }
+  [[nodiscard]] SharedResult share_bits() const { return {.row_bitmap = &bits_}; }
+  void borrow_bits(const SharedResult& shared) { tested_bits_ = shared.row_bitmap; }
+
+ private:
+  [[nodiscard]] std::size_t locate_bit(const TableReference& table, const Frame& frame) const {
     std::uint64_t hash = 0;
     for (const ExpressionPtr& key : table.indexes[0].keys) {
       hash = hash_value(frame.slots[key->index], hash);
     }
-    return bits_[(hash >> 32U) * bits_.size() >> 32U];
+    return (hash >> 32U) * tested_bits_->size() >> 32U;
   }
 
- private:
   std::vector<bool> bits_;
+  const std::vector<bool>* tested_bits_ = &bits_;
 };
 
 // Yields the entries of several ranges in the order of their key suffixes.
@@ -95,7 +104,15 @@ class IndexScanOperator final : public Operator {
     if (!node.children.empty()) {
       filtering_scan_ = &plan_instance.create_operator(*node.children[0]);
       filtering_row_count_ = node.children[0]->estimate.row_count;
+      plan_instance.sharing_operators[&node] = this;
+      if (const SharedResult* shared = plan_instance.find_shared_result(&node)) {
+        bitmap_.borrow_bits(*shared);
+      }
     }
+  }
+
+  std::optional<SharedResult> share_result(double /*remaining_ratio*/) override {
+    return bitmap_.share_bits();
   }
 
   void open() override {
@@ -118,7 +135,7 @@ class IndexScanOperator final : public Operator {
     if (filtering_scan_ != nullptr) {
       bitmap_.reset(filtering_row_count_);
       for (filtering_scan_->open(); filtering_scan_->next();) {
-        bitmap_.get_bit(*scan_.table, frame) = true;
+        bitmap_.insert_row(*scan_.table, frame);
       }
     }
     if (scan_.key_set == nullptr) {
@@ -161,7 +178,7 @@ class IndexScanOperator final : public Operator {
       }
       ++instance.storage_work;
       ++entry_count_;
-    } while ((filtering_scan_ != nullptr && !bitmap_.get_bit(*scan_.table, frame)) ||
+    } while ((filtering_scan_ != nullptr && !bitmap_.contains_row(*scan_.table, frame)) ||
              !test_conditions(scan_.entry_conditions, frame));
     if (!scan_.layout->is_covering() && !is_fetch_deferred_) {
       fetch_row();

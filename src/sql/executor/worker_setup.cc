@@ -47,8 +47,11 @@ class InputCollector {
 
  private:
   bool try_share_table(const PlanNode& node) {
-    const auto lookup = instance_.lookups.find(&node);
-    return lookup != instance_.lookups.end() &&
+    if (node.find_details<LookupNode>() == nullptr && &node != setup_.driving_scan) {
+      return false;
+    }
+    const auto lookup = instance_.sharing_operators.find(&node);
+    return lookup != instance_.sharing_operators.end() &&
            try_share_result(&node, lookup->second->share_result(remaining_ratio_));
   }
 

@@ -164,6 +164,23 @@ def test_hash_table_of_previous_execution_is_not_shared(connection):
     assert connection.execute(query, prepare=True).fetchall() == expected_rows
 
 
+def test_workers_intersect_indexes(connection):
+    connection.execute("CREATE TABLE cells (id int PRIMARY KEY, x int, y int, n int)")
+    connection.execute("CREATE INDEX ON cells (x); CREATE INDEX ON cells (y)")
+    connection.execute(
+        f"INSERT INTO cells SELECT i, i % 997, i % 1009, i FROM generate_series(1, {ROW_COUNT}) i"
+    )
+    connection.execute("ANALYZE cells")
+    # The subquery makes the few rows worth handing over.
+    query = (
+        "SELECT array_agg(n) FROM cells WHERE x < 60 AND y < 60 "
+        "AND n % 2000 < (SELECT count(*) FROM items WHERE id BETWEEN n AND n + 999)"
+    )
+    assert "Intersected With" in str(connection.execute(f"EXPLAIN {query}").fetchall())
+    assert count_worker_ranges(connection, query) > 0
+    assert_serial_result(connection, query)
+
+
 def test_first_error_in_key_order_is_reported(connection):
     with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='"x100001"'):
         connection.execute(
@@ -270,10 +287,14 @@ ENDLESS_QUERY = (
 def test_verify_reads_all_parts(node):
     row_count = sum(
         index_count * node.execute_sql(f"SELECT count(*) FROM {table}")[0][0]
-        for table, index_count in {"items": 2, "notes": 2, "owners": 1}.items()
+        for table, index_count in node.execute_sql(
+            "SELECT tablename, count(*) FROM pg_indexes WHERE schemaname = 'public' GROUP BY 1"
+        )
     )
     output = node.cluster.run_command("verify").stdout
-    assert any(row_count < int(number) < 2 * row_count for number in re.findall(r"\b\d+\b", output))
+    assert any(
+        row_count < int(number) < row_count + 1000 for number in re.findall(r"\b\d+\b", output)
+    )
 
 
 def test_timeout_ends_workers(connection):
