@@ -386,10 +386,13 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
     session->history_ = std::move(history_);
     return;
   }
-  // After an attempt that has outlasted its lock, other writers get their turn. A shared lock may
-  // instead have given way to another holder's write.
-  if (!history_ ||
-      (retry_lock_ && !retry_lock_->is_granted() && history_->interval_modes.empty())) {
+  // After an attempt that has outlasted its lock, other writers get their turn. A shared lock that
+  // has ended early has instead given way to another holder's write.
+  const auto has_given_way = [this] {
+    return !history_->interval_modes.empty() &&
+           2 * get_attempt_duration() < get_lifetime(history_->attempt_duration);
+  };
+  if (!history_ || (retry_lock_ && !retry_lock_->is_granted() && !has_given_way())) {
     history_ = std::make_unique<ConflictHistory>();
   }
   transaction_.record_cursor_ranges();
