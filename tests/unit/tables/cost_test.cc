@@ -1,6 +1,7 @@
 // Counts the bytes written, the disk space and the reads of typical workloads.
 
 #include "sample_tables.h"
+#include "storage/nonblocking_scope.h"
 #include "store_fixture.h"
 
 namespace quorate::tables {
@@ -212,6 +213,32 @@ TEST_F(CostTest, FiltersYieldTheirMemoryWhileReadsFindTheirRows) {
   };
   EXPECT_GT(measure_remaining_size(""), cache_size / 2);
   EXPECT_LT(measure_remaining_size("absent"), cache_size / 2);
+}
+
+TEST_F(CostTest, PrefetchCachesItsBlockWhereOtherPointReadsDoNot) {
+  cache_size = 1 << 20U;
+  ASSERT_OK(open_store());
+  write_rows(0, 100'000, make_row());
+  const auto snapshot = take_snapshot();
+  const auto read_row = [&](std::uint64_t index) {
+    ASSERT_TRUE(snapshot->get(make_key(index), nullptr)->is_present());
+  };
+  for (int count = 0; count < 20'000; ++count) {
+    read_row(random.draw_below(100'000));
+  }
+  store->run_maintenance();
+  const auto count_second_reads = [&](bool is_prefetch) {
+    std::uint64_t read_count = 0;
+    for (int count = 0; count < 100; ++count) {
+      const std::uint64_t index = random.draw_below(100'000);
+      const NonblockingScope scope(nullptr, is_prefetch);
+      read_row(index);
+      read_count += count_reads([&] { read_row(index); });
+    }
+    return read_count;
+  };
+  EXPECT_GT(count_second_reads(false), 50);
+  EXPECT_EQ(count_second_reads(true), 0);
 }
 
 // The caches get about a third of a node's budget. Each of five nodes reads a fifth of the updated
