@@ -150,6 +150,10 @@ class Pgbench:
             for latency_us, end_time in log
             if 0 <= end_time - start_time < measured_s
         ]
+        if len(latencies_us) < 2:
+            raise SystemExit(
+                f"duration_s={duration_s} is too short for client_count={client_count}"
+            )
         return Result(
             rate=len(latencies_us) / sampling_rate / measured_s,
             p99_ms=statistics.quantiles(latencies_us, n=100, method="inclusive")[-1] / 1000,
@@ -244,6 +248,7 @@ class Tpcc:
     def run_clients(self, target, client_count, duration_s):
         flags = [f"--duration={duration_s}", f"--connections={client_count}", "--warmup=1"]
         report = self.run_benchmark(target, "--skip-load", *flags)
+        print(report["counts_by_node"])
         p99_ms = report["p99_ms"] or float("inf")
         return Result(report["per_second"], p99_ms, report["abort_count"], report["failure_count"])
 

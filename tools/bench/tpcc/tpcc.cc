@@ -31,6 +31,8 @@ struct TerminalResult {
   // Of commits whose outcome is unknown.
   Totals undecided;
   std::array<TypeStatistics, transaction_names.size()> types;
+  // The measured transactions of each node's clients.
+  std::map<std::string, std::uint64_t> counts_by_node;
 };
 
 class Terminal {
@@ -46,6 +48,7 @@ class Terminal {
         end_time_(measurement_start_time + options.duration) {}
 
   TerminalResult run_transactions() {
+    result_.counts_by_node[endpoint_.name] = 0;
     std::discrete_distribution<int> types(transaction_percents.begin(), transaction_percents.end());
     while (SystemClock().get_monotonic_time() < end_time_) {
       run_transaction({static_cast<TransactionType>(types(generator_)), warehouse_id_,
@@ -65,6 +68,7 @@ class Terminal {
       if (outcome == Outcome::success) {
         if (is_measured) {
           statistics.latencies.record_latency(time - begin_time);
+          ++result_.counts_by_node[endpoint_.name];
         }
         return;
       }
@@ -130,6 +134,9 @@ TerminalResult run_terminals(const Options& options) {
     const TerminalResult result = terminal.get();
     total.acknowledged.merge_from(result.acknowledged);
     total.undecided.merge_from(result.undecided);
+    for (const auto& [name, count] : result.counts_by_node) {
+      total.counts_by_node[name] += count;
+    }
     for (std::size_t index = 0; index < total.types.size(); ++index) {
       total.types[index].merge_from(result.types[index]);
     }
@@ -188,6 +195,7 @@ bool run_workload(const Options& options, bool skips_load, bool skips_check, Rep
   for (std::size_t index = 0; index < result.types.size(); ++index) {
     report[transaction_names[index]] = summarize_statistics(result.types[index], options.duration);
   }
+  report["counts_by_node"] = result.counts_by_node;
   if (!skips_check) {
     report["violations"] = check_nodes(options, *backend, initial_totals, result);
   }
