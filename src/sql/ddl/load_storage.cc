@@ -100,7 +100,10 @@ void LoadStorage::reserve_storage() {
   require_condition(!has_used_header || !context_.has_savepoints,
                     "in a transaction that has no savepoint or has run no schema change");
   while (true) {
-    Transaction separate = transaction_manager_.begin({.client = transaction.get_client()});
+    // An earlier load of the transaction has locked the header.
+    Transaction separate =
+        transaction_manager_.begin({.client = transaction.get_client(),
+                                    .session_locks = &transaction.get_locks().get_session()});
     CatalogHeader header = read_catalog_header(separate).value();
     const SequenceNumber header_entry = separate.read_commit_sequence_number(header_key);
     if (has_used_header && header_entry != transaction.read_commit_sequence_number(header_key)) {

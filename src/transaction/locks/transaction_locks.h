@@ -103,6 +103,8 @@ class TransactionLocks {
   // Call when a retried statement is complete.
   void release_unused_locks();
 
+  // Another transaction with these session locks does not wait for the locks of this one.
+  [[nodiscard]] SessionLocks& get_session() { return requester_.get_session(); }
   [[nodiscard]] ImplicitLocks& get_implicit_locks() { return implicit_locks_; }
 
   // The rest is for this module.

@@ -136,3 +136,16 @@ def test_table_with_rows_keeps_the_limit(cluster):
         with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="only into an empty table"):
             copy_rows(connection)
     assert count_rows(node) == 1
+
+
+def test_one_transaction_loads_two_tables(cluster):
+    node = cluster.nodes[0]
+    with node.open_connection(autocommit=False, options="-c lock_timeout=60s") as connection:
+        copy_rows(connection)
+        connection.execute(f"ALTER TABLE t RENAME TO earlier; {CREATE_TABLE}")
+        copy_rows(connection, "-1\t-1\tx\n")
+    node.execute_sql("CREATE TABLE later (id int)")
+    counts = [
+        node.execute_sql(f"SELECT count(*) FROM {t}")[0][0] for t in ("earlier", "t", "later")
+    ]
+    assert counts == [ROW_COUNT, ROW_COUNT + 1, 0]
