@@ -22,10 +22,12 @@ int io_uring_queue_init(unsigned entry_count, void* ring, unsigned flags) {
 def test_ring_is_created_without_a_flag_that_the_kernel_refuses(create_cluster, tmp_path):
     cluster = create_cluster(node_count=1).initialize_cluster()
     (node,) = cluster.nodes
-    node.execute_sql("CREATE TABLE t AS SELECT generate_series(1, 10000) AS id")
+    node.execute_sql("CREATE TABLE t (id int PRIMARY KEY, body text)")
+    # No cache keeps so wide a row, and its read uses the ring even if the page cache has it.
+    node.execute_sql("INSERT INTO t VALUES (1, repeat('x', 8000000))")
     node.stop_process()
     compile_library(OLD_KERNEL_SOURCE, tmp_path / "old_kernel.so")
     node.environment["LD_PRELOAD"] = str(tmp_path / "old_kernel.so")
     cluster.start_nodes()
-    assert node.execute_sql("SELECT sum(id) FROM t") == [(50_005_000,)]
+    assert node.execute_sql("SELECT length(body) FROM t WHERE id = 1") == [(8_000_000,)]
     assert "ring without flags" in node.read_log()
