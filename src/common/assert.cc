@@ -33,7 +33,7 @@ void set_assertion_context(std::string_view context) {
 extern "C" const char* __tsan_default_suppressions() {
   return "race:Status::UnrefNonInlined\n"
          "race:absl/status/status.h\n"
-         "race:MemoryRegion::spill_to_file\n";
+         "race:MemoryRegion::map_copy\n";
 }
 // For the same reason, ThreadSanitizer cannot see that spdlog creates its logger only once.
 [[maybe_unused]] static const auto* const logger_created_before_threads =
