@@ -65,6 +65,20 @@ the execution repeats the look-ups. Its parameters are already decoded and its c
 Rejected: a lock on the table's range, which makes every optimistic commit wait behind a waiting change; and a
 separate request for the table, which doubles a statement's round trips.
 
+### Online changes
+
+At first they queued like the others, so one idle block behind `CREATE INDEX CONCURRENTLY` stopped every writer at this level.
+
+| Option | Verdict |
+|---|---|
+| Take no lock | Each of the change's two commits aborts the open blocks |
+| Repeat a `no_wait` request | Overlapping blocks never leave the lock free |
+| Let writers survive a compatible new definition | PostgreSQL's behaviour, but certification compares one version for each descriptor. Not built |
+| Wait for the current holders with probes, then queue for a bounded time | Chosen. An idle block delays nobody, and short blocks drain within the bound |
+
+`VALIDATE CONSTRAINT` in a block scans without certifying its reads, as the online form does: every other
+writer already obeys the committed constraint. It takes its lock at the commit.
+
 ## PostgreSQL's isolation specs
 
 `isolationtester` ran 58 specs of PostgreSQL 15 against both servers, with `READ COMMITTED` as the default. From eleven, unsupported
@@ -83,8 +97,8 @@ Of 496 permutations at this level that use supported SQL, 316 gave the same outp
 | 1 | `tuplelock-update` | An autocommit statement that has taken a session's advisory lock is not run again, and gets 40001 |
 
 Those numbers precede the waits of schema changes. With them, 26 permutations of `alter-table-2` differ instead of 37.
-All get 40001: in those examined, a change does not wait for a block that has only locked rows. `alter-table-1` can no longer be
-compared, because `VALIDATE CONSTRAINT` and writers wait for each other, and its steps assume that they do not.
+All get 40001: in those examined, a change does not wait for a block that has only locked rows. All 137 permutations of
+`alter-table-1` end without an error, but the commit of a validation waits for an open writer.
 `sequence-ddl` is unchanged.
 
 The first run found two defects. Such an advisory lock also prevented the retry of a statement in a block, and

@@ -185,6 +185,22 @@ bool LockClient::is_being_removed(std::string_view key, LockId owner) const {
   return table_copy_.find_held_key({key, {}}, LockMode::row_share, is_selected).has_value();
 }
 
+std::set<LockId> LockClient::list_holders(const LockRequest& request, LockId owner) const {
+  const std::scoped_lock lock(mutex_);
+  std::set<LockId> ids;
+  const auto add_holder = [&](const LockRequest& holder) {
+    if (holder.get_owner() != owner) {
+      ids.insert(holder.id);
+    }
+    return false;
+  };
+  for (std::size_t index = 0; index < request.intervals.size(); ++index) {
+    std::ignore = table_copy_.find_held_key(request.intervals[index].get_range(),
+                                            request.get_mode(index), add_holder);
+  }
+  return ids;
+}
+
 std::size_t LockClient::get_table_size() const {
   const std::scoped_lock lock(mutex_);
   return table_copy_.get_encoded_size();

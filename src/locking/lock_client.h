@@ -67,6 +67,8 @@ class LockClient {
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
   // Whether a READ COMMITTED block other than that of `owner` has removed the key.
   [[nodiscard]] bool is_being_removed(std::string_view key, LockId owner) const;
+  // The granted requests of other owners that conflict with `request`.
+  [[nodiscard]] std::set<LockId> list_holders(const LockRequest& request, LockId owner) const;
   [[nodiscard]] std::size_t get_table_size() const;
   // The requests without a time limit that are first in the queues in which request `number` waits.
   [[nodiscard]] std::set<LockId> list_lasting_blockers(std::uint64_t number) const;

@@ -361,6 +361,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   QUORATE_ASSERT(!state.is_finished && !state.is_replay,
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
+  state.locks.acquire_deferred_exclusions();
   state.locks.throw_if_lock_lost();
   if (state.writes.is_empty() && !state.requires_certification) {
     if (!state.locks.has_explicit_locks()) {

@@ -190,9 +190,28 @@ bool can_validate_on_workers(StatementContext& context, const Relation& table,
   return check.volatility == Volatility::immutable && !check.root->calls_routine;
 }
 
+// Whether VALIDATE CONSTRAINT names a constraint that other transactions already obey.
+bool is_enforced_by_writers(const StatementContext& context, const Relation& table,
+                            const Constraint& constraint) {
+  if (constraint.pending_validation != PendingValidation::keep_on_failure) {
+    return false;
+  }
+  const std::shared_ptr<const Catalog> catalog = get_committed_catalog(context);
+  const Relation* committed_table = catalog->find_relation(table.oid);
+  const Constraint* committed =
+      committed_table != nullptr ? committed_table->find_constraint(constraint.oid) : nullptr;
+  return committed != nullptr && committed->check_expression == constraint.check_expression;
+}
+
 void validate_whole_table(StatementContext& context, const Relation& table,
                           const Constraint& constraint, Progress* progress) {
-  lock_nonempty_table(context, table);
+  const bool allows_writers = is_enforced_by_writers(context, table, constraint);
+  if (allows_writers) {
+    // The grant is a barrier, so the scan reports no violation that has already been repaired.
+    lock_table(*context.transaction, table, LockMode::share_update_exclusive);
+  } else {
+    lock_nonempty_table(context, table);
+  }
   const KeyInterval keys = get_index_keys(table.get_clustered_index());
   process_table_parts(
       context,
@@ -200,7 +219,12 @@ void validate_whole_table(StatementContext& context, const Relation& table,
        can_validate_on_workers(context, table, constraint) ? count_usable_threads(context) : 0,
        progress},
       [&](StatementContext& part_context, const RangeSplitter::Part& part) -> PartCompletion {
-        validate_constraint(part_context, table, constraint, {.keys = part.get_range()});
+        const KeyRange range = part.get_range();
+        for (std::optional<std::string> next_key(range.begin); next_key;) {
+          next_key = validate_constraint(
+              part_context, table, constraint,
+              {.keys = KeyRange{*next_key, range.end}, .is_online = allows_writers});
+        }
         return {};
       });
 }

@@ -305,10 +305,7 @@ class OnlineChange {
       // Only a later step knows that the last rows have committed.
       state_ = indexes.empty() ? State::complete : State::pending;
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
-      // The block that builds a provisional index may hold locks that those writers wait for.
-      if (!table.has_provisional_index(pending_oid_)) {
-        wait_for_table_writers(*context_.transaction, {&table_oid_, 1});
-      }
+      wait_for_table_writers(*context_.transaction, {&table_oid_, 1}, WriterExclusionMode::online);
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
       editor.finish();

@@ -163,6 +163,27 @@ std::vector<Oid> list_changed_tables(const DdlContext& ddl) {
   return oids;
 }
 
+bool is_constraint_validation(const Node* command) {
+  return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint;
+}
+
+// Call after `statement` has run.
+WriterExclusionMode choose_exclusion_mode(const DdlContext& ddl, const Node& statement) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+      std::ranges::all_of(QUORATE_NODES(*statement.alter_table_stmt, cmds),
+                          is_constraint_validation)) {
+    return ddl.allows_online_change ? WriterExclusionMode::online
+                                    : WriterExclusionMode::online_at_commit;
+  }
+  const bool is_online = SchemaSession::from_context(ddl.context).has_post_commit_tasks() ||
+                         (statement.node_case == PG_QUERY__NODE__NODE_INDEX_STMT &&
+                          statement.index_stmt->concurrent != 0) ||
+                         (statement.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
+                          statement.drop_stmt->concurrent != 0);
+  return is_online && ddl.allows_online_change ? WriterExclusionMode::online
+                                               : WriterExclusionMode::queued;
+}
+
 class StatementRunner {
  public:
   StatementRunner(const ParsedStatement& statement, StatementContext& context,
@@ -286,7 +307,8 @@ class StatementRunner {
     preserve_text_definitions(ddl);
     // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
     if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
-      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl));
+      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
+                             choose_exclusion_mode(ddl, *statement_.node));
     }
     ddl.editor.finish();
     return tag;

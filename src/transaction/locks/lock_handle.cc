@@ -16,11 +16,12 @@ namespace {
 class LockWaiter final : public TransactionClient {
  public:
   LockWaiter(TransactionClient& client, const LockClient& lock_client, const LockTicket& ticket,
-             std::optional<Duration> blocker_timeout)
+             std::optional<Duration> blocker_timeout, std::optional<MonotonicTime> deadline)
       : client_(client),
         lock_client_(lock_client),
         ticket_(ticket),
-        blocker_timeout_(blocker_timeout) {}
+        blocker_timeout_(blocker_timeout),
+        deadline_(deadline) {}
 
   [[nodiscard]] bool is_client_interrupted() const {
     return client_.is_interrupted() || client_.is_abandoned();
@@ -29,6 +30,8 @@ class LockWaiter final : public TransactionClient {
   [[nodiscard]] bool is_interrupted() const override {
     const Duration timeout = client_.get_lock_timeout();
     return is_client_interrupted() || has_blocker_timed_out() ||
+           (deadline_ && ticket_.state == LockState::waiting &&
+            SystemClock().get_monotonic_time() >= *deadline_) ||
            (timeout > Duration::zero() && ticket_.state == LockState::waiting &&
             SystemClock().get_monotonic_time() - start_time_ >= timeout);
   }
@@ -55,6 +58,7 @@ class LockWaiter final : public TransactionClient {
   const LockClient& lock_client_;
   const LockTicket& ticket_;
   std::optional<Duration> blocker_timeout_;
+  std::optional<MonotonicTime> deadline_;
   mutable std::set<LockId> blocker_ids_;
   mutable MonotonicTime next_check_time_;
   MonotonicTime start_time_ = SystemClock().get_monotonic_time();
@@ -80,7 +84,8 @@ LockHandle::LockHandle(LockClient& lock_client, LockAcquisition acquisition,
       });
 }
 
-LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout) {
+LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout,
+                                        std::optional<MonotonicTime> deadline) {
   OneShotEvent decision;
   {
     const std::scoped_lock lock(mutex_);
@@ -92,7 +97,7 @@ LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout)
   bool is_interrupted = false;
   if (client_ == nullptr) {
     decision.wait();
-  } else if (const LockWaiter waiter(*client_, lock_client_, *ticket_, blocker_timeout);
+  } else if (const LockWaiter waiter(*client_, lock_client_, *ticket_, blocker_timeout, deadline);
              !wait_unless_interrupted(decision, &waiter, Duration::zero())) {
     is_interrupted = waiter.is_client_interrupted();
   }

@@ -22,8 +22,10 @@ class LockHandle {
 
   // Waits until the request is granted or final. Returns `waiting` after the client's lock timeout,
   // and throws the client's error if it is interrupted. With a client, it also returns `waiting`
-  // once one request without a time limit has kept it waiting for `blocker_timeout`.
-  LockState wait_for_decision(std::optional<Duration> blocker_timeout = std::nullopt);
+  // once one request without a time limit has kept it waiting for `blocker_timeout`, or at
+  // `deadline`.
+  LockState wait_for_decision(std::optional<Duration> blocker_timeout = std::nullopt,
+                              std::optional<MonotonicTime> deadline = std::nullopt);
   // Call before a commit that would release the request. If its report is lost with the epoch, the
   // release looks like a loss, and the commit's outcome tells the client more.
   void stop_reporting_loss() { reports_loss_ = false; }

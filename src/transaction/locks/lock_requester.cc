@@ -35,9 +35,10 @@ std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquis
 }
 
 LockState LockRequester::wait_for_decision(LockHandle& handle,
-                                           std::optional<Duration> blocker_timeout) {
+                                           std::optional<Duration> blocker_timeout,
+                                           std::optional<MonotonicTime> deadline) {
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
-  const LockState state = handle.wait_for_decision(blocker_timeout);
+  const LockState state = handle.wait_for_decision(blocker_timeout, deadline);
   wait_duration_ += SystemClock().get_monotonic_time() - start_time;
   transaction_.services.counters.deadlock_count += state == LockState::deadlocked ? 1 : 0;
   if (state == LockState::lost &&

@@ -21,7 +21,8 @@ class LockRequester {
   [[nodiscard]] std::unique_ptr<LockHandle> submit_request(LockAcquisition acquisition);
   // As LockHandle::wait_for_decision(), and adds to get_wait_duration().
   LockState wait_for_decision(LockHandle& handle,
-                              std::optional<Duration> blocker_timeout = std::nullopt);
+                              std::optional<Duration> blocker_timeout = std::nullopt,
+                              std::optional<MonotonicTime> deadline = std::nullopt);
   [[nodiscard]] Duration get_wait_duration() const { return wait_duration_; }
 
  private:

@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t max_reference_lock_count = 1024;
 // Of further keys, a statement keeps only the last, which may be that of its error.
 constexpr std::size_t max_conflicting_key_count = 1024;
+// How long later blocks may queue behind an online change. It doubles with each attempt.
+constexpr Duration initial_queue_timeout = std::chrono::milliseconds(50);
+constexpr Duration max_queue_timeout = std::chrono::seconds(1);
 
 std::vector<KeyInterval> make_intervals(std::span<const std::string> keys) {
   std::vector<KeyInterval> intervals;
@@ -366,19 +369,89 @@ bool TransactionLocks::is_duplicate_insertion(std::string_view key) const {
          read_row(*transaction_.get_latest_snapshot(), key, nullptr).is_present();
 }
 
-void TransactionLocks::exclude_table_writers(std::vector<std::string> keys) {
-  std::erase_if(keys, [this](const std::string& key) { return writer_exclusions_.contains(key); });
+void TransactionLocks::wait_for_holders(LockRequest request,
+                                        std::optional<MonotonicTime> deadline) {
+  const auto list_holders = [&] {
+    return transaction_.services.lock_client.list_holders(request, requester_.get_owner());
+  };
+  request.kind = LockKind::probe;
+  const std::set<LockId> initial_ids = list_holders();
+  // A probe ends with any holder, also a later one.
+  while (std::ranges::any_of(list_holders(), [&](LockId id) { return initial_ids.contains(id); })) {
+    const LockState state =
+        deadline && SystemClock().get_monotonic_time() >= *deadline
+            ? LockState::waiting
+            : requester_.wait_for_decision(*requester_.submit_request({request}), {}, deadline);
+    if (state == LockState::lost) {
+      return;
+    }
+    throw_if_lock_failed(state);
+    // Probes may end before their waits poll the client.
+    if (TransactionClient* client = transaction_.client;
+        client != nullptr && (client->is_interrupted() || client->is_abandoned())) {
+      client->throw_interruption();
+    }
+  }
+}
+
+std::unique_ptr<LockHandle> TransactionLocks::request_online_lock(const LockRequest& request) {
+  std::optional<MonotonicTime> deadline;
+  if (const TransactionClient* client = transaction_.client;
+      client != nullptr && client->get_lock_timeout() > Duration::zero()) {
+    deadline = SystemClock().get_monotonic_time() + client->get_lock_timeout();
+  }
+  std::unique_ptr<LockHandle> handle =
+      requester_.submit_request({request, LockWaitPolicy::no_wait});
+  if (requester_.wait_for_decision(*handle) != LockState::unavailable) {
+    return handle;
+  }
+  // Overlapping blocks never leave the lock free, so the request must spend some time in the queue.
+  for (Duration queue_timeout = initial_queue_timeout;;
+       queue_timeout = std::min(2 * queue_timeout, max_queue_timeout)) {
+    handle.reset();
+    wait_for_holders(request, deadline);
+    handle = requester_.submit_request({request});
+    if (requester_.wait_for_decision(*handle, {},
+                                     SystemClock().get_monotonic_time() + queue_timeout) !=
+        LockState::waiting) {
+      return handle;
+    }
+  }
+}
+
+void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
+                                             WriterExclusionMode mode) {
+  std::erase_if(keys, [this](const std::string& key) {
+    const auto entry = writer_exclusions_.find(key);
+    return entry != writer_exclusions_.end() && entry->second.handle != nullptr;
+  });
   // READ COMMITTED takes no locks below version 4.
   if (keys.empty() || transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
     return;
   }
-  const std::shared_ptr<LockHandle> handle =
-      requester_.submit_request({{.mode = LockMode::share, .intervals = make_intervals(keys)}});
-  if (requester_.wait_for_decision(*handle) == LockState::deadlocked) {
-    throw_if_lock_failed(LockState::deadlocked);
+  std::shared_ptr<LockHandle> handle;
+  if (mode != WriterExclusionMode::online_at_commit) {
+    const LockRequest request{.mode = LockMode::share, .intervals = make_intervals(keys)};
+    handle = mode == WriterExclusionMode::online ? request_online_lock(request)
+                                                 : requester_.submit_request({request});
+    if (const LockState state = requester_.wait_for_decision(*handle);
+        state == LockState::deadlocked || state == LockState::waiting) {
+      throw_if_lock_failed(state);
+    }
   }
   for (std::string& key : keys) {
     writer_exclusions_[std::move(key)] = {handle, get_position()};
+  }
+}
+
+void TransactionLocks::acquire_deferred_exclusions() {
+  if (!writer_exclusions_.empty()) [[unlikely]] {
+    std::vector<std::string> keys;
+    keys.reserve(writer_exclusions_.size());
+    for (const auto& [key, exclusion] : writer_exclusions_) {
+      keys.push_back(key);
+    }
+    exclude_table_writers(std::move(keys), WriterExclusionMode::online);
   }
 }
 

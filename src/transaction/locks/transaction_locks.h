@@ -27,6 +27,16 @@ enum class WriteLockResult : std::uint8_t {
   changed,
 };
 
+// How a schema change waits for the READ COMMITTED blocks that use its tables.
+enum class WriterExclusionMode : std::uint8_t {
+  // Later blocks queue behind it.
+  queued,
+  // Later blocks pass it, except during a bounded time in the queue.
+  online,
+  // As `online`, but only when the transaction commits.
+  online_at_commit,
+};
+
 // The locks that one transaction's statements ask for. Until the snapshot is known to include the
 // commits of all earlier holders, every read is certified. Methods that lock may wait, and throw
 // LockError, ConflictError or the client's interruption. Not thread-safe.
@@ -65,7 +75,7 @@ class TransactionLocks {
   // Waits for the READ COMMITTED blocks that have passed one of `keys` to require_table_lock(), and
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
-  void exclude_table_writers(std::vector<std::string> keys);
+  void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -125,6 +135,8 @@ class TransactionLocks {
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
+  // Call before the commit. Acquires the exclusions of mode online_at_commit.
+  void acquire_deferred_exclusions();
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
   // Names the locks in the read-set of a write-set that may commit the transaction.
@@ -144,6 +156,10 @@ class TransactionLocks {
   // transaction continues only if its snapshot can be refreshed.
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(const LockAcquisition& acquisition,
                                                          bool expects_changes = true);
+  // Returns a request that is granted or final. See WriterExclusionMode::online.
+  [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
+  // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
+  void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   void erase_unused_locks();
   void finish_retry();
@@ -155,6 +171,7 @@ class TransactionLocks {
   std::unique_ptr<WriteDependencies> write_dependencies_;
   std::vector<std::unique_ptr<LockHandle>> reference_locks_;
   struct WriterExclusion {
+    // Null if it is deferred to the commit.
     std::shared_ptr<LockHandle> handle;
     std::uint64_t position = 0;
   };

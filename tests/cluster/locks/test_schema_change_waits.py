@@ -14,6 +14,7 @@ SCHEMA = """
     INSERT INTO depots VALUES (1);
     INSERT INTO parcels VALUES (1, 1), (2, 2)"""
 UPDATE = "UPDATE parcels SET weight = weight + 1 WHERE id = {}"
+ADD_CHECK = "ALTER TABLE parcels ADD CONSTRAINT positive CHECK (weight > 0) NOT VALID"
 
 
 @pytest.fixture
@@ -64,6 +65,62 @@ def test_change_waits_for_block(connections, start_waiting, write, change):
 
     assert outcome.result().sqlstate == SUCCESS
     assert fetch_value(other, "SELECT weight FROM parcels WHERE id = 2") == 5
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "CREATE INDEX CONCURRENTLY ON parcels (weight)",
+        "DROP INDEX CONCURRENTLY by_depot",
+        "ALTER TABLE parcels VALIDATE CONSTRAINT positive",
+        "BEGIN; ALTER TABLE parcels VALIDATE CONSTRAINT positive; COMMIT",
+        "ALTER TABLE parcels ALTER weight SET NOT NULL",
+        "ALTER TABLE parcels ALTER weight TYPE numeric",
+    ],
+)
+def test_later_block_passes_waiting_online_change(connections, start_waiting, change):
+    writer, migrator, other = connections
+    migrator.execute(f"{ADD_CHECK}; CREATE INDEX by_depot ON parcels (depot)")
+    writer.execute(BEGIN)
+    writer.execute(UPDATE.format(1))
+    outcome = start_waiting(try_execute, migrator, change)
+
+    other.execute("SET lock_timeout = '10s'")
+    later_outcome = try_execute(other, f"{BEGIN}; {UPDATE.format(2)}; COMMIT")
+    writer.execute("COMMIT")
+
+    assert (later_outcome.sqlstate, outcome.result().sqlstate) == (SUCCESS, SUCCESS)
+    assert fetch_value(other, "SELECT sum(weight) FROM parcels") == 5
+
+
+def test_validation_in_block_admits_only_valid_writes(connections):
+    writer, migrator, _ = connections
+    validation = "BEGIN; ALTER TABLE parcels VALIDATE CONSTRAINT positive"
+    migrator.execute(f"INSERT INTO parcels VALUES (3, 0); {ADD_CHECK}")
+    assert try_execute(migrator, validation).sqlstate == "23514"
+    migrator.execute("ROLLBACK")
+    writer.execute("SET lock_timeout = '10s'; DELETE FROM parcels WHERE id = 3")
+
+    migrator.execute(validation)
+    writer.execute(f"{BEGIN}; {UPDATE.format(1)}; COMMIT")
+    writer.execute("INSERT INTO parcels VALUES (3, 3)")
+    assert try_execute(writer, "INSERT INTO parcels VALUES (4, 0)").sqlstate == "23514"
+    migrator.execute("COMMIT")
+
+    assert fetch_value(writer, "SELECT convalidated FROM pg_constraint WHERE conname = 'positive'")
+
+
+@pytest.mark.parametrize(
+    ("setting", "sqlstate"), [("lock_timeout", "55P03"), ("statement_timeout", "57014")]
+)
+def test_timeout_ends_change_and_keeps_block(connections, setting, sqlstate):
+    writer, migrator, _ = connections
+    writer.execute(BEGIN)
+    writer.execute(UPDATE.format(1))
+    migrator.execute(f"SET {setting} = '200ms'")
+    for change in ("ALTER TABLE parcels ADD note text", "CREATE INDEX ON parcels (weight)"):
+        assert try_execute(migrator, change).sqlstate == sqlstate, change
+    writer.execute("COMMIT")
 
 
 def test_block_waits_for_change_and_uses_its_definition(connections, start_waiting):
