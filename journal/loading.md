@@ -58,3 +58,40 @@ inflates all of them. The three changes were measured together, but the last aff
 Wrong guess: that the B-tree would remove most of the search. Random index keys still miss the cache, and
 finding their position remains the largest cost. Sorting blind writes in batches would avoid it, and was not
 built, because more connections and nodes share that work, unlike the sequencer's.
+
+## Sorted segments instead of a tree
+
+`tests/benchmarks/load_speed.py` loads one node with a budget of 3 GiB, on tmpfs and 12 processors of a machine with a load average of 30 to 110. Parcels have 203 bytes and a random secondary index; events have 53. Each figure is one run.
+
+| MB/s of text | Row by row | Segments | Also with compression, and a flush on two threads |
+|---|---|---|---|
+| 609 MB of parcels, one `COPY` | 27 | 176 | 209 / 163 |
+| 426 MB of events, one `COPY` | 22 | 146 | 145 / 146 |
+| 609 MB of parcels, 12 statements on 4 connections | 88 | 140 | 130 / 151 |
+| 2,034 MB of parcels, one `COPY` | Refused | 135 | 147 / 161 |
+
+Row by row, the SQL thread took 15.5 of 23 s and building fragments 5.5 s. Everything after the origin took under 6 processor seconds. So the staged commit stayed, and only its input changed.
+
+| Option | Verdict |
+|---|---|
+| Parse on workers, and insert into the tree on the session | Not built. By estimate, the tree alone allows 150 MB/s, and keeps an SQL loop busy |
+| Each worker commits its own transaction to hidden storage | Not built. Every large `COPY` would have to lock the table, and batches with a random index revalidate each other |
+| **Workers encode and sort 2 MiB each. The segments are merged by key range, and join the write buffer as one run** | Kept. It needs no lock and no new format. Duplicates are adjacent after the merge |
+
+A worker that meets any error leaves its chunk to the session, which encodes it again. So workers need neither privileges nor the session's functions, and the error is the serial one.
+
+Concurrent statements are slower than one because their secondary indexes overlap, so each commit checks the others' fragments. One statement encodes and commits in turn. Sending fragments during the parse would overlap those phases, and was not built.
+
+## Beyond 1 GiB
+
+| Option | Verdict |
+|---|---|
+| A staged commit of any size | Not built. Its entry grows by 1/128 of the data, and the flush after it would hold up all others |
+| Write into the table's own range, and hide it with a marker | Not built. Every scan, the cache of empty ranges and index builds would have to respect the marker, and a writer after a lost lock would be hidden too |
+| **Batches go to reserved storage, and the commit changes the descriptor** | Kept. Readers need nothing new |
+
+The switch happens only where the transaction would have failed, so no `COPY` that worked before takes a lock. Three first versions were wrong:
+
+- The advisory lock had the reservation's own key, and so blocked the commit that wrote it.
+- A transaction that had created the table kept its own catalog header, which lacked the reservation. The next `CREATE TABLE` received the loaded rows' storage.
+- The lock that keeps other schema changes from undoing a finished load also blocked the reservation of the same transaction's second load.
