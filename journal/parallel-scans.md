@@ -40,6 +40,29 @@ commit and a scan for the disk, and neither may hold a thread meanwhile. Two lan
 read-ahead: one computes while the other's read is in flight. No asynchronous read was added to the
 cursors, so a scan that stays in the session still waits for each read.
 
+## Results
+
+Elapsed time divided by PostgreSQL's, with 8 workers each: the geometric mean, and the highest ratio. The
+load average was 30 to 120, and it slows the workers more than PostgreSQL's, so small differences mean
+nothing. Each row holds several changes, and the steps were not timed one by one. First runs are in bold.
+
+| State | `aggregates`, 12 | `reports`, 69 | `audits`, 58 |
+|---|---|---|---|
+| Workers, and batches up to the cursor | **1.05; 2.1** | **1.05; over 350** | |
+| Batches in aggregates, merges in the planner, common terms of `OR` | 0.69; 1.2 | 0.68; 4.0 | |
+| Compressed blocks; faster sorts, `LIKE` and numeric sums | | | **0.45; 38** |
+| Only the needed columns decoded, larger lanes, borrowed arguments | 0.48; 0.95 | 0.35; 1.5 | 0.32; 1.8 |
+
+With compressed blocks, decoding is half of a `count(*)`: every key is rebuilt, although nothing reads it.
+Counting a block's rows without that needs to know that no other run overlaps it, and was not built.
+With 50,000 groups, merging them in the session takes a third of the processor time and most of the
+elapsed time. Partitioning that merge is the next step there.
+
+An index build gained little from 16 partitions: 2.3 million rows a second, against a target of 3. On a
+busy machine an entry cost 680 ns in the workers, 370 in the flush, 300 in certification, 270 in merges and
+240 in the applier, and three of those are single threads. A third of the flush is the row cache, which no
+such entry needs. A large gain needs sorted runs that bypass certification.
+
 ## Wrong guesses
 
 - **A wrong answer.** A look-up's reset emptied its hash table but left it marked complete, which no
