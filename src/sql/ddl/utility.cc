@@ -169,19 +169,16 @@ bool is_constraint_validation(const Node* command) {
 
 // Call after `statement` has run.
 WriterExclusionMode choose_exclusion_mode(const DdlContext& ddl, const Node& statement) {
-  if (statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
-      std::ranges::all_of(QUORATE_NODES(*statement.alter_table_stmt, cmds),
-                          is_constraint_validation)) {
-    return ddl.allows_online_change ? WriterExclusionMode::online
-                                    : WriterExclusionMode::online_at_commit;
-  }
-  const bool is_online = SchemaSession::from_context(ddl.context).has_post_commit_tasks() ||
+  const bool is_online = (ddl.allows_online_change &&
+                          SchemaSession::from_context(ddl.context).has_post_commit_tasks()) ||
+                         (statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+                          std::ranges::all_of(QUORATE_NODES(*statement.alter_table_stmt, cmds),
+                                              is_constraint_validation)) ||
                          (statement.node_case == PG_QUERY__NODE__NODE_INDEX_STMT &&
                           statement.index_stmt->concurrent != 0) ||
                          (statement.node_case == PG_QUERY__NODE__NODE_DROP_STMT &&
                           statement.drop_stmt->concurrent != 0);
-  return is_online && ddl.allows_online_change ? WriterExclusionMode::online
-                                               : WriterExclusionMode::queued;
+  return is_online ? WriterExclusionMode::online_at_commit : WriterExclusionMode::queued;
 }
 
 class StatementRunner {

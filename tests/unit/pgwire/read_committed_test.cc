@@ -68,7 +68,8 @@ TEST_F(ReadCommittedTest, SchemaChangeOfATableThatWasOnlyQueriedIsNoConflict) {
 
 TEST_F(ReadCommittedTest, LaterSnapshotDoesNotHideASchemaChangeFromAnEarlierWrite) {
   client.run_query("BEGIN; INSERT INTO copies VALUES (1); SAVEPOINT s");
-  commit_change("ALTER TABLE copies ALTER v SET DEFAULT 1");
+  // Unlike ALTER TABLE, this change of the descriptor does not wait for the block.
+  commit_change("GRANT SELECT ON copies TO PUBLIC");
   EXPECT_EQ(client.run_query("SELECT 1"), "E(40001) Z(E)");
   EXPECT_THAT(client.run_query("ROLLBACK TO s; COMMIT"), EndsWith("E(40001) Z(I)"));
 }
