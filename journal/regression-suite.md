@@ -29,9 +29,6 @@ Differences of routines:
 - A `DELETE` succeeds where PostgreSQL gives 27000, and a `BEFORE` trigger's condition may read `NEW.tableoid`. The different
   values of `triggers` come after these two.
 
-Gaps in the catalogs: `information_schema.routine_*_usage` are empty, `pg_shdepend` omits default privileges, and
-`information_schema` calls a view updatable if the view below it has an `INSTEAD OF` trigger.
-
 ## Accepted only here
 
 - PostgreSQL's own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint,

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "sql/analysis/resolved_modification.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
 
@@ -22,6 +23,12 @@ class ReferenceCollector final : public TreeVisitor {
 
   std::vector<ObjectReference> collect_from(const auto& root) {
     walk_tree(root, *this);
+    // Last, because their expressions read the FROM items of their queries.
+    while (!modifications_.empty()) {
+      const Modification& modification = *modifications_.back();
+      modifications_.pop_back();
+      add_modification(modification);
+    }
     return {references_.begin(), references_.end()};
   }
 
@@ -71,9 +78,50 @@ class ReferenceCollector final : public TreeVisitor {
     for (const Oid index_oid : query.grouping_index_oids) {
       references_.insert({index_oid});
     }
+    if (query.modification != nullptr) {
+      const Modification& modification = *modifications_.emplace_back(&*query.modification);
+      references_.insert({modification.target->oid});
+      relation_oids_[modification.old_range] = modification.target->oid;
+      relation_oids_[modification.new_range] = modification.target->oid;
+      if (modification.conflict) {
+        relation_oids_[modification.excluded_range] = modification.target->oid;
+      }
+    }
   }
 
  private:
+  // Each of `trees` may be null.
+  void add_trees(const auto& trees) {
+    for (const auto& tree : trees) {
+      if (tree != nullptr) {
+        walk_tree(*tree, *this);
+      }
+    }
+  }
+  void add_action(Oid target_oid, const ResolvedAction& action) {
+    add_trees(action.sources);
+    add_trees(ResolvedList{action.condition});
+    for (const ColumnIndex column : action.columns) {
+      add_column(target_oid, column);
+    }
+    for (const ResolvedList& row : action.rows) {
+      add_trees(row);
+    }
+    for (const ColumnAssignment& assignment : action.assignments) {
+      add_column(target_oid, assignment.column);
+      add_trees(ResolvedList{assignment.value, assignment.position});
+    }
+  }
+  void add_modification(const Modification& modification) {
+    for (const ResolvedAction& action : modification.actions) {
+      add_action(modification.target->oid, action);
+    }
+    if (const std::optional<ConflictClause>& conflict = modification.conflict) {
+      add_trees(conflict->keys);
+      add_trees(ResolvedList{conflict->predicate});
+      add_action(modification.target->oid, conflict->action);
+    }
+  }
   void add_column(Oid relation_oid, std::size_t index) {
     references_.insert({relation_oid, static_cast<ColumnIndex>(index)});
   }
@@ -96,6 +144,8 @@ class ReferenceCollector final : public TreeVisitor {
 
   const Relation* expanded_table_;
   std::map<RangeId, Oid> relation_oids_;
+  // Those whose actions have not been visited yet.
+  std::vector<const Modification*> modifications_;
   std::set<ObjectReference> references_;
 };
 

@@ -164,12 +164,13 @@ PlanNodePtr QueryLowering::lower_view_rows(const Relation& view, Slot first_slot
   return make_node(std::move(projection), {query.root});
 }
 
-std::vector<bool> QueryLowering::list_updatable_columns(const Relation& view) {
-  std::vector<bool> flags;
-  std::ranges::transform(lower_target_view(view, CommandKind::update).table_columns,
-                         std::back_inserter(flags),
-                         [](std::optional<ColumnIndex> column) { return column.has_value(); });
-  return flags;
+const RelationSource* QueryLowering::find_updatable_source(const ResolvedQuery& query) {
+  if (query.from.size() != 1 || !query.common_tables.empty() ||
+      query.distinctness != Distinctness::all || query.is_grouped() || query.is_limited() ||
+      query.has_window_calls || query.has_set_calls) {
+    return nullptr;
+  }
+  return query.from[0].find_source<RelationSource>();
 }
 
 QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& view,
@@ -182,11 +183,8 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
                    fmt::format("cannot write to view \"{}\"", view.name))
         .with_detail(std::move(detail));
   };
-  const auto* source =
-      query.from.size() == 1 ? query.from[0].find_source<RelationSource>() : nullptr;
-  if (source == nullptr || !query.common_tables.empty() ||
-      query.distinctness != Distinctness::all || query.is_grouped() || query.is_limited() ||
-      query.has_window_calls || query.has_set_calls) {
+  const RelationSource* source = find_updatable_source(query);
+  if (source == nullptr) {
     throw_not_updatable(
         "Only a view of one table or view, without grouping, window functions, set-returning "
         "functions, DISTINCT, LIMIT or WITH, is automatically updatable.");

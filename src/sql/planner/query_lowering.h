@@ -21,8 +21,8 @@ class QueryLowering final : public ExpressionLowering {
       : ExpressionLowering(context), body_(body), source_text_(source_text) {}
 
   LoweredQuery lower_query(const ResolvedQuery& query, LevelOptions options = {});
-  // Whether UPDATE can assign each column of the view. Throws 55000 if it can write no row.
-  std::vector<bool> list_updatable_columns(const Relation& view);
+  // The relation that a view with this query writes. Null unless it is automatically updatable.
+  [[nodiscard]] static const RelationSource* find_updatable_source(const ResolvedQuery& query);
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
  private:

@@ -39,9 +39,6 @@ void validate_body(Routine& routine, StatementContext& context) {
         analyze_statement(*fragment.parsed.node, context, {.variables = prepared->variables.get()})
             .query;
     std::ranges::copy(collect_references(*query), std::inserter(references, references.end()));
-    for (const Relation* relation : list_plan_relations(*prepared->plan)) {
-      references.insert({relation->oid});
-    }
   }
   if (!routine.result_type.is(types::void_type)) {
     std::ignore = check_final_statement(compiled, columns, *context.evaluation);

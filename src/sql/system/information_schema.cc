@@ -1,6 +1,7 @@
 #include "sql/system/information_schema.h"
 
 #include <algorithm>
+#include <set>
 
 #include <absl/strings/ascii.h>
 
@@ -17,8 +18,30 @@
 namespace quorate::sql {
 namespace {
 
-bool is_updatable(SystemScan& scan, const Relation& relation) {
-  return std::ranges::count(list_updatable_columns(scan.context, relation), true) > 0;
+constexpr unsigned all_commands_mask = update_command_bit | insert_command_bit | delete_command_bit;
+
+unsigned get_trigger_command_mask(const Relation& view) {
+  unsigned mask = 0;
+  for (const Trigger& trigger : view.triggers) {
+    if (trigger.timing == TriggerTiming::instead_of) {
+      mask |= (trigger.has_event(TriggerEvent::update) ? update_command_bit : 0U) |
+              (trigger.has_event(TriggerEvent::insert) ? insert_command_bit : 0U) |
+              (trigger.has_event(TriggerEvent::remove) ? delete_command_bit : 0U);
+    }
+  }
+  return mask;
+}
+
+// Null if the definition is invalid, so that a write to the view fails too.
+QueryPtr try_load_view_query(StatementContext& context, const Relation& view) {
+  try {
+    return load_view_query(view, context);
+  } catch (const SqlError& error) {
+    if (error.sqlstate != SqlState::statement_too_complex && !is_definition_error(error)) {
+      throw;
+    }
+    return nullptr;
+  }
 }
 
 template <void (*scan_column)(SystemScan&, const Relation&, const Column&, int number)>
@@ -53,7 +76,6 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
   if (!is_shown(scan, relation)) {
     return;
   }
-  const std::vector<bool> updatable_columns = list_updatable_columns(scan.context, relation);
   visit_numbered_columns(relation, [&](const Column& column, int number) {
     if (!column.is_visible()) {
       return;
@@ -64,12 +86,14 @@ void scan_columns(SystemScan& scan, const Relation& relation) {
     const Value expression = make_nullable_text(
         format_expression(relation, column.default_expression, column.type, scan.context));
     const bool is_generated = column.generation == ColumnGeneration::stored;
+    const unsigned command_mask =
+        get_write_command_mask(scan.context, relation, /*includes_triggers=*/false,
+                               static_cast<ColumnIndex>(&column - relation.columns.data()));
     scan.emit_row({scan.get_schema_name(relation), relation.name, column.name, number,
                    column.generation == ColumnGeneration::none ? expression : Value(),
                    format_yes_no(!column.is_not_null), std::to_string(number),
                    format_yes_no(column.is_identity()), is_generated ? "ALWAYS" : "NEVER",
-                   is_generated ? expression : Value(),
-                   format_yes_no(updatable_columns[&column - relation.columns.data()])});
+                   is_generated ? expression : Value(), format_yes_no(is_updatable(command_mask))});
   });
 }
 
@@ -137,28 +161,26 @@ void scan_schemas(SystemScan& scan) {
 
 void scan_tables(SystemScan& scan, const Relation& relation) {
   if (is_shown(scan, relation)) {
-    const bool is_table = relation.kind == RelationKind::table;
+    const unsigned command_mask = get_write_command_mask(scan.context, relation);
     scan.emit_row({scan.get_schema_name(relation), relation.name,
                    is_temporary_schema(scan.catalog, relation.schema_oid) ? "LOCAL TEMPORARY"
                    : get_kind_code(relation) == 'r'                       ? "BASE TABLE"
                                                                           : "VIEW",
-                   format_yes_no(is_table || is_updatable(scan, relation))});
+                   format_yes_no((command_mask & insert_command_bit) != 0)});
   }
 }
 
 void scan_views(SystemScan& scan, const Relation& relation) {
   if (relation.kind == RelationKind::view && is_shown(scan, relation)) {
-    const bool accepts_writes = is_updatable(scan, relation);
-    const auto format_trigger_flag = [&](TriggerEvent event) {
-      return format_yes_no(std::ranges::any_of(relation.triggers, [&](const Trigger& trigger) {
-        return trigger.timing == TriggerTiming::instead_of && trigger.has_event(event);
-      }));
-    };
+    const unsigned command_mask = get_write_command_mask(scan.context, relation);
+    const unsigned trigger_mask = get_trigger_command_mask(relation);
     scan.emit_row({scan.get_schema_name(relation), relation.name,
-                   format_view_definition(relation, scan.context), format_yes_no(accepts_writes),
-                   format_yes_no(accepts_writes), format_trigger_flag(TriggerEvent::update),
-                   format_trigger_flag(TriggerEvent::remove),
-                   format_trigger_flag(TriggerEvent::insert)});
+                   format_view_definition(relation, scan.context),
+                   format_yes_no(is_updatable(command_mask)),
+                   format_yes_no((command_mask & insert_command_bit) != 0),
+                   format_yes_no((trigger_mask & update_command_bit) != 0),
+                   format_yes_no((trigger_mask & delete_command_bit) != 0),
+                   format_yes_no((trigger_mask & insert_command_bit) != 0)});
   }
 }
 
@@ -272,20 +294,38 @@ void scan_check(SystemScan& scan, const Relation& table, const Constraint& const
 
 }  // namespace
 
-std::vector<bool> list_updatable_columns(StatementContext& context, const Relation& relation) {
-  if (relation.kind == RelationKind::view) {
-    try {
-      PlanBody body;
-      return QueryLowering(context, body, {}).list_updatable_columns(relation);
-    } catch (const SqlError& error) {
-      // An UPDATE of the view gets these errors too. Any other concerns only this statement.
-      if (error.sqlstate != SqlState::object_not_in_prerequisite_state &&
-          error.sqlstate != SqlState::statement_too_complex && !is_definition_error(error)) {
-        throw;
+unsigned get_write_command_mask(StatementContext& context, const Relation& relation,
+                                bool includes_triggers, std::optional<ColumnIndex> column) {
+  std::vector<ColumnIndex> columns = column ? std::vector{*column} : list_all_columns(relation);
+  unsigned trigger_mask = 0;
+  // The commands that the views so far pass on to `target`.
+  unsigned passed_mask = all_commands_mask;
+  const Relation* target = &relation;
+  // CREATE OR REPLACE VIEW can form a cycle.
+  for (std::set<Oid> visited_oids;
+       target->kind == RelationKind::view && visited_oids.insert(target->oid).second;) {
+    context.check_interrupts();
+    if (includes_triggers) {
+      trigger_mask |= passed_mask & get_trigger_command_mask(*target);
+    }
+    const QueryPtr query = try_load_view_query(context, *target);
+    const RelationSource* source =
+        query != nullptr ? QueryLowering::find_updatable_source(*query) : nullptr;
+    if (source == nullptr) {
+      break;
+    }
+    std::vector<ColumnIndex> source_columns;
+    for (const ColumnIndex index : columns) {
+      if (const ResolvedExpression& value = *query->get_columns()[index].value;
+          value.kind == ResolvedKind::column) {
+        source_columns.push_back(static_cast<ColumnIndex>(value.index));
       }
     }
+    columns = std::move(source_columns);
+    passed_mask = columns.empty() ? delete_command_bit : all_commands_mask;
+    target = &context.catalog->get_relation(source->oid);
   }
-  return std::vector(relation.columns.size(), relation.kind == RelationKind::table);
+  return target->kind == RelationKind::table ? trigger_mask | passed_mask : trigger_mask;
 }
 
 bool is_shown(const SystemScan& scan, const Relation& relation) {

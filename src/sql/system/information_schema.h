@@ -27,9 +27,17 @@ void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefi
 // Sets character_maximum_length and the other columns of TypeDimensions.
 void set_dimension_columns(SystemScan& scan, Type type);
 
-// By column index.
-[[nodiscard]] std::vector<bool> list_updatable_columns(StatementContext& context,
-                                                       const Relation& relation);
+// The bits of pg_relation_is_updatable().
+inline constexpr unsigned update_command_bit = 4;
+inline constexpr unsigned insert_command_bit = 8;
+inline constexpr unsigned delete_command_bit = 16;
+// The commands that can write the relation, or only `column` of it.
+[[nodiscard]] unsigned get_write_command_mask(StatementContext& context, const Relation& relation,
+                                              bool includes_triggers = false,
+                                              std::optional<ColumnIndex> column = std::nullopt);
+[[nodiscard]] inline bool is_updatable(unsigned command_mask) {
+  return (command_mask & update_command_bit) != 0 && (command_mask & delete_command_bit) != 0;
+}
 
 // The standard shows a role only the tables and views on which it has some privilege.
 [[nodiscard]] bool is_shown(const SystemScan& scan, const Relation& relation);

@@ -96,19 +96,23 @@ Value get_key_property(const Call& call) {
 
 // The arguments are (relation, [column,] includes_triggers).
 Value test_updatability(const Call& call) {
-  constexpr int all_commands_mask = 28;
-  const bool tests_column = call.get_argument_count() == 3;
-  bool is_updatable = false;
-  if (const Relation* relation = get_catalog(call).find_relation(get_oid(call, 0))) {
-    const std::vector<bool> updatable_columns =
-        list_updatable_columns(get_context(call), *relation);
+  const Relation* relation = get_catalog(call).find_relation(get_oid(call, 0));
+  if (call.get_argument_count() == 2) {
+    return Value::from_integer(
+        relation != nullptr ? get_write_command_mask(get_context(call), *relation, call.get_bool(1))
+                            : 0);
+  }
+  unsigned command_mask = 0;
+  if (relation != nullptr) {
     visit_numbered_columns(*relation, [&](const Column& column, int number) {
-      is_updatable |= updatable_columns[&column - relation->columns.data()] &&
-                      (!tests_column || number == call.get_integer(1));
+      if (number == call.get_integer(1)) {
+        command_mask =
+            get_write_command_mask(get_context(call), *relation, call.get_bool(2),
+                                   static_cast<ColumnIndex>(&column - relation->columns.data()));
+      }
     });
   }
-  return tests_column ? Value::from_bool(is_updatable)
-                      : Value::from_integer(is_updatable ? all_commands_mask : 0);
+  return Value::from_bool(is_updatable(command_mask));
 }
 
 void register_information_schema_functions(FunctionRegistry& registry) {

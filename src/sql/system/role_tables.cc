@@ -112,6 +112,13 @@ void scan_role_dependencies(SystemScan& scan) {
   scan_objects(scan.catalog.get_enums(), pg_type_oid);
   scan_objects(scan.catalog.get_domains(), pg_type_oid);
   scan_objects(scan.catalog.get_routines(), pg_proc_oid);
+  constexpr Oid pg_default_acl_oid = 826;
+  for (const auto& [oid, role] : scan.catalog.get_roles()) {
+    for (const DefaultPrivileges& defaults : role->default_privileges) {
+      emit_role_dependencies(scan, pg_default_acl_oid, defaults.oid,
+                             {.owner = oid, .grants = defaults.access.grants});
+    }
+  }
 }
 
 void scan_enabled_roles(SystemScan& scan) {

@@ -1,10 +1,13 @@
 #include "sql/system/routine_tables.h"
 
+#include <set>
+
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/routine_runner.h"
 #include "sql/definitions/routine_text.h"
 #include "sql/definitions/sql_printer.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/functions/builtins.h"
 #include "sql/system/expression_nodes.h"
 #include "sql/system/function_arguments.h"
@@ -96,13 +99,21 @@ void scan_procedure_row(SystemScan& scan, const Routine& routine) {
                  make_nullable_array(std::move(settings))});
 }
 
+std::string format_specific_name(const Routine& routine) {
+  return fmt::format("{}_{}", routine.name, routine.oid);
+}
+
+bool has_owner_privileges(const SystemScan& scan, const AccessControl& access) {
+  return has_privileges_of_role(scan.catalog, scan.context.role_oid, access.owner);
+}
+
 // Returns false if the standard hides the routine from the current role.
 bool set_name_columns(SystemScan& scan, const Routine& routine) {
   for (const std::string prefix : {"specific", "routine"}) {
     scan.set_column(prefix + "_catalog", database_name);
     scan.set_column(prefix + "_schema", scan.catalog.get_schema(routine.schema_oid).name);
   }
-  scan.set_column("specific_name", fmt::format("{}_{}", routine.name, routine.oid));
+  scan.set_column("specific_name", format_specific_name(routine));
   scan.set_column("routine_name", routine.name);
   return has_privilege(scan.catalog, scan.context.role_oid, routine.access, Privilege::execute);
 }
@@ -114,14 +125,13 @@ void scan_standard_routine(SystemScan& scan, const Routine& routine) {
   set_type_columns(scan, routine.result_type, "type_udt");
   scan.set_column("is_null_call", format_yes_no(routine.is_strict));
   if (routine.is_procedure) {
-    for (const char* name :
-         {"data_type", "type_udt_catalog", "type_udt_schema", "type_udt_name", "is_null_call"}) {
+    for (const char* name : {"data_type", "type_udt_catalog", "type_udt_schema", "type_udt_name",
+                             "is_null_call", "dtd_identifier"}) {
       scan.set_column(name, std::nullopt);
     }
   }
   const bool is_sql = routine.language == RoutineLanguage::sql;
-  const bool is_owned =
-      has_privileges_of_role(scan.catalog, scan.context.role_oid, routine.access.owner);
+  const bool is_owned = has_owner_privileges(scan, routine.access);
   scan.emit_row(
       {absl::AsciiStrToUpper(std::string(routine.get_kind_name())), is_sql ? "SQL" : "EXTERNAL",
        is_owned ? Value::from_string(routine.has_standard_body ? "" : routine.body) : Value(),
@@ -147,6 +157,28 @@ void scan_parameters(SystemScan& scan, const Routine& routine) {
   }
 }
 
+// The result has the number 0, and the parameters follow it.
+template <bool lists_elements>
+void scan_type_descriptors(SystemScan& scan, const Routine& routine) {
+  if (!set_name_columns(scan, routine)) {
+    return;
+  }
+  for (std::size_t number = 0; number <= routine.parameters.size(); ++number) {
+    std::string identifier = number == 0 && routine.is_procedure ? "" : std::to_string(number);
+    if constexpr (lists_elements) {
+      const Type type = number == 0 ? routine.result_type : routine.parameters[number - 1].type;
+      if (!is_array_type(type) || is_domain_type(type)) {
+        continue;
+      }
+      set_type_columns(scan, get_element_type(type));
+      scan.set_column("collection_type_identifier", identifier);
+      identifier.insert(0, "a");
+    }
+    scan.emit_row({scan.catalog.get_schema(routine.schema_oid).name, format_specific_name(routine),
+                   make_nullable_text(identifier)});
+  }
+}
+
 template <bool includes_public>
 void scan_privileges(SystemScan& scan, const Routine& routine) {
   set_name_columns(scan, routine);
@@ -164,6 +196,66 @@ void scan_privileges(SystemScan& scan, const Routine& routine) {
   };
   emit_grant(owner_oid);
   std::ranges::for_each(routine.access.grants, emit_grant, &Grant::grantee);
+}
+
+// The users' objects that a SQL-standard body or a default names. A column implies its relation.
+std::set<ObjectReference> list_used_objects(SystemScan& scan, const Routine& routine) {
+  std::set<ObjectReference> objects;
+  const auto add_references = [&](const StoredDefinition& definition) {
+    if (definition.empty()) {
+      return;
+    }
+    for (const ObjectReference& object : list_references(
+             {}, definition, {routine.oid, DefinitionSite::Kind::routine}, scan.context)) {
+      if (object.oid >= first_user_oid) {
+        objects.insert({object, ObjectReference{object.oid}});
+      }
+    }
+  };
+  add_references(routine.body_references);
+  std::ranges::for_each(routine.parameters, add_references, &RoutineParameter::default_expression);
+  return objects;
+}
+
+void scan_used_routines(SystemScan& scan, const Routine& routine) {
+  set_name_columns(scan, routine);
+  for (const ObjectReference& object : list_used_objects(scan, routine)) {
+    if (const Routine* used = scan.catalog.find_routine(object.oid);
+        used != nullptr && has_owner_privileges(scan, used->access)) {
+      scan.emit_row({scan.catalog.get_schema(used->schema_oid).name, format_specific_name(*used)});
+    }
+  }
+}
+
+enum class UsedObjectKind : std::uint8_t { table, column, sequence };
+
+template <UsedObjectKind kind>
+void scan_used_relations(SystemScan& scan, const Routine& routine) {
+  set_name_columns(scan, routine);
+  for (const auto& [oid, column] : list_used_objects(scan, routine)) {
+    const Relation* used = scan.catalog.find_relation(oid);
+    if (used != nullptr && used->kind != RelationKind::composite_type &&
+        used->sequence.has_value() == (kind == UsedObjectKind::sequence) &&
+        column.has_value() == (kind == UsedObjectKind::column) &&
+        has_owner_privileges(scan, used->access)) {
+      scan.set_column("column_name", column ? Cell(used->columns[*column].name) : std::nullopt);
+      scan.emit_row({scan.get_schema_name(*used), used->name});
+    }
+  }
+}
+
+void scan_view_routines(SystemScan& scan, const Relation& view) {
+  if (view.kind != RelationKind::view) {
+    return;
+  }
+  for (const ObjectReference& object :
+       list_references(view, view.view_query, {.kind = DefinitionSite::Kind::view}, scan.context)) {
+    if (const Routine* used = scan.catalog.find_routine(object.oid);
+        used != nullptr && has_owner_privileges(scan, used->access)) {
+      set_name_columns(scan, *used);
+      scan.emit_row({scan.get_schema_name(view), view.name});
+    }
+  }
 }
 
 Value get_parameter_default(const FunctionCall& call) {
@@ -218,6 +310,9 @@ void register_user_routine_functions(FunctionRegistry& registry) {
 std::vector<SystemRowSource> list_routine_sources() {
   constexpr std::string_view grant_columns =
       "grantor, grantee, privilege_type=EXECUTE, is_grantable";
+  constexpr std::string_view descriptor_columns =
+      "object_catalog=quorate, object_schema, object_name, object_type=ROUTINE, dtd_identifier";
+  constexpr std::string_view table_columns = "table_catalog=quorate, table_schema, table_name";
   return {
       {"pg_proc",
        "oid, proname, pronamespace, proowner, prolang, procost, prorows, provariadic, "
@@ -246,6 +341,20 @@ std::vector<SystemRowSource> list_routine_sources() {
        scan_each_routine<scan_privileges<true>>},
       {"information_schema.role_routine_grants", grant_columns,
        scan_each_routine<scan_privileges<false>>},
+      {"information_schema.data_type_privileges", descriptor_columns,
+       scan_each_routine<scan_type_descriptors<false>>},
+      {"information_schema.element_types", descriptor_columns,
+       scan_each_routine<scan_type_descriptors<true>>},
+      {"information_schema.routine_routine_usage", "routine_schema, routine_name",
+       scan_each_routine<scan_used_routines>},
+      {"information_schema.routine_table_usage", table_columns,
+       scan_each_routine<scan_used_relations<UsedObjectKind::table>>},
+      {"information_schema.routine_column_usage", table_columns,
+       scan_each_routine<scan_used_relations<UsedObjectKind::column>>},
+      {"information_schema.routine_sequence_usage",
+       "sequence_catalog=quorate, sequence_schema, sequence_name",
+       scan_each_routine<scan_used_relations<UsedObjectKind::sequence>>},
+      {"information_schema.view_routine_usage", table_columns, nullptr, scan_view_routines},
   };
 }
 

@@ -22,6 +22,20 @@ SCHEMA = """
         grams numeric GENERATED ALWAYS AS (weight * 1000) STORED);
     CREATE INDEX ON parcels (weight DESC, notes);
     CREATE VIEW weights AS SELECT id, weight, 1 AS one FROM parcels;
+    CREATE FUNCTION skip_load() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    CREATE VIEW loads AS SELECT DISTINCT depot FROM parcels;
+    CREATE TRIGGER skip INSTEAD OF UPDATE OR DELETE ON loads
+        FOR EACH ROW EXECUTE FUNCTION skip_load();
+    CREATE VIEW outer_loads AS SELECT depot, 1 AS one FROM loads;
+    CREATE FUNCTION find_weight(key bigint = nextval('parcels_id_seq')) RETURNS numeric
+        RETURN (SELECT weight FROM parcels WHERE id = key);
+    CREATE FUNCTION add_weights(base numeric = find_weight(1)) RETURNS numeric
+        RETURN base + find_weight(2) + (SELECT sum(weight) FROM weights);
+    CREATE PROCEDURE add_parcel(labels text[]) BEGIN ATOMIC
+        INSERT INTO parcels (weight) VALUES (1); UPDATE depots SET code = 'a'; END;
+    CREATE VIEW computed_weights AS SELECT find_weight(id) FROM parcels;
+    ALTER DEFAULT PRIVILEGES FOR ROLE listed_clerk GRANT SELECT ON TABLES TO listed_group;
+    ALTER DEFAULT PRIVILEGES IN SCHEMA listed GRANT USAGE ON SEQUENCES TO listed_clerk;
     GRANT SELECT, UPDATE ON parcels TO listed_group;
     GRANT USAGE ON SEQUENCE parcels_id_seq TO listed_clerk"""
 SYSTEM_COLUMNS = """
@@ -36,11 +50,15 @@ VIEWS_BY_SCHEMA_COLUMN = {
         role_column_grants column_udt_usage column_column_usage constraint_table_usage""",
     "object_schema": "element_types data_type_privileges usage_privileges role_usage_grants",
     "view_schema": "view_table_usage view_column_usage",
+    "specific_schema": """routine_table_usage routine_column_usage routine_sequence_usage
+        routine_routine_usage view_routine_usage""",
 }
 CLASSES = "pg_class WHERE relnamespace = 'listed'::regnamespace"
 EQUAL_QUERIES = [
     *(
-        f"SELECT * FROM information_schema.{view} WHERE {column} = 'listed'"
+        # The specific name of a routine ends with its OID.
+        "SELECT regexp_replace(entry::text, '_[0-9]{5,}', '', 'g')"
+        f" FROM information_schema.{view} entry WHERE {column} = 'listed'"
         for column, views in VIEWS_BY_SCHEMA_COLUMN.items()
         for view in views.split()
     ),
@@ -48,7 +66,11 @@ EQUAL_QUERIES = [
     "SELECT * FROM information_schema.applicable_roles WHERE grantee ~ 'listed'",
     "SELECT groname, grolist::regrole[]::text FROM pg_group WHERE groname ~ 'listed'",
     "SELECT objid::regclass, refobjid::regrole, deptype FROM pg_shdepend"
-    " WHERE refobjid::regrole::text ~ 'listed'",
+    " WHERE refobjid::regrole::text ~ 'listed' AND classid = 'pg_class'::regclass",
+    "SELECT classid::regclass, defaclobjtype, refobjid::regrole, deptype"
+    " FROM pg_shdepend JOIN pg_default_acl ON oid = objid WHERE refobjid::regrole::text ~ 'listed'",
+    "SELECT relname, pg_column_is_updatable(oid, 1::int2, true),"
+    f" pg_relation_is_updatable(oid, false) FROM {CLASSES}",
     "SELECT relname, indexrelname FROM pg_stat_user_indexes WHERE schemaname = 'listed'",
     "SELECT indexrelid::regclass, opcname, pg_index_column_has_property(indexrelid, 1, 'desc')"
     " FROM pg_index JOIN pg_opclass ON oid = ANY (indclass) WHERE indrelid = 'parcels'::regclass",
