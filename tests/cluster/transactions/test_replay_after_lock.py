@@ -148,3 +148,38 @@ def test_concurrent_blocks_read_one_snapshot_and_lose_no_increment(node: Node) -
     with ThreadPoolExecutor(6) as pool:
         total = sum(pool.map(run_random_blocks, 2 * node.cluster.nodes, range(6)))
     assert node.execute_sql("SELECT n, balance FROM counters, accounts") == [(total, total)]
+
+
+COPY_COUNT = """CREATE OR REPLACE FUNCTION copy_count() RETURNS trigger LANGUAGE plpgsql AS $$
+    BEGIN UPDATE later_table SET id = NEW.n; RETURN NEW; END $$;
+    CREATE TABLE later_table AS SELECT 0 AS id;"""
+ON_INCREMENT = "FOR EACH ROW WHEN (NEW.n = OLD.n + 1) EXECUTE FUNCTION copy_count()"
+
+
+@pytest.mark.parametrize(
+    ("setup", "query"),
+    [
+        ("CREATE INDEX ON counters (n)", "SELECT n FROM counters WHERE n = 11"),
+        ("ALTER TABLE counters ADD m int GENERATED ALWAYS AS (n) STORED", "SELECT m FROM counters"),
+        ("ALTER TABLE counters SET (ttl = '1 day')", READ_COUNTER),
+        (
+            f"{COPY_COUNT} CREATE TRIGGER t AFTER UPDATE ON counters {ON_INCREMENT}",
+            "TABLE later_table",
+        ),
+        (
+            f"{COPY_COUNT} CREATE CONSTRAINT TRIGGER t AFTER UPDATE ON counters "
+            f"INITIALLY DEFERRED {ON_INCREMENT}",
+            "TABLE later_table",
+        ),
+    ],
+    ids=["index", "generated", "expiry", "trigger", "deferred_trigger"],
+)
+def test_derived_values_are_current_or_the_block_aborts(node: Node, block, setup, query) -> None:
+    node.execute_sql(setup)
+    block.execute(INCREMENT)
+    change_rows(node)
+    try:
+        block.execute(f"{LOCK_ACCOUNT}; COMMIT")
+    except SerializationFailure:
+        block.execute(f"ROLLBACK; {INCREMENT}")
+    assert node.execute_sql(query) == [(11,)]
