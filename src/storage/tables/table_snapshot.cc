@@ -152,8 +152,10 @@ class TableIterator final : public RowIterator {
     const KeyPrefixRule& rule = source_.get_prefix_rule();
     const std::string_view prefix(
         begin_.data(), rule.get_prefix_size != nullptr ? rule.get_prefix_size(begin_) : 0);
-    return !prefix.empty() && end_.starts_with(prefix) ? std::optional(KeyHash(prefix))
-                                                       : std::nullopt;
+    return !prefix.empty() &&
+                   (end_.starts_with(prefix) || end_ == make_prefix_end(std::string(prefix)))
+               ? std::optional(KeyHash(prefix))
+               : std::nullopt;
   }
 
   SnapshotSource& source_;

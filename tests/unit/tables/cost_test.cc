@@ -172,9 +172,10 @@ TEST_F(CostTest, PrefixScanReadsOnlyTheRunsWithThatPrefix) {
   for (const char* key : {"abb1", "acc1", "add1", "aee1"}) {
     ASSERT_OK(flush_rows({{"aaa1", make_row()}, {key, make_row()}, {"azz1", make_row()}}));
   }
-  EXPECT_EQ(
-      count_reads([&] { EXPECT_EQ(scan_rows(*take_snapshot(), {"acc", "acc9"})->size(), 1U); }),
-      1U);
+  for (const KeyRange range : {KeyRange{"acc", "acc9"}, KeyRange{"add", "ade"}}) {
+    EXPECT_EQ(count_reads([&] { EXPECT_EQ(scan_rows(*take_snapshot(), range)->size(), 1U); }), 1U);
+  }
+  EXPECT_EQ(scan_rows(*take_snapshot(), {"adc", "add2"})->size(), 1U);
 }
 
 TEST_F(CostTest, ScarceFilterMemoryGoesToTheTableWhoseReadsFindNothing) {
