@@ -57,7 +57,7 @@ class Encoder {
  private:
   void write(std::unsigned_integral auto value) { write_varint(value); }
   void write(std::signed_integral auto value) {
-    const auto wide = static_cast<std::int64_t>(value);
+    const auto wide = static_cast<std::int64_t>(value);  // NOLINT(bugprone-signed-char-misuse)
     write_varint((static_cast<std::uint64_t>(wide) << 1U) ^ static_cast<std::uint64_t>(wide >> 63));
   }
   template <typename T>

@@ -97,7 +97,7 @@ Value Value::from_array(std::vector<Value> elements, std::span<const ArrayDimens
     auto* composite = static_cast<Composite*>(array.get_heap_header());
     composite->dimensions =
         std::make_unique<std::vector<ArrayDimension>>(dimensions.begin(), dimensions.end());
-    composite->byte_count += sizeof(*composite->dimensions) + dimensions.size_bytes();
+    composite->byte_count += sizeof(std::vector<ArrayDimension>) + dimensions.size_bytes();
   }
   return array;
 }
