@@ -218,40 +218,6 @@ std::string extract_standard_body(std::string_view statement_text) {
   return {begin != nullptr ? begin : end, end};
 }
 
-// The stored entries of an index would no longer be those that its expressions yield.
-void require_unindexed_function(DdlContext& ddl, const Routine& old_routine,
-                                const Routine& routine) {
-  const auto encode_behavior = [](const Routine& source) {
-    return encode(source.body, source.language, source.parameters, source.volatility,
-                  source.is_strict, source.settings);
-  };
-  if (routine.is_procedure || routine.result_type.is(types::trigger) ||
-      encode_behavior(old_routine) == encode_behavior(routine)) {
-    return;
-  }
-  const DependencyGraph graph(ddl.catalog, ddl.context);
-  std::vector<const Routine*> callers = {&old_routine};
-  for (std::size_t index = 0; index < callers.size(); ++index) {
-    for (const DefinitionSite& site : graph.find_dependents({callers[index]->oid})) {
-      if (site.kind == DefinitionSite::Kind::index) {
-        throw SqlError(
-            SqlState::dependent_objects_still_exist,
-            fmt::format(
-                R"(cannot change function "{}" because an index of table "{}" stores its results)",
-                routine.name, ddl.catalog.get_relation(site.relation_oid).name))
-            .with_hint("Drop the index, change the function, and create the index again.");
-      }
-    }
-    for (const auto& entry : ddl.catalog.get_routines()) {
-      const Routine& other = ddl.catalog.resolve_routine(entry.first);
-      if (std::ranges::count(callers, other.oid, &Routine::oid) == 0 &&
-          mentions_name(other.body, callers[index]->name)) {
-        callers.push_back(&other);
-      }
-    }
-  }
-}
-
 // Stored calls rely on the result type, the parameters' names and the defaults.
 void require_compatible_replacement(const Routine& old_routine, const Routine& routine) {
   if (old_routine.is_procedure != routine.is_procedure) {
@@ -316,7 +282,6 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     require_ownership(ddl.catalog, ddl.context.role_oid, old_routine->access, "function",
                       routine.name);
     require_compatible_replacement(*old_routine, routine);
-    require_unindexed_function(ddl, *old_routine, routine);
     routine.access = old_routine->access;
     routine.comment = old_routine->comment;
   }
@@ -329,13 +294,74 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     throw;
   }
   ddl.editor.put_descriptor(std::move(routine));
+  check_indexed_functions(ddl);
 }
 
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
-  require_unindexed_function(ddl, ddl.catalog.resolve_routine(routine.oid), routine);
   ddl.editor.put_descriptor(std::move(routine));
+  check_indexed_functions(ddl);
+}
+
+void check_indexed_functions(DdlContext& ddl) {
+  const auto encode_behavior = [](const Routine& source) {
+    return encode(source.body, source.language, source.parameters, source.volatility,
+                  source.is_strict, source.settings, source.schema_oid);
+  };
+  std::set<Oid> redefined_oids;
+  // A call of one of these may now resolve to another function.
+  std::set<std::string> changed_names;
+  for (const Oid oid : ddl.editor.get_changed_oids()) {
+    const Routine* before = ddl.editor.get_old_catalog().find_routine(oid);
+    const Routine* after = ddl.catalog.find_routine(oid);
+    if (before == nullptr || after == nullptr ||
+        encode_behavior(*before) != encode_behavior(*after)) {
+      redefined_oids.insert(oid);
+    } else if (before->name == after->name) {
+      continue;
+    }
+    for (const Routine* routine : {before, after}) {
+      if (routine != nullptr) {
+        changed_names.insert(routine->name);
+      }
+    }
+  }
+  if (changed_names.empty() ||
+      std::ranges::none_of(ddl.list_user_relations(), [](const Relation* table) {
+        return std::ranges::any_of(table->indexes, &Index::has_expressions);
+      })) {
+    return;
+  }
+  const DependencyGraph graph(ddl.catalog, ddl.context);
+  std::vector<const Routine*> indexed_routines;
+  const auto add_routines = [&](const auto& is_selected) {
+    for (const auto& [oid, routine] : ddl.catalog.get_routines()) {
+      if (std::ranges::count(indexed_routines, routine.get()) == 0 && is_selected(*routine)) {
+        indexed_routines.push_back(routine.get());
+      }
+    }
+  };
+  add_routines([&](const Routine& routine) {
+    return graph.has_dependent({routine.oid}, DefinitionSite::Kind::index);
+  });
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends the callees.
+  for (std::size_t index = 0; index < indexed_routines.size(); ++index) {
+    ddl.check_limits();
+    const Routine& caller = *indexed_routines[index];
+    const auto is_called = [&](const std::string& name) {
+      return mentions_name(caller.body, name);
+    };
+    if (redefined_oids.contains(caller.oid) || std::ranges::any_of(changed_names, is_called)) {
+      throw SqlError(
+          SqlState::dependent_objects_still_exist,
+          fmt::format(
+              "the statement could change the results of function \"{}\", which an index stores",
+              caller.name))
+          .with_hint("Drop the index first, and create it again afterwards.");
+    }
+    add_routines([&](const Routine& routine) { return is_called(routine.name); });
+  }
 }
 
 }  // namespace quorate::sql

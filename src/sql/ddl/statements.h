@@ -71,6 +71,8 @@ void comment_on_domain_constraint(DdlContext& ddl, const PgQuery__CommentStmt& s
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
                     std::string_view statement_text);
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement);
+// After the last edit. Throws 2BP01 if the expressions of an index may now yield other entries.
+void check_indexed_functions(DdlContext& ddl);
 
 // trigger_statements.cc
 void create_trigger(DdlContext& ddl, const PgQuery__CreateTrigStmt& statement);

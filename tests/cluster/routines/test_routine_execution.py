@@ -108,6 +108,8 @@ def test_changes_that_would_alter_stored_results_are_refused(node):
         replacement = "CREATE OR REPLACE FUNCTION halve(value int) RETURNS int IMMUTABLE RETURN 0"
         assert get_sqlstate(connection, replacement) == "2BP01"
         assert get_sqlstate(connection, "ALTER FUNCTION quarter VOLATILE") == "2BP01"
+        overload = "CREATE FUNCTION halve(bigint) RETURNS int RETURN 0"
+        assert get_sqlstate(connection, overload) == "2BP01"
         assert get_sqlstate(connection, "ALTER TABLE numbers RENAME value TO other") == "0A000"
         assert get_sqlstate(connection, "ALTER TABLE numbers RENAME TO other") == "0A000"
         connection.execute(f"DROP INDEX numbers_quarter_idx; {replacement}")
@@ -176,3 +178,23 @@ def test_index_over_a_function_gives_the_results_of_a_scan(node, clause):
             assert connection.execute(query).fetchone() == (2 if clause or zone != "UTC" else 1,)
             plan = str(connection.execute(f"EXPLAIN {query}").fetchall())
             assert ("hours" in plan) == (zone == "UTC" or clause != "")
+
+
+def test_index_entries_do_not_depend_on_name_resolution(node):
+    with node.open_connection() as connection:
+        connection.execute("""
+            CREATE SCHEMA other;
+            CREATE FUNCTION negate(int) RETURNS int IMMUTABLE RETURN -$1;
+            CREATE FUNCTION other.negate(int) RETURNS int IMMUTABLE RETURN $1;
+            CREATE FUNCTION get_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT negate($1)';
+            CREATE TABLE numbers (id int PRIMARY KEY);
+            INSERT INTO numbers SELECT generate_series(1, 2000);
+            CREATE INDEX ON numbers (get_key(id))""")
+        for change in ["DROP FUNCTION negate", "ALTER FUNCTION negate RENAME TO invert"]:
+            assert get_sqlstate(connection, change) == "2BP01"
+        connection.execute(
+            "SET LOCAL search_path = other, public; UPDATE numbers SET id = 3000 WHERE id = 7"
+        )
+        query = "SELECT id FROM numbers WHERE get_key(id) IN (-7, -3000)"
+        assert connection.execute(query).fetchall() == [(3000,)]
+        connection.execute("DROP SCHEMA public CASCADE")

@@ -32,11 +32,12 @@ class SessionHost final : public RoutineHost {
       const auto& [name, value] = *routine.settings.begin();
       return find_setting_value(session_.environment.get_settings(), name) != value;
     }
-    return routine.is_security_definer || !routine.settings.empty();
+    return routine.is_security_definer || !routine.settings.empty() ||
+           has_fixed_search_path(routine);
   }
 
   void run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) override {
-    if (routine.settings.empty()) {
+    if (routine.settings.empty() && !has_fixed_search_path(routine)) {
       return run_body();
     }
     TransactionSettings& settings = session_.transaction.get_settings();
@@ -47,6 +48,11 @@ class SessionHost final : public RoutineHost {
     settings.change_settings(/*is_local=*/true, [&](Settings& changed) {
       if (uses_defaults) {
         changed.value_settings = {};
+      }
+      if (has_fixed_search_path(routine)) {
+        assign_setting(changed, "search_path",
+                       quote_identifier(context_.catalog->get_schema(routine.schema_oid).name) +
+                           ", public, pg_temp");
       }
       for (const auto& [name, value] : routine.settings) {
         assign_setting(changed, convert_to_lower_case(name), value);
@@ -159,6 +165,12 @@ class SessionHost final : public RoutineHost {
   }
 
  private:
+  // What an index stores must not depend on the writer. Work without a client uses the same path.
+  [[nodiscard]] bool has_fixed_search_path(const Routine& routine) const {
+    return context_.evaluation->uses_default_settings &&
+           routine.volatility == Volatility::immutable;
+  }
+
   std::uint64_t run_utility(const Command& command, std::vector<Oid> used_oids) {
     if (command.parsed.node->node_case == PG_QUERY__NODE__NODE_COPY_STMT) {
       throw_unsupported("COPY within a routine");
