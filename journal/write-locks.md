@@ -65,6 +65,10 @@ the execution repeats the look-ups. Its parameters are already decoded and its c
 Rejected: a lock on the table's range, which makes every optimistic commit wait behind a waiting change; and a
 separate request for the table, which doubles a statement's round trips.
 
+`FOR UPDATE` locks a third key, with a separate request whose reply it does not wait for: the groups of
+`SKIP LOCKED` leave no room for it in the rows' request. That adds no round trip, but one request and one release for each table
+and block, whose CPU was not measured. Only the changes that PostgreSQL makes wait take that key.
+
 ### Online changes
 
 At first they queued like the others, so one idle block behind `CREATE INDEX CONCURRENTLY` stopped every writer at this level.
@@ -97,7 +101,8 @@ Of 496 permutations at this level that use supported SQL, 316 gave the same outp
 | 1 | `tuplelock-update` | An autocommit statement that has taken a session's advisory lock is not run again, and gets 40001 |
 
 Those numbers precede the waits of schema changes. With them, 26 permutations of `alter-table-2` differ instead of 37.
-All get 40001: in those examined, a change does not wait for a block that has only locked rows. All 137 permutations of
+All get 40001: `ADD FOREIGN KEY` aborts a block that has only locked rows. Waiting is no remedy, because PostgreSQL does not
+wait there either; the block would have to survive the new definition. All 137 permutations of
 `alter-table-1` end without an error, but the commit of a validation waits for an open writer.
 `sequence-ddl` is unchanged.
 

@@ -167,6 +167,29 @@ bool is_constraint_validation(const Node* command) {
   return command->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint;
 }
 
+// False for the changes that PostgreSQL runs beside FOR UPDATE, so that a client may run them
+// beside its own open block.
+bool conflicts_with_row_locks(const Node& statement) {
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return !std::ranges::all_of(
+          QUORATE_NODES(*statement.alter_table_stmt, cmds), [](const Node* node) {
+            const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+            return is_constraint_validation(node) ||
+                   (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint &&
+                    command.def->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN);
+          });
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return statement.drop_stmt->concurrent == 0;
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+    case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
+      return false;
+    default:
+      return true;
+  }
+}
+
 // Call after `statement` has run.
 WriterExclusionMode choose_exclusion_mode(const DdlContext& ddl, const Node& statement) {
   const bool is_online = (ddl.allows_online_change &&
@@ -305,7 +328,8 @@ class StatementRunner {
     // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
     if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
       wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
-                             choose_exclusion_mode(ddl, *statement_.node));
+                             choose_exclusion_mode(ddl, *statement_.node),
+                             conflicts_with_row_locks(*statement_.node));
     }
     ddl.editor.finish();
     return tag;

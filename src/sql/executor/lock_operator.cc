@@ -5,6 +5,7 @@
 
 #include "sql/executor/plan_instance.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_keys.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -161,6 +162,9 @@ class LockOperator final : public Operator {
       spare_candidate_count_ = std::min(4 * spare_candidate_count_, max_batch_size);
     }
     next_index_ = 0;
+    if (rows_.get_row_count() > 0 && get_transaction().is_read_committed()) {
+      delay_schema_changes();
+    }
     if (skipping_table_indexes_.empty() || rows_.get_row_count() == 0) {
       undecided_index_ = rows_.get_row_count();
       locked_indexes_.resize(undecided_index_);
@@ -175,6 +179,15 @@ class LockOperator final : public Operator {
       }
     }
     return is_unchanged;
+  }
+
+  void delay_schema_changes() {
+    for (const auto& [table, clause] : lock_.tables) {
+      if (!get_transaction().get_locks().announce_row_locks(
+              make_row_lock_table_key(table->relation->oid))) {
+        get_transaction().require_retry(RetryReason::changed_rows);
+      }
+    }
   }
 
   // Leaves out the rows to be skipped that this node knows to be locked.

@@ -19,4 +19,9 @@ namespace quorate::sql {
   return "\xFF" + encode(table_oid, 1U, 0U);
 }
 
+// For FOR UPDATE and its relatives at READ COMMITTED.
+[[nodiscard]] inline std::string make_row_lock_table_key(Oid table_oid) {
+  return "\xFF" + encode(table_oid, 2U, 0U);
+}
+
 }  // namespace quorate::sql

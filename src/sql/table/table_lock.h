@@ -25,10 +25,13 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
 // Call before committing a change of these tables' definitions, which would abort the READ
 // COMMITTED blocks that have written or referenced their rows. See journal/write-locks.md.
 inline void wait_for_table_writers(Transaction& transaction, std::span<const Oid> table_oids,
-                                   WriterExclusionMode mode) {
+                                   WriterExclusionMode mode, bool includes_row_locks = false) {
   std::vector<std::string> keys;
   for (const Oid oid : table_oids) {
     keys.insert(keys.end(), {make_table_key(oid), make_referenced_table_key(oid)});
+    if (includes_row_locks) {
+      keys.push_back(make_row_lock_table_key(oid));
+    }
   }
   transaction.get_locks().exclude_table_writers(std::move(keys), mode);
 }

@@ -239,8 +239,9 @@ void TransactionLocks::submit_reference_lock() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
-  std::erase_if(writer_exclusions_,
-                [&](const auto& entry) { return entry.second.position >= position; });
+  const auto is_later = [&](const auto& entry) { return entry.second.position >= position; };
+  std::erase_if(writer_exclusions_, is_later);
+  std::erase_if(row_lock_announcements_, is_later);
   finish_retry();
   if (get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
@@ -455,6 +456,26 @@ void TransactionLocks::acquire_deferred_exclusions() {
   }
 }
 
+bool TransactionLocks::announce_row_locks(std::string key) {
+  if (row_lock_announcements_.contains(key)) {
+    return true;
+  }
+  constexpr LockMode mode = LockMode::row_exclusive;
+  const bool must_wait =
+      transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
+  // A request that nobody waits for must not complete a deadlock.
+  std::shared_ptr<LockHandle> handle =
+      requester_.submit_request({{.kind = must_wait ? LockKind::statement : LockKind::reference,
+                                  .mode = mode,
+                                  .intervals = make_intervals({&key, 1})}});
+  if (must_wait) {
+    throw_if_lock_failed(requester_.wait_for_decision(*handle));
+  }
+  row_lock_announcements_[std::move(key)] = {std::move(handle), get_position()};
+  return !must_wait || transaction_.get_latest_snapshot()->get_catalog_version() ==
+                           transaction_.snapshot->get_catalog_version();
+}
+
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
   LockRequest request{.mode = mode,
@@ -543,6 +564,7 @@ void TransactionLocks::finish_commit() {
     handle->mark_released();
   }
   writer_exclusions_.clear();
+  row_lock_announcements_.clear();
   implicit_locks_.finish_commit();
 }
 

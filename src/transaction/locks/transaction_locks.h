@@ -76,6 +76,10 @@ class TransactionLocks {
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
   void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
+  // Call before locking rows at READ COMMITTED. Makes exclude_table_writers() with `key` wait for
+  // this transaction. Waits only for an exclusion that this node knows of. Returns false if the
+  // catalog has then changed, so that the statement must be retried.
+  [[nodiscard]] bool announce_row_locks(std::string key);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -170,12 +174,13 @@ class TransactionLocks {
   HeldLocks held_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
   std::vector<std::unique_ptr<LockHandle>> reference_locks_;
-  struct WriterExclusion {
+  struct TableKeyLock {
     // Null if it is deferred to the commit.
     std::shared_ptr<LockHandle> handle;
     std::uint64_t position = 0;
   };
-  std::map<std::string, WriterExclusion> writer_exclusions_;
+  std::map<std::string, TableKeyLock> writer_exclusions_;
+  std::map<std::string, TableKeyLock> row_lock_announcements_;
   // Both are those of the running statement. The second counts its advisory locks of the session's
   // scope.
   std::vector<std::string> conflicting_keys_;

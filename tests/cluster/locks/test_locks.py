@@ -96,9 +96,12 @@ def test_waiter_reads_the_holders_commit(connections: list[Connection], level: s
     begin_with_lock(holder, f"{LOCK_FIRST}; {INCREMENT}; INSERT INTO loads DEFAULT VALUES")
     waiter.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT n FROM items WHERE id = 2")
     result = start_waiting(observer, waiter, LOCK_FIRST)
-    assert observer.execute(
-        "SELECT locktype, relation::regclass::text, mode, node_name FROM pg_locks WHERE granted"
-    ).fetchall() == [("tuple", "items", "ExclusiveLock", "east-1")]
+    expected_locks = [("tuple", "items", "ExclusiveLock", "east-1")]
+    if level == "READ COMMITTED":
+        # The waiter already delays schema changes.
+        expected_locks.insert(0, ("relation", "items", "RowExclusiveLock", "central-1"))
+    query = "SELECT locktype, relation::regclass::text, mode, node_name FROM pg_locks WHERE granted"
+    assert sorted(observer.execute(query)) == expected_locks
     holder.execute("COMMIT")
     assert result.result().fetchall() == [(1,)]
     assert fetch_value(waiter, "SELECT count(*) FROM loads") == 1

@@ -14,6 +14,7 @@ SCHEMA = """
     INSERT INTO depots VALUES (1);
     INSERT INTO parcels VALUES (1, 1), (2, 2)"""
 UPDATE = "UPDATE parcels SET weight = weight + 1 WHERE id = {}"
+LOCK_ROW = "SELECT weight FROM parcels WHERE id = 1 FOR UPDATE"
 ADD_CHECK = "ALTER TABLE parcels ADD CONSTRAINT positive CHECK (weight > 0) NOT VALID"
 
 
@@ -46,6 +47,8 @@ def start_waiting(connections):
     ("write", "change"),
     [
         (UPDATE.format(1), "ALTER TABLE parcels ADD note text"),
+        (LOCK_ROW, "ALTER TABLE parcels ADD note text"),
+        ("SELECT id FROM depots FOR SHARE SKIP LOCKED", "ALTER TABLE depots RENAME TO hubs"),
         (UPDATE.format(1), "CREATE INDEX ON parcels (weight)"),
         ("INSERT INTO events VALUES ('sorted')", "ALTER TABLE events ADD depot int"),
         ("INSERT INTO events VALUES ('sorted')", "TRUNCATE events"),
@@ -121,6 +124,16 @@ def test_timeout_ends_change_and_keeps_block(connections, setting, sqlstate):
     for change in ("ALTER TABLE parcels ADD note text", "CREATE INDEX ON parcels (weight)"):
         assert try_execute(migrator, change).sqlstate == sqlstate, change
     writer.execute("COMMIT")
+
+
+def test_row_lock_waits_for_change(connections, start_waiting):
+    locker, migrator, _ = connections
+    migrator.execute("BEGIN; ALTER TABLE parcels ADD note text")
+    locker.execute(BEGIN)
+    outcome = start_waiting(try_execute, locker, LOCK_ROW)
+    migrator.execute("COMMIT")
+    assert outcome.result().rows == [(1,)], outcome.result()
+    locker.execute("UPDATE parcels SET note = 'sorted' WHERE id = 1; COMMIT")
 
 
 def test_block_waits_for_change_and_uses_its_definition(connections, start_waiting):
