@@ -143,3 +143,20 @@ The first column is from an earlier form of that test, with seven runs at rest.
 
 20 KiB is the first value that I tried after 16 had missed the target of two reads. The price for narrow rows is in the last column, and
 the pacing bounds it at 12. A bound on the number of runs would have charged tables that nobody reads.
+
+## More reads after a load
+
+[Five nodes](compression.md#in-a-cluster) then read 1.76 times per own write, where 8ca1328 read 1.31 times. I suspected the smaller filters, the
+smaller block cache and the cheaper seek, in that order, and switching each made no difference. The cause was the prefetch of a pipelined
+scan: its range ended just after the key prefix, which the prefix filters did not recognize, so it read a block of every run.
+
+One node with 6 million parcels, a budget of 320 MiB and 12,000 writes a second. One run each, in windows of 4 s over the first 90 to 110 s.
+
+| | Reads per write | Table bytes written per write, mean |
+|---|---|---|
+| 8ca1328, which also rewrites the loaded events | 1.21 to 1.31 | 1,435 |
+| Before the fix | 1.28, rising to 1.52 | |
+| With a seek worth 32 KiB, without prefetches | 1.23 to 1.28 | |
+| **After the fix** | 1.24 to 1.28 | 227 |
+
+The five nodes were not measured again.
