@@ -105,3 +105,9 @@ much later. The load with the small budget then ran without a handover.
 | `3f30edf` | 17.6 | Both, and blocks aligned to pages | Holds 60,000/s |
 
 The changes were not measured one at a time on these machines.
+
+## Release 0.4.0 at full size
+
+**Question.** Do five nodes carry 60,000 writes a second at a p99 of 50 ms, with ten times more data than memory, now that files are compressed and a commit needs one sync? If not, which stage is the tail?
+
+One machine cannot answer that. Its five nodes carried 30,000 a second at a p99 of 30 ms, with at least 1.3 reads per write. Twice that rate needs 78,000 reads a second of a disk that serves 68,000. The smallest cluster that can is five servers of 8 cores, and a client machine of 4 for each.
