@@ -41,8 +41,16 @@ std::int64_t RequestMemory::get_usage() const {
 
 void RequestMemory::check_usage(std::size_t upcoming_size) {
   const auto upcoming = static_cast<std::int64_t>(upcoming_size);
+  // Recursive routines can fill most of the stack. Its first pages belong to the pool of stacks.
+  constexpr std::size_t pooled_stack_size = std::size_t{256} << 10U;
+  const std::int64_t stack_size =
+      get_current_fiber() == nullptr
+          ? 0
+          : std::max<std::int64_t>(std::int64_t{fiber_stack_size - pooled_stack_size} -
+                                       static_cast<std::int64_t>(get_remaining_stack_size()),
+                                   0);
   const std::int64_t byte_count =
-      (std::max<std::int64_t>(get_usage(), 0) + upcoming) / charge_step * charge_step;
+      (std::max<std::int64_t>(get_usage(), 0) + stack_size + upcoming) / charge_step * charge_step;
   const std::int64_t growth = byte_count - std::exchange(charged_byte_count_, byte_count);
   if (growth < 0) {
     node_memory_.remove_request_bytes(-growth);

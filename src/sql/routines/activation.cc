@@ -104,6 +104,10 @@ Activation::Activation(RoutineRuntime& runtime, TriggerCall& trigger)
 Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   check_stack_space();
   StatementContext& context = *context_;
+  if (context.routine_depth % 32 == 31) [[unlikely]] {
+    // Charges the stack to the memory account.
+    EvaluationScope::check_limits(0);
+  }
   if (context.transaction->is_replay()) {
     throw SqlError(SqlState::serialization_failure, "a routine runs only on its origin");
   }
