@@ -5,6 +5,7 @@
 #include "sql/executor/subquery_runner.h"
 #include "sql/planner/optimizer.h"
 #include "sql/table/index_cursor.h"
+#include "sql/table/index_entry.h"
 #include "sql/table/sequences.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -179,8 +180,9 @@ class IndexScanOperator final : public Operator {
       ++instance.storage_work;
       ++entry_count_;
     } while ((filtering_scan_ != nullptr && !bitmap_.contains_row(*scan_.table, frame)) ||
-             !test_conditions(scan_.entry_conditions, frame));
-    if (!scan_.layout->is_covering() && !is_fetch_deferred_) {
+             !test_conditions(scan_.entry_conditions, frame) ||
+             (checks_entries_ && !try_fetch_matching_row()));
+    if (!scan_.layout->is_covering() && !is_fetch_deferred_ && !checks_entries_) {
       fetch_row();
     }
     return true;
@@ -201,7 +203,7 @@ class IndexScanOperator final : public Operator {
 
   void defer_slots(const SlotSet& early_slots) override {
     const Relation& table = *scan_.table->relation;
-    is_fetch_deferred_ = !scan_.layout->is_covering() &&
+    is_fetch_deferred_ = !scan_.layout->is_covering() && !checks_entries_ &&
                          std::ranges::all_of(scan_.needed_columns, [&](ColumnIndex column) {
                            return !early_slots.contains(scan_.table->first_slot + column) ||
                                   is_column_in_entries(table, *scan_.index->index, column);
@@ -262,6 +264,16 @@ class IndexScanOperator final : public Operator {
     }
     is_key_unmatched_ = false;
     return true;
+  }
+
+  [[nodiscard]] bool try_fetch_matching_row() {
+    StatementContext& context = instance.get_context();
+    if (entry_encoder_ == nullptr) {
+      entry_encoder_ =
+          std::make_unique<IndexEntryEncoder>(*scan_.table->relation, *scan_.index->index, context);
+    }
+    instance.storage_work += seek_work;
+    return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation);
   }
 
   void fetch_row() {
@@ -363,6 +375,8 @@ class IndexScanOperator final : public Operator {
   std::unique_ptr<ScanLayout> early_layout_;
   std::unique_ptr<RowDecoder> late_decoder_;
   bool is_fetch_deferred_ = false;
+  const bool checks_entries_ = scan_.layout->may_have_stale_entries();
+  std::unique_ptr<IndexEntryEncoder> entry_encoder_;
   IndexCursor cursor_;
   // That of the current entry.
   IndexCursor* current_cursor_ = &cursor_;

@@ -28,7 +28,7 @@ class InputCollector {
       });
     }
     if (const auto* scan = node.find_details<ScanNode>()) {
-      requires_session_ |= scan->index == nullptr ||
+      requires_session_ |= scan->index == nullptr || scan->layout->may_have_stale_entries() ||
                            (&node != setup_.driving_scan && has_own_writes(*scan->index->index)) ||
                            (!scan->layout->is_covering() &&
                             has_own_writes(scan->table->relation->get_clustered_index()));

@@ -36,13 +36,22 @@ bool is_removable_join(const PlanNode& node, const SlotSet& needed_slots) {
 
 void prune_scan(ScanNode& scan, SlotSet needed_slots, const SlotSet& row_slots) {
   needed_slots.insert_all(collect_slots(scan.entry_conditions).get_intersection(row_slots));
+  bool calls_routine = false;
+  if (scan.index != nullptr) {
+    ExpressionList expressions = scan.index->keys;
+    std::ranges::copy(scan.index->predicate_conjuncts, std::back_inserter(expressions));
+    calls_routine = std::ranges::any_of(expressions, &Expression::calls_routine);
+    if (calls_routine) {
+      needed_slots.insert_all(collect_slots(expressions));
+    }
+  }
   scan.needed_columns.clear();
   for (const Slot slot : needed_slots) {
     scan.needed_columns.push_back(slot - scan.table->first_slot);
   }
   if (scan.index != nullptr) {
     scan.layout = std::make_shared<ScanLayout>(*scan.table->relation, *scan.index->index,
-                                               scan.needed_columns);
+                                               scan.needed_columns, calls_routine);
   }
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "sql/table/index_entry.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -27,11 +29,13 @@ bool is_column_in_entries(const Relation& table, const Index& index, ColumnIndex
 }
 
 ScanLayout::ScanLayout(const Relation& table, const Index& index,
-                       std::span<const ColumnIndex> needed_columns)
+                       std::span<const ColumnIndex> needed_columns, bool may_have_stale_entries)
     : index_(&index),
       decoder_(table, needed_columns),
       is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
-      has_columns_(!needed_columns.empty()) {
+      has_columns_(!needed_columns.empty() || may_have_stale_entries),
+      is_covering_(!may_have_stale_entries),
+      may_have_stale_entries_(may_have_stale_entries) {
   if (is_clustered_) {
     return;
   }
@@ -142,6 +146,7 @@ bool IndexCursor::read_point_entry(std::span<Value> row) {
 }
 
 void IndexCursor::decode_entry(std::string_view key, std::string_view value, std::span<Value> row) {
+  const std::string_view entry_key = key;
   const RowDecoder& decoder = layout_->decoder_;
   if (!layout_->has_columns_) {
     return;
@@ -167,6 +172,9 @@ void IndexCursor::decode_entry(std::string_view key, std::string_view value, std
   row_key_.clear();
   append_storage_prefix(row_key_, decoder.get_table().get_clustered_index().storage_id);
   row_key_.append(clustered_key);
+  if (layout_->may_have_stale_entries_) {
+    entry_key_ = entry_key;
+  }
 }
 
 // An index on a creation time lists rows in about their stored order. Stepping to the next one is
@@ -202,6 +210,19 @@ bool IndexCursor::find_in_row_cursor() {
   }
   row_cursor_.reset();
   return false;
+}
+
+bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryEncoder& encoder,
+                                         EvaluationContext& context) {
+  std::string row_value;
+  if (!transaction_->get(row_key_, row_value, mode_)) {
+    return false;
+  }
+  layout_->decoder_.decode_value(row_value, row);
+  std::string key;
+  return encoder.encode_key(key, row, strip_storage_prefix(row_key_), context) !=
+             EntryKind::absent &&
+         key == entry_key_;
 }
 
 bool IndexCursor::fetch_row(std::span<Value> row) {

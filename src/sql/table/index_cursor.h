@@ -12,6 +12,8 @@
 
 namespace quorate::sql {
 
+class IndexEntryEncoder;
+
 // Whether an entry of `index` restores the value of `column` without its row.
 [[nodiscard]] bool is_column_in_entries(const Relation& table, const Index& index,
                                         ColumnIndex column);
@@ -20,8 +22,8 @@ namespace quorate::sql {
 class ScanLayout {
  public:
   // `index` is one of table.indexes. Only `needed_columns` are decoded.
-  ScanLayout(const Relation& table, const Index& index,
-             std::span<const ColumnIndex> needed_columns);
+  ScanLayout(const Relation& table, const Index& index, std::span<const ColumnIndex> needed_columns,
+             bool may_have_stale_entries = false);
   // Decodes every column, as RowWriter needs of old rows.
   ScanLayout(const Relation& table, const Index& index);
 
@@ -29,6 +31,8 @@ class ScanLayout {
   [[nodiscard]] const Index& get_index() const { return *index_; }
   // False if each entry costs a second read, of its row.
   [[nodiscard]] bool is_covering() const { return is_covering_; }
+  // The results of a user's function can change, after which a write misses the row's old entry.
+  [[nodiscard]] bool may_have_stale_entries() const { return may_have_stale_entries_; }
 
  private:
   friend class IndexCursor;
@@ -37,7 +41,8 @@ class ScanLayout {
   RowDecoder decoder_;
   bool is_clustered_;
   bool has_columns_;
-  bool is_covering_ = true;
+  bool is_covering_;
+  bool may_have_stale_entries_;
   // Per index key, the needed column that is decoded from it.
   std::vector<std::optional<ColumnIndex>> key_destinations_;
 };
@@ -103,6 +108,10 @@ class IndexCursor {
   }
   // Returns true if it needed a point read.
   bool fetch_row(std::span<Value> row);
+  // Replaces fetch_row() if entries may be stale. Returns false unless the row exists and `encoder`
+  // gives it the current entry.
+  [[nodiscard]] bool try_fetch_matching_row(std::span<Value> row, const IndexEntryEncoder& encoder,
+                                            EvaluationContext& context);
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().
@@ -144,6 +153,8 @@ class IndexCursor {
   std::string begin_key_;
   std::string end_key_;
   std::string row_key_;
+  // Set only if entries may be stale.
+  std::string entry_key_;
   std::size_t prefix_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 

@@ -16,7 +16,6 @@ EXCEPTION WHEN division_by_zero OR statement_too_complex THEN
 END $$"""
 
 
-@pytest.mark.known_bug("fiber stacks are outside memory_budget")
 @pytest.mark.parametrize("depth", [1_000_000, 10], ids=["runaway", "control"])
 def test_concurrent_recursion_stays_within_the_budget(start_cluster, depth):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)

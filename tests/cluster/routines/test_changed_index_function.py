@@ -23,7 +23,6 @@ CHANGES = {
 }
 
 
-@pytest.mark.known_bug("DELETE computes another key, and leaves the row's index entry")
 @pytest.mark.parametrize("change", CHANGES.values(), ids=CHANGES)
 def test_index_returns_no_deleted_row(create_cluster, change):
     node = create_cluster(node_count=1).initialize_cluster().nodes[0]
