@@ -473,7 +473,6 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
     }
   }
   dropper.drop_relations(relation_oids);
-  check_indexed_functions(ddl);
 }
 
 }  // namespace quorate::sql

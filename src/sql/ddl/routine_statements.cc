@@ -294,14 +294,12 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     throw;
   }
   ddl.editor.put_descriptor(std::move(routine));
-  check_indexed_functions(ddl);
 }
 
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
   ddl.editor.put_descriptor(std::move(routine));
-  check_indexed_functions(ddl);
 }
 
 void check_indexed_functions(DdlContext& ddl) {
@@ -312,7 +310,21 @@ void check_indexed_functions(DdlContext& ddl) {
   std::set<Oid> redefined_oids;
   // A call of one of these may now resolve to another function.
   std::set<std::string> changed_names;
+  std::set<Oid> relabeled_enum_oids;
   for (const Oid oid : ddl.editor.get_changed_oids()) {
+    const Schema* old_schema = ddl.editor.get_old_catalog().find_schema(oid);
+    if (const Schema* schema = ddl.catalog.find_schema(oid);
+        old_schema != nullptr && schema != nullptr && schema->name != old_schema->name) {
+      changed_names.insert(old_schema->name);
+    }
+    const EnumDescriptor* old_enum = ddl.editor.get_old_catalog().find_enum(oid);
+    if (const EnumDescriptor* new_enum = ddl.catalog.find_enum(oid);
+        old_enum != nullptr && new_enum != nullptr &&
+        old_enum->labels.size() == new_enum->labels.size() &&
+        encode(old_enum->labels) != encode(new_enum->labels)) {
+      changed_names.insert(old_enum->name);
+      relabeled_enum_oids.insert(oid);
+    }
     const Routine* before = ddl.editor.get_old_catalog().find_routine(oid);
     const Routine* after = ddl.catalog.find_routine(oid);
     if (before == nullptr || after == nullptr ||
@@ -352,7 +364,10 @@ void check_indexed_functions(DdlContext& ddl) {
     const auto is_called = [&](const std::string& name) {
       return mentions_name(caller.body, name);
     };
-    if (redefined_oids.contains(caller.oid) || std::ranges::any_of(changed_names, is_called)) {
+    if (redefined_oids.contains(caller.oid) || std::ranges::any_of(changed_names, is_called) ||
+        std::ranges::any_of(caller.parameters, [&](const RoutineParameter& parameter) {
+          return relabeled_enum_oids.contains(get_scalar_type(parameter.type).oid);
+        })) {
       throw SqlError(
           SqlState::dependent_objects_still_exist,
           fmt::format(

@@ -204,7 +204,6 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
         ddl.editor.put_descriptor(std::move(descriptor));
       },
       object);
-  check_indexed_functions(ddl);
 }
 
 void require_cluster_version_4(const DdlContext& ddl, std::string_view feature) {

@@ -324,6 +324,7 @@ class StatementRunner {
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
     check_row_type_changes(ddl);
+    check_indexed_functions(ddl);
     preserve_text_definitions(ddl);
     // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
     if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {

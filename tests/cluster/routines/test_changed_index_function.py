@@ -28,7 +28,25 @@ def test_index_returns_no_deleted_row(create_cluster, change):
     node = create_cluster(node_count=1).initialize_cluster().nodes[0]
     node.execute_sql(SETUP)
     with node.open_connection() as connection:
-        assert try_execute(connection, change).sqlstate in (SUCCESS, "2BP01")
+        assert try_execute(connection, change).sqlstate == (
+            SUCCESS if change == CHANGES["control"] else "2BP01"
+        )
         connection.execute("DELETE FROM t WHERE id = 0")
     assert node.execute_sql("SELECT id FROM t WHERE make_key(status) = 'lost'") == []
     assert node.execute_sql("SELECT * FROM t WHERE make_key(status) = 'lost'") == []
+
+
+def test_stale_entries_of_a_function_that_reads_a_table_are_skipped(create_cluster):
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
+    node.execute_sql("""
+        CREATE TABLE shift AS SELECT 0 AS amount;
+        CREATE TABLE t (id int PRIMARY KEY, value int);
+        INSERT INTO t SELECT i, 10 * i FROM generate_series(1, 2000) i;
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT $1 + amount FROM shift';
+        CREATE INDEX ON t (make_key(value))""")
+    node.execute_sql("UPDATE shift SET amount = 1")
+    node.execute_sql("DELETE FROM t WHERE id = 1; UPDATE t SET value = 21 WHERE id = 2")
+    query = "SELECT id FROM t WHERE make_key(value) BETWEEN 0 AND 25"
+    assert "t_make_key_idx" in str(node.execute_sql(f"EXPLAIN {query}"))
+    assert node.execute_sql(query) == [(2,)]
