@@ -111,7 +111,8 @@ bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid
 // Whether this node, and not the change or its statement, has failed, so that another continues.
 bool is_node_failure(const std::exception& error) {
   return dynamic_cast<const TransactionError*>(&error) != nullptr &&
-         dynamic_cast<const TransactionLimitError*>(&error) == nullptr;
+         dynamic_cast<const TransactionLimitError*>(&error) == nullptr &&
+         dynamic_cast<const LockError*>(&error) == nullptr;
 }
 
 std::int64_t get_allocated_size() {

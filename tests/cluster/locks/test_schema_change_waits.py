@@ -126,6 +126,27 @@ def test_timeout_ends_change_and_keeps_block(connections, setting, sqlstate):
     writer.execute("COMMIT")
 
 
+def test_lock_timeout_at_end_of_online_change_removes_it(connections):
+    writer, migrator, other = connections
+    migrator.execute("""
+        CREATE FUNCTION wait_for_writer() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+            WHILE NOT EXISTS (SELECT FROM pg_locks WHERE cause = 'write' AND granted) LOOP
+                PERFORM pg_sleep(0.01);
+            END LOOP;
+            RETURN true;
+        END $$;
+        SET lock_timeout = '200ms'""")
+    change = "ALTER TABLE parcels ADD CONSTRAINT delayed CHECK (wait_for_writer())"
+    query = "SELECT count(*) FROM pg_constraint WHERE conname = 'delayed'"
+    with ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(try_execute, migrator, change)
+        assert poll_until(lambda: outcome.done() or fetch_value(other, query), 30)
+        writer.execute(BEGIN)
+        writer.execute("DELETE FROM parcels WHERE id = 1")
+    assert outcome.result().sqlstate == "55P03", outcome.result()
+    assert fetch_value(other, query) == 0
+
+
 def test_row_lock_waits_for_change(connections, start_waiting):
     locker, migrator, _ = connections
     migrator.execute("BEGIN; ALTER TABLE parcels ADD note text")
