@@ -89,3 +89,32 @@ For 600,000 parcels with 12 events each, 457 MB of RocksDB's files took 311 MB o
 headers included. The table files that replaced them hold the same rows in 374 MB, which took 328 MB. So the
 gain has fallen from 32% to 12%: the benchmark's text is random, and the files are denser. Those single runs
 reached 184 and 129 MB/s on a machine with a load of 65, limited by the donor's thread.
+
+## Resuming
+
+A donor forgot a checkpoint after 30 s, or at its restart, and a joiner gave up a donor after 4 s. A snapshot between sites takes hours.
+
+| Option | Result |
+|---|---|
+| Take a new checkpoint, and reuse the staged files that it shares | Not built. It needs no state on the donor, but merges replace the files that were sent first, and release 0.3.0 could not take part |
+| **A lease of 15 minutes, stored in the checkpoint's directory** | Chosen. No message changes. The rules for a full disk still end it |
+
+How long should a joiner wait for an absent donor? It waits for as long as the staged part took, so it never loses more than twice what the
+better choice would have cost. Time in which it is cut off itself does not count.
+
+Resuming had a flaw that a long transfer makes expensive. After a power loss, the joiner kept the unsynced end of its last file, and
+would have found any damage only at the installation. It now keeps only verified files.
+
+In one run, west was cut off for 610 s after 32 MB of its snapshot, while the log grew by 200 MB against a retention of 1 MiB.
+It then finished the same snapshot, and fetched that log.
+
+## Speed
+
+Finding a chunk's file and the total size were linear in the number of files; both now use a table of offsets. The donor verified each file
+after reading it, on the same thread. Verification now runs up to 64 MiB ahead on other threads, and serves as the read-ahead.
+
+Backups use the same leases and budget, over eight connections. A resumed backup first lacked the commits between its two commands, although it
+reported success. It now archives them.
+
+`transfers.py copy-speed`, three runs with 0.9 GB on tmpfs and 12 processors of a busy machine, in MB/s: snapshots within a site 698, 830 and 799,
+installation included; backups 501, 538 and 531; restores 1,105, 1,194 and 1,038. The changes were not measured apart, nor on a disk.
