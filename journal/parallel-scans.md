@@ -77,6 +77,8 @@ such entry needs. A large gain needs sorted runs that bypass certification.
 - **A result does not always shrink with its range.** With 3,600 groups and 2 MiB per lane, the ranges shrank
   until they no longer reduced anything: 640 ns per row, and 3.5 million rows a second. Aggregates now get
   four times the share, and memory goes to larger lanes before second ones.
+- **Fibers do not share a thread fairly.** A check with a very slow expression took all eight threads, and
+  a second change beside it finished about 10 s later than before. An online change now uses half of them.
 - **Virtual calls were not the largest cost of a row.** The profile was full of 24-byte copies of values that
   had just been written in parts, which the processor cannot forward. Batches put a loop between the write
   and the read.

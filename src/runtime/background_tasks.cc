@@ -184,10 +184,10 @@ void BackgroundTasks::cancel_tasks() {
 void run_background_tasks(
     std::size_t task_count, std::size_t lane_count,
     absl::FunctionRef<void(std::size_t task_index, const BackgroundTasks& tasks)> task,
-    const std::function<void()>& check_interrupts) {
+    const std::function<void()>& check_interrupts, std::size_t max_thread_count) {
   std::atomic<bool> has_failed = false;
   std::exception_ptr first_exception;
-  BackgroundTasks tasks(lane_count);
+  BackgroundTasks tasks(lane_count, max_thread_count);
   for (std::size_t index = 0; index < task_count; ++index) {
     tasks.submit_task([&, index](std::size_t) {
       try {

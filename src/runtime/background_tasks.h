@@ -64,6 +64,6 @@ class BackgroundTasks {
 void run_background_tasks(
     std::size_t task_count, std::size_t lane_count,
     absl::FunctionRef<void(std::size_t task_index, const BackgroundTasks& tasks)> task,
-    const std::function<void()>& check_interrupts);
+    const std::function<void()>& check_interrupts, std::size_t max_thread_count = SIZE_MAX);
 
 }  // namespace quorate

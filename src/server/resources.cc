@@ -87,7 +87,7 @@ NodeResources compute_resources(const NodeSettings& settings, std::size_t host_n
               std::clamp<std::size_t>(processor_count / 2, 1, 16)),
           .storage_thread_count = std::clamp<std::size_t>(processor_count / 2, 2, 8),
           .background_thread_count = settings.background_thread_count.value_or(
-              std::max<std::size_t>(std::min(processor_count, max_background_thread_count), 1))};
+              std::max<std::size_t>(std::min(processor_count, max_background_thread_count), 2))};
 }
 
 }  // namespace quorate

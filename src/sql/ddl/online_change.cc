@@ -345,7 +345,9 @@ class OnlineChange {
       add_thread_allocated_size(initial_size - get_allocated_size());
     };
     try {
-      run_background_tasks(indexes.size(), lane_count_, run_worker, evaluation.check_interrupts);
+      // A slow expression yields rarely, so half of the threads stay free for other work.
+      run_background_tasks(indexes.size(), lane_count_, run_worker, evaluation.check_interrupts,
+                           std::max<std::size_t>(get_background_thread_count() / 2, 1));
     } catch (const SqlError& error) {
       // Wide rows may fit one at a time. The partitions have stored their positions.
       if (error.sqlstate != SqlState::out_of_memory || std::exchange(lane_count_, 1) == 1) {
