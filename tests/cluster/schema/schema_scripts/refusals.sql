@@ -38,7 +38,7 @@ SELECT jsonb_set_lax('{}', '{a}', replacement => '1'); -- expect 0A000
 SELECT missing_function(wait => false)
 SELECT ARRAY[1]::anyarray
 SELECT 1::anyarray
-SELECT count(attmissingval::anyarray) FROM pg_attribute
+SELECT count(attmissingval::anyarray) FROM pg_attribute WHERE attrelid = 'pg_class'::regclass
 CREATE TABLE sparse (id int) WITH (autovacuum_analyze_scale_factor = 110)
 SELECT make_date(day => 1, month => 2, year => 2024)
 SELECT make_date(day => 1, moon => 2, year => 2024)
