@@ -111,3 +111,16 @@ The changes were not measured one at a time on these machines.
 **Question.** Do five nodes carry 60,000 writes a second at a p99 of 50 ms, with ten times more data than memory, now that files are compressed and a commit needs one sync? If not, which stage is the tail?
 
 One machine cannot answer that. Its five nodes carried 30,000 a second at a p99 of 30 ms, with at least 1.3 reads per write. Twice that rate needs 78,000 reads a second of a disk that serves 68,000. The smallest cluster that can is five servers of 8 cores, and a client machine of 4 for each.
+
+**Answer.** They carry the rate, and miss the p99. One run of 10 minutes on `2120d6a9` passed its data check:
+
+| | east-1 | east-2 | central-1 | central-2, the sequencer | west-1 |
+|---|---|---|---|---|---|
+| Write p99, ms | 52 | 144 | 55 | 55 | 55 |
+| Read p99, ms | 14 | 76 | 20 | 22 | 12 |
+| Cores that the server used | 2.3 | 2.4 | 2.8 | 3.2 | 2.4 |
+| Cores of steal time | 0.3 | 1.4 | 0.5 | 0.6 | 0.3 |
+| Slowest 1% of commits: ordering and quorum, ms | 39 | 38 | 36 | 28 | 47 |
+| The same: submission, own log write and apply, ms | 2.3 | 9.0 | 4.5 | 6.4 | 2.4 |
+
+The tail is in the two stages that wait for other machines, not in a node's own. Those include the peers' syncs, which this trace cannot separate from the tunnels. The outlier's commits were as fast as its neighbor's while its reads were slow, so its wait lies before the submission; it also had the most steal time. My guess that one sync would bring these machines under 50 ms was wrong.
