@@ -114,3 +114,8 @@ At 120,000 a second the client sees a p99 of 84 ms where these stages add up to 
 waits 0.1 to 0.2 ms for one, and each SQL loop is 72% busy. Four loops per node, SQL at niceness 5 and batches every 2 ms all stayed within the noise, at 80 to 115 ms; the best
 separate run had 51, 59 and 56 ms, and saturated at 157,000. **The target of 40 ms is missed**, and 90 of the 144 us per write are SQL. 250,000 a second would need 92 us in the servers and 32 in
 the client, which takes 40 to 57.
+
+## Against 0.2.0
+
+[The alternating runs](../docs/performance.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
+116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.

@@ -57,7 +57,10 @@ def wait_until_synced(cluster, nodes, timeout_s=30):
 def restart_until_synced(cluster, node, **options):
     signal_until_exit(cluster, node)
     start_node(cluster, node, **options)
-    assert wait_until_synced(cluster, range(len(cluster.nodes))), cluster.get_states()
+    assert wait_until_synced(cluster, range(len(cluster.nodes))), (
+        cluster.get_states(),
+        get_log_path(cluster, node).read_text()[-600:],
+    )
 
 
 def run_command(cluster, *arguments, **options):

@@ -21,6 +21,9 @@ def start_stopped_nodes(cluster, release=None):
     command = [binary_directory / "quorate", "dev", "up", "--directory", cluster.directory]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
+    # The precondition of a rolling upgrade.
+    if release == PREVIOUS_RELEASE:
+        wait_for_version(cluster, LATEST_CLUSTER_VERSION - 1)
 
 
 def start_release(start_cluster, release, **options):
@@ -33,11 +36,15 @@ def start_release(start_cluster, release, **options):
     return cluster
 
 
-def wait_for_latest_version(cluster):
-    def has_latest_version(node):
-        return cluster.get_status(node).get("cluster_version") == LATEST_CLUSTER_VERSION
+def wait_for_version(cluster, version):
+    def has_version(node):
+        return cluster.get_status(node).get("cluster_version", 0) >= version
 
-    assert poll_until(lambda: all(map(has_latest_version, range(len(cluster.nodes)))), 30)
+    assert poll_until(lambda: all(map(has_version, range(len(cluster.nodes)))), 30)
+
+
+def wait_for_latest_version(cluster):
+    wait_for_version(cluster, LATEST_CLUSTER_VERSION)
 
 
 def upgrade_nodes(cluster, nodes):
