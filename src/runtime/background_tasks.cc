@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cstdlib>
 #include <deque>
 #include <mutex>
 #include <utility>
@@ -34,6 +35,14 @@ struct BackgroundThread {
 // Never destroyed, so that no lane outlives its loop at the process's exit.
 std::vector<BackgroundThread>& get_threads(std::size_t thread_count = default_thread_count) {
   static auto* const threads = new std::vector<BackgroundThread>(thread_count);
+#if __has_feature(address_sanitizer)
+  // LeakSanitizer cannot scan the stack of a thread that is still running a fiber at the exit.
+  [[maybe_unused]] static const int registration_result = std::atexit([] {
+    for (BackgroundThread& thread : *threads) {
+      thread.loop.stop();
+    }
+  });
+#endif
   return *threads;
 }
 
