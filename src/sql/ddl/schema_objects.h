@@ -11,11 +11,13 @@ namespace quorate::sql {
 // The Relation is a composite type.
 using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
 
-// FUNCTION, PROCEDURE and ROUTINE.
+// FUNCTION, PROCEDURE, AGGREGATE and ROUTINE.
 [[nodiscard]] bool is_routine_type(PgQuery__ObjectType type);
 [[nodiscard]] inline bool has_kind(const Routine& routine, PgQuery__ObjectType type) {
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
-         routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
+         (type == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE
+              ? routine.aggregate.has_value()
+              : routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE));
 }
 // Those, TYPE and DOMAIN.
 [[nodiscard]] bool is_schema_object_type(PgQuery__ObjectType type);

@@ -11,7 +11,9 @@ namespace quorate::sql {
 namespace {
 
 [[noreturn]] void throw_missing_client() {
-  throw_unsupported("writing or using a cursor in a function that an online schema change calls");
+  throw_unsupported(
+      "this statement or cursor in a function that an online schema change or a subscription "
+      "calls");
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
 
 namespace quorate::sql {
@@ -52,8 +53,12 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
         continue;
       }
       try {
-        expressions.emplace(key.expression.bytes,
-                            bind_table_expression(key.expression, context, table, std::nullopt));
+        // Any role's statement may collect statistics, and must not run the owner's code.
+        if (StandaloneExpression expression =
+                bind_table_expression(key.expression, context, table, std::nullopt);
+            !expression.root->calls_routine) {
+          expressions.emplace(key.expression.bytes, std::move(expression));
+        }
       } catch (const SqlError& error) {
         // A table stays readable with a definition that an earlier release accepted.
         rethrow_if_interruption(error);
