@@ -38,10 +38,6 @@ The plan was not to record plain reads at all. Two cases need them:
 `EarlierReads` therefore keeps them with their snapshots, at most four. With a single one, a migration
 that waits for an advisory lock and then reads the previous holder's rows would conflict with them.
 
-Validating them when the lock is taken again was not enough. A query takes its snapshot at Bind, and the lock was retaken at Execute, so it could wait for another
-holder and then miss that holder's commit. Refreshing the snapshot there would have left cursors and running statements. So the transaction keeps the snapshot that
-followed the new grants, and its commit validates every read of an earlier snapshot against it. Bind also retakes known losses first, which avoids the 40001 in the usual case.
-
 ## What failed
 
 - A block that had only read a table was marked to abort at its first write if that table's definition

@@ -7,6 +7,5 @@
 - **Cost.** A default or check with such a constant fails, once two schemas have the name, until it is created again; it used to work in sessions with a suitable search path.
 - **Refused: a system view's `regclass` number.** 0.1 stored `'pg_tables'::regclass` as 12007, and 0.2 stored `'pg_stat_statements'::regclass` as 12007; 28 of the 31 numbers changed. No definition records its release. In a cluster that one of them created, such a constant gives 42P09, with the definition's name.
 - **No fix is possible** for `CHECK (c > '10')` on a column that changed from `text` to `int`. It is stored exactly as that check on a column that changed from `bigint` (`test_earlier_releases_store_one_text_for_two_meanings`), and refusing it would stop all writes of correct tables. It has an expected failure.
-- **Why no narrower error either.** Release 0.1.0 stored no former type, and no time of a change. The only trace of a rewrite is a new storage identifier, which `TRUNCATE` leaves too, and which comes from another counter than a constraint's OID. So once any index of the cluster has been dropped or replaced, no later table can be shown to be unchanged. An error would have to name every inherited check with a quoted constant, such as `CHECK (day >= '2020-01-01')`, and those tables would refuse writes from the first upgraded node on. The upgrade itself changes nothing: the check is enforced as it has been since the type change, against which 0.1.0 rewrote the rows.
 - **Workaround.** Create the definition again.
 - **Tests.** In `tests/cluster/schema/test_stored_definitions.py`: `test_shifted_join_aliases_*`, `test_ambiguous_regclass_constant_of_earlier_release_is_refused`, and `test_*_is_printed_as_it_is_*`, which show that a dump reveals the case without a fix.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <mutex>
-#include <ranges>
 #include <set>
 
 #include <absl/container/inlined_vector.h>
@@ -174,20 +173,6 @@ class Log::Implementation {
     lock.unlock();
     QUORATE_RETURN_IF_ERROR(stable_position_file_.write_position(position));
     return is_sync_needed ? stable_position_file_.sync() : absl::OkStatus();
-  }
-
-  absl::Status check_segments_exist(SequenceNumber first_sequence_number) {
-    const std::lock_guard manifest_lock(manifest_mutex_);
-    for (const Extent& extent : std::views::reverse(manifest_.extents)) {
-      const std::string name = log_format::format_segment_name(extent.segment_id);
-      if (absl::IsNotFound(file_system_.open_file(name, OpenMode::existing).status())) {
-        return absl::DataLossError(fmt::format("\"{}\" is missing", file_system_.get_path(name)));
-      }
-      if (extent.base_position.sequence_number < first_sequence_number) {
-        break;
-      }
-    }
-    return absl::OkStatus();
   }
 
   absl::Status check_paths(std::size_t closed_segment_count) {
@@ -654,10 +639,6 @@ absl::Status Log::sync_stable_position(LogPosition position) {
   return implementation_->store_stable_position(/*is_sync_needed=*/true);
 }
 
-absl::Status Log::check_segments_exist(SequenceNumber first_sequence_number) {
-  return implementation_->check_segments_exist(first_sequence_number);
-}
-
 absl::Status Log::check_paths(std::size_t closed_segment_count) {
   return implementation_->check_paths(closed_segment_count);
 }
@@ -665,14 +646,6 @@ absl::Status Log::check_paths(std::size_t closed_segment_count) {
 absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,
                                       std::size_t max_bytes) const {
   return implementation_->read(first_sequence_number, max_bytes);
-}
-
-absl::StatusOr<SharedBytes> Log::read_from_entry(SequenceNumber sequence_number,
-                                                 std::size_t max_bytes) const {
-  QUORATE_DECLARE_OR_RETURN(result, implementation_->read_extent(
-                                        {sequence_number, max_bytes, /*allows_earlier_start=*/true},
-                                        implementation_->get_rewrite_count()));
-  return std::move(result.batches);
 }
 
 absl::StatusOr<WallTime> Log::read_timestamp(SequenceNumber sequence_number) const {

@@ -135,9 +135,6 @@ class Log {
   // FailedPrecondition if the directory, a manifest or the active segment was deleted, moved or
   // replaced. DataLoss if a segment is missing among the next closed_segment_count, in rotation.
   absl::Status check_paths(std::size_t closed_segment_count = 0);
-  // DataLoss if a segment with entries from first_sequence_number on is missing, which open() would
-  // also report.
-  absl::Status check_segments_exist(SequenceNumber first_sequence_number);
 
   // Returns whole, checksum-verified batches from first_sequence_number on: at least one, and
   // otherwise at most max_bytes. Stops before a corrupt batch. Errors:
@@ -148,9 +145,6 @@ class Log {
   //   DataLoss         corrupt; the message names the file and offset
   absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number,
                                    std::size_t max_bytes) const;
-  // The same from the batch that contains the entry, and at most to the end of its segment.
-  absl::StatusOr<SharedBytes> read_from_entry(SequenceNumber sequence_number,
-                                              std::size_t max_bytes) const;
   // The timestamp of the batch that contains the entry. Errors as for read().
   absl::StatusOr<WallTime> read_timestamp(SequenceNumber sequence_number) const;
 

@@ -5,7 +5,6 @@
 
 #include "common/codec.h"
 #include "pgwire/bind_message.h"
-#include "sql/types/text_encoding.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -22,7 +21,6 @@ bool CommandDispatcher::handle_message(const Message& message) {
   if (message.type == 'd' || message.type == 'c' || message.type == 'f') {
     return true;
   }
-  query_encoding_ = channel_.text_encoding;
   if (!try_handle_message(message)) {
     do {
       handle_logged_messages();
@@ -126,8 +124,7 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
     case 'Q': {
       const std::string_view text = fields.read_string();
       fields.require_end();
-      session_.execute_simple_query(query_encoding_ != nullptr ? query_encoding_->decode_text(text)
-                                                               : text);
+      session_.execute_simple_query(text);
       break;
     }
     case 'P':
@@ -162,9 +159,7 @@ void CommandDispatcher::handle_parse(FieldReader& fields) {
     type_hints.push_back(sql::Type{fields.read_integer<sql::Oid>()});
   }
   fields.require_end();
-  const sql::TextEncoding* encoding = channel_.text_encoding;
-  session_.prepare_statement(name, encoding != nullptr ? encoding->decode_text(text) : text,
-                             type_hints);
+  session_.prepare_statement(name, text, type_hints);
   channel_.send_parse_complete();
 }
 

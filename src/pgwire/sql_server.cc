@@ -63,10 +63,6 @@ absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
     close(descriptor);
     return error;
   }
-  // Bounds the interval between the probes of a closed window, which otherwise grows to 2 minutes.
-  // Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
-  constexpr int max_retransmission_timeout_option = 44;
-  set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
   return descriptor;
 }
 
@@ -108,8 +104,8 @@ struct SqlServer::State final : DescriptorHandler {
   // Table files take descriptors as the data grows.
   void update_connection_limit() {
     descriptor_reserve = DescriptorReserve();
-    const std::size_t limit =
-        std::min(max_connection_count, descriptor_reserve.count_client_descriptors());
+    const std::size_t limit = std::min(context.options.max_connection_count,
+                                       descriptor_reserve.count_client_descriptors());
     context.max_session_count = limit;
     if (limit < min_unreported_limit) {
       spdlog::warn("max_connections is lowered to {}: {}", limit,
@@ -196,14 +192,12 @@ struct SqlServer::State final : DescriptorHandler {
     pgwire::ConnectionLoop& loop =
         origin.is_node_stalled ? *loops.back() : *loops[next_loop_index++ % (loops.size() - 1)];
     ++context.open_connection_count;
-    ++context.undrained_connection_count;
     loop.add_connection(descriptor, std::move(origin));
   }
 
   pgwire::ServerContext context;
   DescriptorReserve descriptor_reserve;
-  std::size_t max_connection_count = context.options.max_connection_count;
-  std::size_t min_unreported_limit = max_connection_count;
+  std::size_t min_unreported_limit = context.options.max_connection_count;
   const int refusing_count =
       static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
   // The last one gets only the connections that arrive while the node is stalled.
@@ -235,8 +229,7 @@ SqlServer::SqlServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 SqlServer::~SqlServer() {
   drain(Duration::zero());
-  while (!state_->context.wait_until_zero(state_->context.open_connection_count,
-                                          std::chrono::seconds(5))) {
+  while (!state_->context.wait_until_connections_close(std::chrono::seconds(5))) {
     spdlog::warn("waiting for commits in flight: open_connection_count={}",
                  state_->context.open_connection_count.load());
   }
@@ -247,40 +240,16 @@ void SqlServer::drain(Duration timeout) {
     state_->accept_loop.stop();
     close(state_->listener);
   });
-  suspend_service(timeout);
-}
-
-void SqlServer::resume_service() {
-  state_->context.engine.set_draining(false);
-  for (const auto& loop : state_->loops) {
-    loop->stop_draining();
-  }
-}
-
-void SqlServer::terminate_revoked_connections() {
-  for (const auto& loop : state_->loops) {
-    loop->terminate_revoked_connections();
-  }
-}
-
-void SqlServer::set_max_connection_count(std::size_t count) {
-  state_->accept_loop.post([&state = *state_, count] {
-    state.max_connection_count = state.min_unreported_limit = count;
-  });
-}
-
-void SqlServer::suspend_service(Duration timeout) {
-  pgwire::ServerContext& context = state_->context;
-  context.engine.set_draining(true);
   for (const auto& loop : state_->loops) {
     loop->close_connections_when_idle();
   }
-  if (!context.wait_until_zero(context.undrained_connection_count, timeout)) {
+  if (!state_->context.wait_until_connections_close(timeout)) {
     for (const auto& loop : state_->loops) {
       loop->terminate_connections();
     }
+    // An interrupted online schema change needs one more commit, to remove itself.
     constexpr Duration termination_timeout = std::chrono::seconds(2);
-    std::ignore = context.wait_until_zero(context.undrained_connection_count, termination_timeout);
+    std::ignore = state_->context.wait_until_connections_close(termination_timeout);
   }
 }
 

@@ -29,9 +29,6 @@ struct ClusterLoad {
   std::string fullest_node;
   // False while bulk writes are nearly the only ones, so that nothing gains from short queues.
   bool has_small_commits = true;
-  // The applied view, whose sequencer and members determine the commit latency. 0 while this node
-  // is not synced, and refuses submissions without any latency.
-  std::uint64_t view_id = 0;
 };
 
 struct MemberLoad {

@@ -7,15 +7,6 @@
 #include "common/assert.h"
 
 namespace quorate {
-namespace {
-
-WallTime read_earliest_expiry(std::string_view read_set) {
-  std::ignore = detach_lock_claim(read_set);
-  Decoder decoder(read_set);
-  return read_set.empty() ? no_expiry : decode_read_set_header(decoder).earliest_expiry;
-}
-
-}  // namespace
 
 // Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
 KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
@@ -60,7 +51,14 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       is_active_ && group.get_promised_epoch() == epoch_,
       "entries certified in epoch={} cannot be ordered in promised_epoch={}: is_active={}", epoch_,
       group.get_promised_epoch(), is_active_);
-  const ClusterTime time = group.estimate_cluster_time();
+  const auto advance_timestamp = [&] {
+    const ClusterTime time = group.estimate_cluster_time();
+    if (release_key_.empty()) {
+      timestamp_ = std::max(timestamp_, time.earliest);
+    }
+    const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
+    encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
+  };
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
     for (const OpenBatch& batch : open_batches_) {
@@ -68,13 +66,14 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       byte_count += batch.payload.size();
     }
     open_batches_.clear();
-    open_batch_expiry_ = no_expiry;
   };
   // The timestamp of the open batches may precede the statements of `submissions`.
-  if (!can_set_timestamp(time)) {
+  if (!submissions.empty()) {
     order_open_batches();
   }
-  set_timestamp(time);
+  if (open_batches_.empty()) {
+    advance_timestamp();
+  }
   update_locks(group, current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
@@ -87,32 +86,8 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                  last_sequence_number_);
   group.order_view_change();
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
+  advance_timestamp();
   return byte_count;
-}
-
-bool EntryOrderer::try_advance_timestamp(const GroupMember& group) {
-  const ClusterTime time = group.estimate_cluster_time();
-  const std::scoped_lock lock(mutex_);
-  if (!can_set_timestamp(time)) {
-    return false;
-  }
-  set_timestamp(time);
-  return true;
-}
-
-// The first entry of an open batch has already decided whether the clocks disagree.
-bool EntryOrderer::can_set_timestamp(const ClusterTime& time) const {
-  return open_batches_.empty() ||
-         (time.earliest < open_batch_expiry_ && encoded_latest_time_.empty() &&
-          time.latest - timestamp_ <= max_clock_disagreement);
-}
-
-void EntryOrderer::set_timestamp(const ClusterTime& time) {
-  if (release_key_.empty()) {
-    timestamp_ = std::max(timestamp_, time.earliest);
-  }
-  const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
-  encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
 }
 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
@@ -305,8 +280,6 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
                                    timestamp_);
   }
   if (verdict.kind == VerdictKind::commit) {
-    open_batch_expiry_ = std::min({open_batch_expiry_, read_earliest_expiry(write_set.read_set),
-                                   read_earliest_expiry(retained_read_set)});
     append_commit(id, mutations, result);
     append_lock_effects();
     request_flush_once();

@@ -9,8 +9,8 @@
 
 #include "server/allocator.h"
 #include "server/background_log_sink.h"
+#include "server/interrupt_avoidance.h"
 #include "server/node.h"
-#include "server/thread_placer.h"
 
 namespace quorate {
 namespace {
@@ -58,30 +58,30 @@ void configure_logging(const std::string& level) {
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
-  ReloadableSettings settings = node_configuration.settings.reloadable;
   const sigset_t signals = block_control_signals();
-  install_logger(BackgroundLogSink::start_sink(STDERR_FILENO), settings.log_level);
+  install_logger(BackgroundLogSink::start_sink(STDERR_FILENO),
+                 node_configuration.settings.log_level);
   const absl::Cleanup flush_messages = [] { spdlog::default_logger_raw()->flush(); };
   configure_allocator(compute_resources(node_configuration.settings,
                                         configuration.count_nodes_on_host(node_configuration))
                           .memory_budget);
+  InterruptAvoidance interrupt_avoidance;
   int signal_number = restart_signal;
   Configuration current_configuration = configuration;
   while (signal_number == restart_signal) {
     reload_nodes(current_configuration, node_name);
     std::optional<WorkerThread> watchdog;
-    Node node(current_configuration, node_configuration, settings,
-              [] { kill(getpid(), restart_signal); });
-    const ThreadPlacer thread_placer([&node] { return node.measure_write_load(); });
+    Node node(current_configuration, node_configuration, [] { kill(getpid(), restart_signal); });
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
-      node.reload_configuration();
+      node.reload_certificates();
     }
     spdlog::info("draining: signal={}", signal_number);
     // A hung disk must not keep the process alive. Exiting at any instant is safe.
-    watchdog.emplace("watchdog").post_after(node.get_drain_timeout() + stop_timeout, [] {
-      spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
-      std::_Exit(EXIT_FAILURE);
-    });
+    watchdog.emplace("watchdog")
+        .post_after(node_configuration.settings.drain_timeout + stop_timeout, [] {
+          spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
+          std::_Exit(EXIT_FAILURE);
+        });
     node.drain_and_leave();
   }
   spdlog::info("stopped");

@@ -26,10 +26,6 @@ constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // About a second of commits at the highest rate.
 constexpr std::size_t max_populated_ahead_size = std::size_t{64} << 20U;
 
-bool has_only_fragments(const DiscardedRange& range) {
-  return range.begin.starts_with(fragment_key_prefix) && range.end <= key_space_end;
-}
-
 }  // namespace
 
 LayerStack::LayerStack(const DiskStorageOptions& options, RetiredTables& retired,
@@ -344,7 +340,9 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
     return {};
   }
   const auto has_discards = [](const UnflushedTable& table) {
-    return !std::ranges::all_of(table.discarded_ranges.get_ranges(), has_only_fragments);
+    return std::ranges::any_of(
+        table.discarded_ranges.get_ranges(),
+        [](const DiscardedRange& range) { return !range.begin.starts_with(fragment_key_prefix); });
   };
   auto end = sealed_.begin() + 1;
   if (includes_discards) {
@@ -365,10 +363,7 @@ void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base, std::size_t 
   flushed_snapshot_ = std::move(base);
   for (; table_count > 0; --table_count, sealed_.pop_front()) {
     flushed_position_ = sealed_.front().state.position;
-    // The row cache holds no fragments.
-    std::vector<DiscardedRange> ranges = sealed_.front().discarded_ranges.get_ranges();
-    std::erase_if(ranges, has_only_fragments);
-    cached_discarded_ranges_.add_ranges(ranges);
+    cached_discarded_ranges_.add_ranges(sealed_.front().discarded_ranges.get_ranges());
   }
   rebuild_layers();
   publish_snapshot();
@@ -405,30 +400,22 @@ void LayerStack::populate_active_table() const {
       std::min({2 * used_size, used_size + max_populated_ahead_size, retired_.get_fill_size()}));
 }
 
-bool LayerStack::continue_cache_sweep() {
+void LayerStack::sweep_cache() {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<EmptyRanges> empty_ranges = empty_ranges_;
+  const DiscardedRanges ranges = cached_discarded_ranges_;
   const std::shared_ptr<RowCache> cache = cache_;
-  CacheSweep sweep = sweep_ && sweep_->cache.lock() == cache
-                         ? *std::move(sweep_)
-                         : CacheSweep{cache, cached_discarded_ranges_};
-  sweep_.reset();
   lock.unlock();
-  if (sweep.bucket_index == 0) {
-    empty_ranges->forget_unused_ranges();
+  empty_ranges->forget_unused_ranges();
+  if (ranges.is_empty()) {
+    return;
   }
-  if (sweep.ranges.is_empty()) {
-    return true;
-  }
-  const bool is_complete = cache->remove_discarded_rows(sweep.ranges, sweep.bucket_index);
+  cache->remove_discarded_rows(ranges);
+  const SequenceNumber last_swept =
+      std::ranges::max(ranges.get_ranges(), {}, &DiscardedRange::sequence_number).sequence_number;
   // Declared last, so that a replaced cache is released without it.
   const std::scoped_lock update_lock(mutex_);
-  if (!is_complete) {
-    sweep_ = std::move(sweep);
-  } else if (cache == cache_) {
-    const SequenceNumber last_swept =
-        std::ranges::max(sweep.ranges.get_ranges(), {}, &DiscardedRange::sequence_number)
-            .sequence_number;
+  if (cache == cache_) {
     // Ranges are flushed in the order of their commits, so only later ones were added meanwhile.
     std::vector<DiscardedRange> remaining = cached_discarded_ranges_.get_ranges();
     std::erase_if(remaining,
@@ -438,7 +425,6 @@ bool LayerStack::continue_cache_sweep() {
     // The next apply() publishes them.
     rebuild_layers();
   }
-  return is_complete;
 }
 
 void LayerStack::add_statistics(StorageStatistics& statistics) const {

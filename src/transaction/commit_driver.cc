@@ -18,8 +18,6 @@ namespace {
 
 // A staged commit that is rejected more often releases its permit, so as not to keep others out.
 constexpr int max_admitted_submission_count = 8;
-// Certifying and applying this many keys delays other commits by about half a millisecond.
-constexpr std::size_t min_bulk_key_count = 1000;
 
 std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
   if (transaction.writes.get_encoded_size() <=
@@ -53,11 +51,7 @@ class CommitDriver {
 
   CommitResult run_protocol() {
     if (!staging_) {
-      const std::size_t size = workspace_.writes.get_encoded_size();
-      permit_ = size >= min_bulk_key_count &&
-                        workspace_.writes.get_index().estimate_key_count() >= min_bulk_key_count
-                    ? services_.admission->acquire_bulk_permit(size, client_)
-                    : services_.admission->acquire_permit(size, client_);
+      permit_ = services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
     }
     while (!result_) {
       CommitProtocol::Action action;
@@ -181,7 +175,7 @@ class CommitDriver {
     conflict.is_key_hot = protocol_.was_conflicting_key_hot();
     conflict.was_staged = staging_.has_value();
     ++services_.counters.conflict_count;
-    locks_.get_implicit_locks().record_conflict(conflict, /*is_at_commit=*/true);
+    locks_.get_implicit_locks().record_conflict(conflict);
     throw ConflictError(std::move(conflict));
   }
 

@@ -17,7 +17,7 @@ class EarlierReads {
   // Returns the set for the reads of `snapshot`, which is later than that of every earlier call. To
   // bound the memory, it may be an earlier snapshot's, which can add conflicts but never hides one.
   [[nodiscard]] ReadSet& select_read_set(const std::shared_ptr<const Snapshot>& snapshot);
-  // Throws ConflictError if a row differs in `later`. Ignores snapshots that do not precede it.
+  // Throws ConflictError if a row differs in `later`.
   void validate_reads(const Snapshot& later) const;
   void copy_reads(ReadSet& target) const;
 

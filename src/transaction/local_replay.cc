@@ -69,7 +69,7 @@ bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Sna
   }
   const State& replayed = *replay.state_;
   if (!have_equal_accesses(trace, commands, replayed.trace) ||
-      !writes.replace_values(replayed.writes, commands)) {
+      !writes.replace_values(replayed.writes)) {
     return false;
   }
   // For the deadlines of the rows' new versions.

@@ -3,7 +3,6 @@
 // The parameters and results of Transaction and TransactionManager.
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -17,7 +16,6 @@ namespace quorate {
 
 class LocalReplayer;
 class SessionLocks;
-class Snapshot;
 class Transaction;
 
 enum class IsolationLevel : std::uint8_t { serializable, snapshot, read_committed };
@@ -143,8 +141,6 @@ struct TransactionOptions {
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
   bool is_replay = false;
-  // If set, the transaction starts on this snapshot instead of the latest.
-  const std::shared_ptr<const Snapshot>* imported_snapshot = nullptr;
 };
 
 // Numbers the replayable commands of one transaction, from 1.
@@ -185,9 +181,6 @@ struct CommitOptions {
   CommandEncoder* command_encoder = nullptr;
   // The client stops waiting after this, so the sequencer drops a replay that it has not yet run.
   Duration replay_timeout = Duration::max();
-  // Otherwise a staged commit that keeps meeting writes between its keys gets ConflictError,
-  // instead of making their writers wait.
-  bool may_lock_keys = true;
 };
 
 struct CommitResult {

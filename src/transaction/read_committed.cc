@@ -5,7 +5,6 @@
 
 #include "transaction/commit/snapshot_comparison.h"
 #include "transaction/schema_keys.h"
-#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -43,14 +42,6 @@ void validate_certified_reads(Transaction::State& state, const Snapshot& latest)
       append_read(reads, read);
     }
   });
-  // The writes of temporary objects' definitions have no locks.
-  if (const WriteBuffer& writes = state.writes; state.catalog_merger != nullptr) {
-    const auto rows =
-        writes.scan({{}, first_row_key}, ScanDirection::forward, writes.get_position());
-    while (const StoredRow* row = rows ? read_next_row(*rows) : nullptr) {
-      append_read(reads, {.key = row->key});
-    }
-  }
   SnapshotComparison(state, latest).validate_reads(reads);
 }
 
@@ -123,9 +114,7 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
 }
 
 void Transaction::State::validate_query_reads(const Snapshot& later) {
-  if (snapshot->get_sequence_number() < later.get_sequence_number()) {
-    compare_with_snapshot(later);
-  }
+  compare_with_snapshot(later);
   read_committed->earlier_reads.validate_reads(later);
 }
 
@@ -138,10 +127,6 @@ void Transaction::State::keep_snapshot() {
   write_reads.clear();
   redirect_cursors(write_reads, &reads);
   set_isolation_level(IsolationLevel::snapshot);
-}
-
-void Transaction::skip_plain_read_certification(bool is_enabled) {
-  state_->skips_plain_reads = is_enabled;
 }
 
 void Transaction::keep_snapshot() {

@@ -53,7 +53,6 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
 void Transaction::State::begin_statement_reads() {
   locks.begin_statement();
   has_statement_queried = false;
-  statement_catalog_snapshot.reset();
   if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
     finish_write_reads(/*is_discarded=*/false);
   }

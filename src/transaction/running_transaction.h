@@ -33,8 +33,8 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
-  // Throws ConflictError if a row that a READ COMMITTED transaction has read in a snapshot before
-  // `later` differs there.
+  // Throws ConflictError if a row that any snapshot of a READ COMMITTED transaction has shown
+  // differs in `later`.
   virtual void validate_query_reads(const Snapshot& later) = 0;
   // See Transaction for these.
   virtual bool refresh_snapshot() = 0;

@@ -34,23 +34,6 @@ void Transaction::State::record_conflict(const ConflictError& conflict) {
   locks.get_implicit_locks().record_conflict(conflict);
 }
 
-bool Transaction::State::merges_schema_changes() const {
-  return catalog_merger != nullptr &&
-         (writes.has_catalog_writes() ||
-          (is_in_statement() && get_statement_effects().contains(Effect::schema_change)));
-}
-
-void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
-  if (merges_schema_changes() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
-    has_passed_catalog_changes = true;
-    if (is_in_statement() && !statement_catalog_snapshot) {
-      statement_catalog_snapshot = snapshot;
-    }
-  }
-  empty_ranges.clear();
-  snapshot = std::move(latest);
-}
-
 bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest) {
   if (is_snapshot_pinned()) {
     return false;
@@ -61,7 +44,8 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
     compare_with_snapshot(*latest);
   }
   ++services.counters.refresh_count;
-  replace_snapshot(std::move(latest));
+  empty_ranges.clear();
+  snapshot = std::move(latest);
   lacks_grants = false;
   pending_refresh = PendingRefresh::none;
   return true;
@@ -70,8 +54,7 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
 void Transaction::State::refresh_after_grants() {
   std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
   // A utility statement keeps using the catalog with which it started.
-  if (is_in_statement() && latest->get_catalog_version() != snapshot->get_catalog_version() &&
-      !merges_schema_changes()) {
+  if (is_in_statement() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
     return;
   }
   try {

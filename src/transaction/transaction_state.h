@@ -35,7 +35,7 @@ struct Transaction::State final : RunningTransaction {
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
-    if (intent == ReadIntent::uncertified || (skips_plain_reads && intent == ReadIntent::plain)) {
+    if (intent == ReadIntent::uncertified) {
       return nullptr;
     }
     if (read_committed) [[unlikely]] {
@@ -127,10 +127,6 @@ struct Transaction::State final : RunningTransaction {
   // keys there. Throws ConflictError if another command is affected too.
   [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
-  // Whether the running statement, or an earlier one, is a schema change that can pass others.
-  [[nodiscard]] bool merges_schema_changes() const;
-  // Precondition: the reads hold in `latest`.
-  void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
   bool refresh_snapshot() override { return move_to_snapshot(get_latest_snapshot()); }
   void refresh_after_grants() override;
@@ -150,18 +146,12 @@ struct Transaction::State final : RunningTransaction {
   // The running statement's certified reads, once the transaction has been validated often.
   std::unique_ptr<DetachedReadSet> statement_reads;
   std::uint32_t full_validation_count = 0;
-  CommandId replayed_command_count = 0;
   // The last charge of `writes` to write_memory, or their spill, has failed.
   bool has_uncharged_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
-  bool skips_plain_reads = false;
   bool is_finished = false;
   bool locks_writes = true;
-  // See CatalogMerge.
-  bool has_passed_catalog_changes = false;
-  // The snapshot whose catalog the running statement uses, unless that is the current one.
-  std::shared_ptr<const Snapshot> statement_catalog_snapshot;
   std::unique_ptr<ReadCommittedState> read_committed;
 };
 

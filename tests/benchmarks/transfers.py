@@ -125,7 +125,7 @@ def repeat_transfer(options, cluster, joiner, directory_copy=None):
 
 
 def measure_catch_up(options):
-    """A node misses --backlog entries."""
+    """T7: a node misses --backlog entries."""
     with measure.create_cluster(options, ["east-2"]) as cluster:
         joiner, donor = cluster.nodes[:2]
         measure.collect_report(
@@ -147,7 +147,7 @@ def measure_catch_up(options):
 
 
 def measure_snapshot(options):
-    """A node loses its disk, with a donor in its site and without one."""
+    """T8: a node loses its disk, with a donor in its site and without one."""
     with measure.create_cluster(options) as cluster:
         load_filler(cluster, options.filler_mib)
         for joiner in map(cluster.get_node, ("east-1", "west-1")):
@@ -156,7 +156,7 @@ def measure_snapshot(options):
 
 
 def measure_copy_speed(options):
-    """The speed of whole copies of the data, with a rate limit that is never reached."""
+    """T8 and T17."""
     with measure.create_cluster(options) as cluster:
         load_filler(cluster, options.filler_mib)
         for node in cluster.nodes:

@@ -196,13 +196,10 @@ ResolvedPtr ExpressionAnalyzer::analyze_type_cast(const PgQuery__TypeCast& cast)
 
 ResolvedPtr ExpressionAnalyzer::analyze_collation(const PgQuery__CollateClause& clause) {
   const ResolvedPtr operand = analyze_expression(*clause.arg);
-  // Earlier releases ignored the clause, and so accepted conflicts.
-  const Type type = options_.stored_text_rules != nullptr
-                        ? operand->type.get_base_type()
-                        : apply_collation(&clause, operand->type, context_);
+  validate_collation(QUORATE_NODES(clause, collname), operand->type, context_);
   const std::string_view name = get_string(*QUORATE_NODES(clause, collname).back());
   return make_resolved({.kind = ResolvedKind::collation,
-                        .type = type,
+                        .type = operand->type,
                         .arguments = {operand},
                         .value = Value::from_string(name)});
 }
@@ -277,10 +274,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                            ? analyze_array(*node->a_array_expr, element_type)
                            : analyze_expression(*node));
   }
-  const bool has_subarrays = std::ranges::any_of(
-      get_types(elements), [](Type type) { return is_array_type(type) && !is_domain_type(type); });
   if (element_type) {
-    if (!is_vector_type(*element_type) && has_subarrays) {
+    if (!is_vector_type(*element_type) && std::ranges::any_of(get_types(elements), is_array_type)) {
       element_type = get_array_type(*element_type);
     }
     for (ResolvedPtr& element : elements) {
@@ -292,10 +287,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
-  return make_resolved(
-      ResolvedKind::array_constructor,
-      has_subarrays ? get_stacked_type(*element_type) : get_array_type(*element_type),
-      std::move(elements));
+  return make_resolved(ResolvedKind::array_constructor, get_stacked_type(*element_type),
+                       std::move(elements));
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row) {

@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "sql/analysis/collation_derivation.h"
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/routine.h"
@@ -50,7 +49,6 @@ std::optional<Candidate> match_arguments(const Routine& routine, const PgQuery__
     are_passed[index] = true;
     candidate.parameter_indexes.push_back(index);
     const Type type = parameters[index]->type;
-    candidate.signature.routine_oid = routine.oid;
     candidate.signature.parameter_types.push_back(
         candidate.packs_array ? get_variadic_element_type(type) : type);
   }
@@ -269,10 +267,6 @@ AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__Func
   scope->clause = {.name = "CALL arguments"};
   auto [arguments, function, outputs] = analyze_routine_call(call, /*is_procedure=*/true);
   ProcedureCall procedure{*function};
-  const CollationId collation = merge_collations(*arguments).collation;
-  for (Type& type : procedure.function.argument_types) {
-    type.collation = is_collatable_type(type) ? collation : CollationId();
-  }
   const Routine& routine = context_.catalog->resolve_routine(function->definition->routine_oid);
   for (const ResolvedPtr& argument : *arguments) {
     if (contains_kind(*argument, ResolvedKind::subquery)) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "sql/analysis/collation_derivation.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
@@ -18,8 +17,7 @@
 namespace quorate::sql {
 namespace {
 
-// True if the literal would have another value in another time zone or DateStyle, or at another
-// time.
+// True if the literal would have another value in another time zone or at another time.
 bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
                         const EvaluationContext& context) {
   if (!is_input_context_dependent(cast.target_type)) {
@@ -31,16 +29,7 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
   other_context.transaction_time = context.transaction_time - std::chrono::hours(4'001);
   other_context.statement_time = other_context.transaction_time;
   try {
-    // A text that starts with the year has one meaning in every order.
-    const std::string_view start = text.get_string().substr(0, 5);
-    const bool is_iso_date = start.find_first_not_of("0123456789") == 4 && start.ends_with('-');
-    constexpr std::array orders = {DateOrder::month_first, DateOrder::day_first,
-                                   DateOrder::year_first};
-    return std::ranges::any_of(
-        std::span(orders).first(is_iso_date ? 1 : orders.size()), [&](DateOrder order) {
-          other_context.settings.date_order = order;
-          return !are_values_identical(value, cast.apply(text, other_context));
-        });
+    return !are_values_identical(value, cast.apply(text, other_context));
   } catch (const SqlError&) {
     return true;
   }
@@ -57,6 +46,23 @@ ResolvedPtr make_cast(const ResolvedPtr& operand, Type type, bool is_explicit) {
                         .type = type,
                         .arguments = {operand},
                         .index = is_explicit && type.typmod >= 0 ? 1U : 0U});
+}
+
+// Throws 42P21 if two of `arguments` have COLLATE clauses that name different collations.
+void validate_explicit_collations(const ResolvedList& arguments) {
+  std::string_view first_name;
+  for (const ResolvedPtr& argument : arguments) {
+    if (argument->kind != ResolvedKind::collation) {
+      continue;
+    }
+    const std::string_view name = argument->value.get_string();
+    if (!first_name.empty() && name != first_name) {
+      throw_sql_error(SqlState::collation_mismatch,
+                      R"(collation mismatch between explicit collations "{}" and "{}")", first_name,
+                      name);
+    }
+    first_name = name;
+  }
 }
 
 }  // namespace
@@ -164,14 +170,12 @@ ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
   }
   if (expression->kind == ResolvedKind::collation) {
     ResolvedPtr operand = try_coerce(expression->arguments[0], type, cast_context);
-    if (operand == nullptr || !is_collatable_type(type)) {
-      return operand;
-    }
-    ResolvedExpression clause = *expression;
-    clause.type = operand->type;
-    clause.type.collation = expression->type.collation;
-    clause.arguments = {operand};
-    return make_resolved(std::move(clause));
+    return operand == nullptr || !is_collatable_type(type)
+               ? operand
+               : make_resolved({.kind = ResolvedKind::collation,
+                                .type = operand->type,
+                                .arguments = {operand},
+                                .value = expression->value});
   }
   const bool is_untyped = expression->type.is(types::unknown);
   if (is_untyped && expression->kind == ResolvedKind::parameter) {
@@ -311,15 +315,17 @@ ResolvedPtr Coercer::resolve_unknown_type(const ResolvedPtr& expression) {
 }
 
 Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view construct) {
-  Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
+  const Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
   for (ResolvedPtr& expression : expressions) {
     expression = coerce(expression, type);
   }
-  type.collation = merge_collations(expressions).collation;
   return type;
 }
 
 void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
+  if (options_.stored_text_rules == nullptr) {
+    validate_explicit_collations(arguments);
+  }
   const bool accepts_date_types = function.definition->comparison && !options_.uses_version_3_types;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     if (!accepts_date_types || !is_local_datetime_type(arguments[index]->type)) {
@@ -361,7 +367,6 @@ ResolvedFunction Coercer::resolve_predicate(std::string_view name, Type left, Ty
 }
 
 void Coercer::require_comparable_type(Type type, std::string_view operator_kind) const {
-  reject_collation_conflict(type);
   if (!is_comparable_type(type)) {
     throw_sql_error(SqlState::undefined_function, "could not identify an {} operator for type {}",
                     operator_kind, describe_type(type));

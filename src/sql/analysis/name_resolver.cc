@@ -6,7 +6,6 @@
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/temporary_schema.h"
-#include "sql/types/row_locator.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,28 +15,15 @@ ResolvedPtr resolve_system_column(const RangeEntry& entry, std::string_view name
   if (entry.relation == nullptr || entry.relation->kind == RelationKind::view) {
     return nullptr;
   }
-  if (name == "tableoid" || name == "ctid") {
-    return make_resolved({.kind = ResolvedKind::table_oid,
-                          .type = name == "ctid" ? types::tid : types::oid,
-                          .range = entry.range});
+  if (name == "tableoid") {
+    return make_resolved(
+        {.kind = ResolvedKind::table_oid, .type = types::oid, .range = entry.range});
   }
-  constexpr std::array<std::string_view, 4> heap_columns = {"xmin", "xmax", "cmin", "cmax"};
+  constexpr std::array<std::string_view, 5> heap_columns = {"ctid", "xmin", "xmax", "cmin", "cmax"};
   if (std::ranges::count(heap_columns, name) > 0) {
     throw_unsupported(fmt::format("system column \"{}\"", name));
   }
   return nullptr;
-}
-
-// As Scope::find_column(). The inputs of a join do not expose their system columns.
-ResolvedPtr find_system_column(const Scope& scope, std::string_view name) {
-  ResolvedPtr found;
-  for (const RangeEntry& entry : scope.entries) {
-    ResolvedPtr value = entry.exposes_columns ? resolve_system_column(entry, name) : nullptr;
-    if (value != nullptr && std::exchange(found, value) != nullptr) {
-      throw_sql_error(SqlState::ambiguous_column, "column reference \"{}\" is ambiguous", name);
-    }
-  }
-  return found;
 }
 
 }  // namespace
@@ -179,8 +165,10 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
     if (const ScopeColumn* column = scope->find_column(name)) {
       return select_column(*column);
     }
-    if (ResolvedPtr value = scope->hides_entries ? nullptr : find_system_column(*scope, name)) {
-      return {.value = std::move(value)};
+    if (scope->entries.size() == 1 && !scope->hides_entries) {
+      if (ResolvedPtr value = resolve_system_column(scope->entries[0], name)) {
+        return {.value = std::move(value)};
+      }
     }
   }
   if (const RangeEntry* entry = find_row_entry(reference)) {
@@ -242,8 +230,8 @@ const RangeEntry& NameResolver::resolve_entry(NodeList qualifiers) const {
   if (qualifiers.size() > 3) {
     throw SqlError(SqlState::syntax_error, "improper qualified name (too many dotted names)");
   }
-  if (qualifiers.size() == 3) {
-    catalog_.require_current_database(get_string(*qualifiers[0]));
+  if (qualifiers.size() == 3 && get_string(*qualifiers[0]) != database_name) {
+    throw_unsupported("a cross-database reference");
   }
   const std::string_view alias = get_string(*qualifiers.back());
   const Schema* schema = qualifiers.size() > 1

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -43,8 +42,6 @@ class SchemaService {
   // Set once, by the module that can run routines.
   std::atomic<std::unique_ptr<RoutineRunner> (*)(StatementContext&)> create_routine_runner =
       nullptr;
-  // Changes whenever the cluster is restored, recovered or started from copies. Set before any use.
-  std::function<std::uint64_t()> get_history_id = [] { return 0; };
 };
 
 }  // namespace quorate::sql

@@ -12,9 +12,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_service.h"
-#include "sql/catalog/session_merger.h"
 #include "sql/context/statement_context.h"
-#include "sql/types/row_locator.h"
 #include "transaction/options.h"
 
 namespace quorate::sql {
@@ -36,13 +34,14 @@ struct ConstraintTiming {
 // A check of a foreign key, or the firing of a constraint trigger.
 struct DeferredCheck {
   Oid constraint_oid = 0;
-  // The table whose write needs the check.
-  Oid table_oid = 0;
+  Oid child_table_oid = 0;
+  Oid parent_table_oid = 0;
   std::function<void(StatementContext&)> run_check;
   // After the write that needs the check.
   WritePosition write_position;
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
+  // It then has no parent table.
   bool is_trigger = false;
   // SchemaSession::fired_trigger_count as of the trigger's firing, or zero before that.
   std::uint64_t firing_number = 0;
@@ -68,16 +67,13 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // Points context.catalog to the catalog of context.transaction. It stays valid until the next
   // call, and context.transaction certifies every look-up in it.
   void refresh_catalog();
-  // Takes effect at the next refresh_catalog().
-  void select_database(Oid database_oid);
   // The same catalog, for look-ups that no result depends on.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
     return catalog_;
   }
   // Checks deferred foreign keys and fires deferred triggers. Throws SqlError.
   void run_deferred_checks();
-  // Checks the writes of one table for the last time, before it is altered. Throws 55006 if one
-  // must stay pending.
+  // Checks the foreign keys that involve one table for the last time, before it is altered.
   void run_deferred_checks(Oid table_oid);
   void run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected);
   // Completes online index builds and validations in transactions of their own. Waits. Throws
@@ -107,13 +103,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] SchemaService& get_service() const { return service_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
   [[nodiscard]] RoutineRunner& get_routine_runner() const;
-  [[nodiscard]] SessionMerger& get_merger() { return merger_; }
-  // Certifies look-ups in context.transaction.
-  [[nodiscard]] CatalogObserver& get_observer() { return *this; }
-  // Switches to `catalog` within a statement, and context.catalog to `certified_catalog`, which is
-  // a copy of it. The previous catalogs stay alive.
-  void replace_catalog(std::shared_ptr<const Catalog> catalog,
-                       std::shared_ptr<const Catalog> certified_catalog);
+  // Switches context.catalog within a statement; the previous catalog stays alive.
+  void replace_catalog(std::shared_ptr<const Catalog> catalog);
 
   [[nodiscard]] bool has_deferred_checks() const { return !deferred_checks_.empty(); }
   [[nodiscard]] bool has_deferred_triggers() const;
@@ -140,17 +131,11 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   using TaskList = std::vector<std::function<void(StatementContext&)>>;
 
   void record_read(std::string_view key) override;
-  // Later objects may reuse the OIDs from `first_oid` on, which a rollback has freed.
-  void forget_freed_sequences(Oid first_oid);
-  // Those that `catalog` lacks, or all if it is null.
-  void forget_uncommitted_enums(const Catalog* catalog);
+  // Later objects reuse the OIDs from `first_oid` on, which a rollback has freed.
+  void forget_freed_oids(Oid first_oid);
 
   SchemaService& service_;
   StatementContext& context_;
-  SessionMerger merger_{service_};
-  RowLocatorTable row_locators_;
-  // As the service last returned it. catalog_ has only the objects of the session's database.
-  std::shared_ptr<const Catalog> cluster_catalog_;
   std::shared_ptr<const Catalog> catalog_;
   // Transaction::get_catalog_version() at the last refresh_catalog().
   std::optional<SequenceNumber> storage_version_;

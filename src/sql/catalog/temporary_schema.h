@@ -19,10 +19,6 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
   return is_temporary_schema_name(catalog.get_schema(schema_oid).name);
 }
 
-// The temporary schema that `oid` is, or that holds that object; otherwise null. Reports no
-// look-up.
-[[nodiscard]] const Schema* find_temporary_schema(const Catalog& catalog, Oid oid);
-
 // Returns `name` unless it is the alias and the session has a temporary schema.
 [[nodiscard]] inline std::string_view expand_schema_alias(std::string_view name,
                                                           SearchPath search_path) {

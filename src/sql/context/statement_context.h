@@ -40,8 +40,6 @@ struct StatementContext {
   // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
   EvaluationContext* evaluation = nullptr;
   Oid role_oid = 0;
-  // Zero for work that has no session, whose catalog has the objects of all databases.
-  Oid database_oid = 0;
   // The role that became role_oid through SET ROLE, or zero.
   Oid assuming_role_oid = 0;
   // Nonzero while a referential action has replaced role_oid with a table's owner: the role that
@@ -49,8 +47,6 @@ struct StatementContext {
   Oid calling_role_oid = 0;
   // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
   Oid defining_role_oid = 0;
-  // Nonzero in the worker of a subscription.
-  Oid subscription_oid = 0;
   // The routines that are running. Only the statement outside all of them is confirmed.
   std::uint32_t routine_depth = 0;
   // Identifies a period in which names have one meaning and their look-ups stay certified. Whatever
@@ -66,8 +62,6 @@ struct StatementContext {
   bool is_in_block = false;
   // session_replication_role is replica.
   bool is_replica = false;
-  // The setting row_security. Without it, a statement fails if a policy would apply.
-  bool allows_row_security = true;
   // Set for a utility statement.
   bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.

@@ -4,14 +4,11 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
-#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
-#include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
-#include "transaction/catalog_merge.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -121,37 +118,6 @@ void reject_version_4_types(const Relation& relation) {
   }
 }
 
-// A tid means nothing after its session.
-void reject_row_locator_columns(const Relation& relation) {
-  const auto is_locator = [](const Column& column) {
-    return get_scalar_type(column.type).is(types::tid);
-  };
-  if (std::ranges::any_of(relation.columns, is_locator) ||
-      (relation.column_rewrite && is_locator(relation.column_rewrite->column))) {
-    throw_unsupported("a column of type tid");
-  }
-}
-
-// Below cluster version 4, only "C" occurs: it is derived from the type `name`.
-void remove_collations(Relation& relation) {
-  for (Column& column : relation.columns) {
-    column.type.collation = {};
-  }
-  for (Index& index : relation.indexes) {
-    std::ranges::for_each(index.keys, [](IndexKey& key) { key.type.collation = {}; });
-  }
-}
-
-// An index that gets empty storage, as by TRUNCATE, takes this node's libraries.
-void renew_text_rules(StatementContext& context, const Relation& old_table, Relation& new_table) {
-  for (Index& index : new_table.indexes) {
-    if (has_foreign_text_rules(index) &&
-        std::ranges::count(list_storage_ids(old_table), index.storage_id) == 0) {
-      assign_text_rules(new_table, index, context);
-    }
-  }
-}
-
 void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
                               const Relation* old_table) {
   for (const Index& index : table.indexes) {
@@ -165,49 +131,20 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
-SessionMerger* select_merger(const StatementContext& context, bool prefers_merge) {
-  SessionMerger& merger = SchemaSession::from_context(context).get_merger();
-  CatalogMerge merge(*context.transaction);
-  // A routine's change within another one follows that.
-  if (context.catalog_edit_id == 0) {
-    prefers_merge ? merge.enable_merges(merger) : merge.disable_merges();
-  }
-  return merge.is_enabled() ? &merger : nullptr;
-}
-
 }  // namespace
 
-CatalogEditor::CatalogEditor(StatementContext& context, bool prefers_merge)
+CatalogEditor::CatalogEditor(StatementContext& context)
     : context_(context),
       old_catalog_(*context.catalog, nullptr),
-      merger_(select_merger(context, prefers_merge)),
       catalog_(old_catalog_.make_shared_copy()),
       header_(catalog_->get_header()) {
   context.transaction->require_certification();
-  if (merger_ != nullptr) {
-    context.transaction->record_effect(Effect::schema_change);
-  } else {
-    context.transaction->keep_snapshot();
-  }
   // A statement that changes nothing, such as DROP ... IF EXISTS, also depends on the catalog.
   context.transaction->certify_key(make_descriptor_key(catalog_header_oid));
   header_.version = generate_random_id();
-  update_copies();
-  SchemaSession::from_context(context).replace_catalog(catalog_, certified_catalog_);
+  SchemaSession::from_context(context).replace_catalog(catalog_);
   context.catalog_edit_id = generate_random_id();
   context.resolution_epoch = 0;
-}
-
-void CatalogEditor::record_read(std::string_view key) {
-  if (key != catalog_header_key) {
-    context_.transaction->certify_key(key);
-  }
-}
-
-void CatalogEditor::update_copies() {
-  CatalogObserver& session = SchemaSession::from_context(context_).get_observer();
-  *certified_catalog_ = Catalog(*catalog_, merger_ != nullptr ? &session : nullptr);
-  observed_catalog_ = Catalog(*catalog_, merger_ != nullptr ? this : nullptr);
 }
 
 Oid CatalogEditor::allocate_oid() {
@@ -216,37 +153,25 @@ Oid CatalogEditor::allocate_oid() {
                     "the catalog has reached its limit of {} relations, schemas, types and roles",
                     max_descriptor_count);
   }
-  require_free_oids(header_, 2);
-  const Oid oid =
-      merger_ != nullptr ? merger_->allocate_oid(*context_.transaction) : header_.next_oid;
-  header_.raise_allocators({.next_oid = oid + 2});
-  return oid;
+  if (header_.next_oid > UINT32_MAX - 2) {
+    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
+  }
+  return std::exchange(header_.next_oid, header_.next_oid + 2);
 }
 
 StorageId CatalogEditor::allocate_storage_id() {
-  const StorageId storage_id = merger_ != nullptr
-                                   ? merger_->allocate_storage_id(*context_.transaction)
-                                   : header_.next_storage_id;
-  header_.raise_allocators({.next_storage_id = storage_id + 1});
-  return storage_id;
+  return std::exchange(header_.next_storage_id, header_.next_storage_id + 1);
 }
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
-  if (const auto* role = std::get_if<Role>(&descriptor);
-      role != nullptr && is_predefined_role(role->oid)) {
-    throw_sql_error(SqlState::reserved_name, "role name \"{}\" is reserved",
-                    catalog_->resolve_role(role->oid).name);
-  }
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
     if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
       throw_sql_error(SqlState::program_limit_exceeded,
                       "table \"{}\" exceeds the limit of {} indexes and constraints",
                       relation->name, max_table_element_count);
     }
-    reject_row_locator_columns(*relation);
     if (context_.transaction->get_cluster_version() < ClusterVersion::v4) {
       reject_version_4_types(*relation);
-      remove_collations(*relation);
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&
@@ -257,23 +182,20 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
-      renew_text_rules(context_, *old_relation, *relation);
       cancel_invalid_reclustering(*old_relation, *relation);
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
   }
-  const Oid oid = std::visit([](const auto& alternative) { return alternative.oid; }, descriptor);
-  retire_descriptor(oid, std::get_if<Relation>(&descriptor));
+  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
+                    std::get_if<Relation>(&descriptor));
+
   add_descriptor(*catalog_, std::move(descriptor));
-  keep_snapshot_if_permanent(oid);
-  update_copies();
 }
 
 void CatalogEditor::remove_descriptor(Oid oid) {
-  keep_snapshot_if_permanent(oid);
   retire_descriptor(oid, nullptr);
+
   catalog_->remove_descriptor(oid);
-  update_copies();
 }
 
 const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit) {
@@ -297,15 +219,8 @@ void CatalogEditor::finish() {
   }
   check_memory_size();
   catalog_->set_header(header_);
-  update_copies();
   Transaction& transaction = *context_.transaction;
-  const CatalogMerge merge(transaction);
-  // A stale catalog lacks the changes that the statement has passed, so it gets another version.
-  CatalogHeader stored_header = header_;
-  stored_header.version = merge.is_statement_catalog_stale()
-                              ? generate_random_id()
-                              : CatalogCache::convert_version(transaction, header_.version);
-  write_catalog_header(transaction, stored_header);
+  write_catalog_header(transaction, header_);
   write_catalog_change(
       transaction,
       {old_catalog_.get_version(), header_.version, {changed_oids_.begin(), changed_oids_.end()}});
@@ -313,36 +228,19 @@ void CatalogEditor::finish() {
     if (const std::optional<std::string> value = encode_descriptor(*catalog_, oid)) {
       transaction.put(make_descriptor_key(oid), *value);
     } else {
-      erase_descriptor(transaction, oid);
+      transaction.remove(make_descriptor_key(oid));
     }
     if (const Relation* relation = catalog_->find_relation(oid)) {
       pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
-    write_name_keys(oid);
-  }
-  merge.validate_statement_changes();
-  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(
-      std::make_shared<Catalog>(catalog_->select_database(0)));
-}
-
-// A schema change takes no lock that would keep its tables as they are.
-void CatalogEditor::keep_snapshot_if_permanent(Oid oid) {
-  if (context_.transaction->is_read_committed() && !is_temporary_object(*catalog_, oid)) {
-    context_.transaction->keep_snapshot();
-  }
-}
-
-void CatalogEditor::write_name_keys(Oid oid) {
-  // Only one session creates objects in a temporary schema, and a shared key could abort others.
-  if (is_temporary_object(*catalog_, oid)) {
-    return;
-  }
-  const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
-  for (const CatalogName& name : catalog_->list_names(oid)) {
-    if (std::ranges::find(old_names, name) == old_names.end()) {
-      context_.transaction->put(make_name_key(name), encode(header_.version));
+    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+    for (const CatalogName& name : catalog_->list_names(oid)) {
+      if (std::ranges::find(old_names, name) == old_names.end()) {
+        transaction.put(make_name_key(name), encode(header_.version));
+      }
     }
   }
+  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
 }
 
 void CatalogEditor::check_memory_size() const {
@@ -358,14 +256,21 @@ void CatalogEditor::check_memory_size() const {
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   changed_oids_.insert(oid);
-  if (merger_ != nullptr) {
-    record_read(make_descriptor_key(oid));
-  }
   ++context_.catalog_edit_id;
   context_.resolution_epoch = 0;
   catalog_->set_header(header_);
-  retired_descriptors_.push_back(catalog_->share_descriptor(oid));
-  if (const Relation* relation = catalog_->select_database(0).find_relation(oid)) {
+  const auto retire_from = [&](const auto& descriptors) {
+    if (const auto* descriptor = descriptors.find_value(oid)) {
+      retired_descriptors_.push_back(*descriptor);
+    }
+  };
+  retire_from(catalog_->get_schemas());
+  retire_from(catalog_->get_relations());
+  retire_from(catalog_->get_enums());
+  retire_from(catalog_->get_roles());
+  retire_from(catalog_->get_routines());
+  retire_from(catalog_->get_domains());
+  if (const Relation* relation = catalog_->find_relation(oid)) {
     discard_unreferenced_storage(*context_.transaction, *relation, replacement);
   }
 }

@@ -101,7 +101,6 @@ void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tas
       .transaction = &transaction, .catalog = catalog_.get(), .evaluation = &evaluation};
   if (!encode_records(chunk, builders, context)) {
     build_segments(chunk, builders);
-    chunk.workspace.reset();
   }
 }
 
@@ -157,10 +156,12 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
       for (auto builder = builders.begin() + 1;
            const IndexEntryEncoder& index_encoder : plan_.secondary_indexes) {
         const std::string_view clustered_key = strip_storage_prefix(row_key);
-        index_encoder.visit_entries(entry_key, row, clustered_key, evaluation, [&](EntryKind kind) {
+        if (const EntryKind kind =
+                index_encoder.encode_key(entry_key, row, clustered_key, evaluation);
+            kind != EntryKind::absent) {
           builder->add_put(entry_key, get_entry_value(kind, clustered_key), expiry,
                            kind == EntryKind::unique ? row_number : 0);
-        });
+        }
         ++builder;
       }
       // Defaults can make the rows far larger than the input.

@@ -25,9 +25,7 @@ class LoadStorage {
   // object.
   LoadStorage(const Relation& table, StatementContext& context);
 
-  // `segments` have the keys of the table's current storage.
-  [[nodiscard]] std::vector<RowSegment> sort_batch(const std::vector<RowSegment>& segments) const;
-  // `segments` are a result of sort_batch(). Precondition: no batch is running.
+  // `segments` have the keys of the table's current storage. Precondition: no batch is running.
   void start_batch(std::vector<RowSegment> segments);
   // Returns at once if none is running. After a duplicate, the batch is not stored.
   [[nodiscard]] std::optional<DuplicateKey> wait_for_batch();
@@ -48,9 +46,7 @@ class LoadStorage {
   void require_empty_table() const;
   void reserve_storage();
   [[nodiscard]] std::vector<RowSegment> read_written_rows() const;
-  [[nodiscard]] std::size_t hash_written_rows() const;
-  void copy_zone_rules() const;
-  void commit_batch(std::vector<RowSegment> segments);
+  void commit_batch(const std::vector<RowSegment>& segments);
 
   const Relation& table_;
   StatementContext& context_;
@@ -58,8 +54,6 @@ class LoadStorage {
   // The table's storage identifiers in ascending order, whose replacements are consecutive.
   std::vector<StorageId> old_storage_ids_;
   StorageId first_storage_id_;
-  // Of the rows that the constructor has copied.
-  std::size_t written_rows_hash_ = 0;
   BulkInsertOptions insert_options_;
   std::optional<DuplicateKey> duplicate_;
   BatchLane lane_;

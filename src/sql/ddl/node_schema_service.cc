@@ -53,17 +53,6 @@ const FunctionRegistry& NodeSchemaService::get_standalone_functions() const {
   static const FunctionRegistry functions = [] {
     FunctionRegistry registry = make_builtin_registry();
     register_catalog_functions(registry);
-    registry.add_function(
-        "current_user", {}, types::name,
-        [](const FunctionCall& call) {
-          const StatementContext& context = call.context.get_service<SchemaSession>().get_context();
-          // Without a session, only a table owner's code has a role.
-          if (context.defining_role_oid == 0) {
-            throw_unsupported("function current_user");
-          }
-          return Value::from_string(context.catalog->resolve_role(context.defining_role_oid).name);
-        },
-        {.volatility = Volatility::stable});
     return registry;
   }();
   return functions;

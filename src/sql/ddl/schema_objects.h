@@ -11,13 +11,11 @@ namespace quorate::sql {
 // The Relation is a composite type.
 using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
 
-// FUNCTION, PROCEDURE, AGGREGATE and ROUTINE.
+// FUNCTION, PROCEDURE and ROUTINE.
 [[nodiscard]] bool is_routine_type(PgQuery__ObjectType type);
 [[nodiscard]] inline bool has_kind(const Routine& routine, PgQuery__ObjectType type) {
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
-         (type == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE
-              ? routine.aggregate.has_value()
-              : routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE));
+         routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
 }
 // Those, TYPE and DOMAIN.
 [[nodiscard]] bool is_schema_object_type(PgQuery__ObjectType type);

@@ -9,7 +9,6 @@
 #include <string>
 
 #include "sql/catalog/schema_service.h"
-#include "sql/parser/nodes.h"
 
 namespace quorate::sql {
 
@@ -29,11 +28,6 @@ class TemporarySchemaRegistry {
   std::function<std::int32_t()> get_node_index_;
   std::map<std::string, std::weak_ptr<const std::string>> names_;
 };
-
-// Whether the schema change `statement` names only temporary relations, or none that exists. No
-// other session uses those, so a READ COMMITTED block keeps its level.
-[[nodiscard]] bool targets_temporary_relations(const StatementContext& context,
-                                               const Node& statement);
 
 [[nodiscard]] bool has_commit_actions(const StatementContext& context);
 // Performs ON COMMIT for the session's tables, as the last statement of its transaction.

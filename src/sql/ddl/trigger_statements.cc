@@ -7,7 +7,6 @@
 #include "sql/ddl/statements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
-#include "sql/types/postgresql_objects.h"
 
 namespace quorate::sql {
 namespace {
@@ -72,8 +71,6 @@ StoredDefinition make_condition(DdlContext& ddl, const Relation& relation, const
         SqlState::invalid_object_definition,
         fmt::format("the WHEN condition of this trigger cannot read {}", is_new ? "NEW" : "OLD"));
     if (node.reads_range() && is_new && trigger.timing == TriggerTiming::before) {
-      require_rule(node.kind != ResolvedKind::table_oid, SqlState::feature_not_supported,
-                   "the WHEN condition of a BEFORE trigger cannot read a system column of NEW");
       for (const ColumnIndex column : list_read_columns(node, relation)) {
         require_rule(
             relation.columns[column].generation != ColumnGeneration::stored,
@@ -86,19 +83,19 @@ StoredDefinition make_condition(DdlContext& ddl, const Relation& relation, const
   return store_expression(*condition, relation, ddl.context);
 }
 
-Oid resolve_trigger_function(const DdlContext& ddl, NodeList name_parts) {
+const Routine& resolve_trigger_function(const DdlContext& ddl, NodeList name_parts) {
   const QualifiedName name = get_name(name_parts);
   for (const Routine* routine : ddl.catalog.list_routines(name, ddl.context.search_path)) {
     if (routine->list_input_type_oids().empty()) {
       require_privilege(ddl.catalog, ddl.context.role_oid, *routine);
       require_rule(routine->result_type.is(types::trigger), SqlState::invalid_object_definition,
                    fmt::format("function {} must return type trigger", name.name));
-      return routine->oid;
+      return *routine;
     }
   }
-  if (name.name == "suppress_redundant_updates_trigger" || name.name == "tsvector_update_trigger" ||
-      name.name == "tsvector_update_trigger_column") {
-    return postgresql::list_overloads(name.name)[0]->oid;
+  if (name.name == "suppress_redundant_updates_trigger" ||
+      name.name.starts_with("tsvector_update_trigger")) {
+    throw_unsupported(fmt::format("function {}", name.name));
   }
   throw_sql_error(SqlState::undefined_function, "function {}() does not exist", name.to_string());
 }
@@ -156,7 +153,7 @@ void create_trigger(DdlContext& ddl, const PgQuery__CreateTrigStmt& statement) {
   if (is_present(statement.when_clause)) {
     trigger.condition = make_condition(ddl, relation, trigger, *statement.when_clause);
   }
-  trigger.function_oid = resolve_trigger_function(ddl, QUORATE_NODES(statement, funcname));
+  trigger.function_oid = resolve_trigger_function(ddl, QUORATE_NODES(statement, funcname)).oid;
 
   const auto old_trigger = std::ranges::find(relation.triggers, trigger.name, &Trigger::name);
   if (statement.replace != 0 && old_trigger != relation.triggers.end() &&

@@ -6,10 +6,9 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/owner_scope.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
-#include "sql/table/owner_scope.h"
-#include "sql/table/partitions.h"
 
 namespace quorate::sql {
 namespace {
@@ -24,8 +23,7 @@ std::set<Oid> resolve_tables(const PgQuery__VacuumStmt& statement, StatementCont
   std::set<Oid> oids;
   const auto add_table = [&](const Relation& relation) {
     if (relation.kind == RelationKind::table) {
-      std::ranges::transform(list_partition_tree(*context.catalog, relation),
-                             std::inserter(oids, oids.end()), &Relation::oid);
+      oids.insert(relation.oid);
     }
   };
   if (statement.n_rels == 0) {

@@ -19,8 +19,6 @@ class QueryWriter final : public ExpressionWriter {
   };
 
   void write_query(const ResolvedQuery& query, ResultNames result_names);
-  // Writes only the WHERE clause. Outside its subqueries, columns are not qualified.
-  void write_policy_condition(const ResolvedQuery& query);
 
  private:
   // The clauses of a query are indented by this much.
@@ -28,7 +26,9 @@ class QueryWriter final : public ExpressionWriter {
 
   // query_writer.cc
   [[nodiscard]] std::optional<std::string> find_reference(
-      const ResolvedExpression& expression) const override;
+      const ResolvedExpression& expression) const override {
+    return names_.find_reference(expression);
+  }
   void write_subquery_body(const ResolvedQuery& query) override { write_query(query, {{}, false}); }
   void write_window_reference(std::size_t window_index) override;
   void write_window(const WindowDefinition& window);
@@ -57,7 +57,6 @@ class QueryWriter final : public ExpressionWriter {
   RangeNames names_;
   // The innermost one.
   const ResolvedQuery* query_ = nullptr;
-  const ResolvedQuery* policy_query_ = nullptr;
   // Those of the enclosing levels.
   std::vector<const CommonTableDefinition*> common_tables_;
 };

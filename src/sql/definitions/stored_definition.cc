@@ -2,11 +2,9 @@
 
 #include "common/codec.h"
 #include "sql/analysis/tree_codec.h"
-#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/domain.h"
 #include "sql/definitions/version_3_text.h"
-#include "sql/types/row_locator.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -64,16 +62,6 @@ std::string_view get_encoded_tree(const StoredDefinition& definition) {
   throw std::move(error);
 }
 
-// A tid means nothing after its session.
-void reject_row_locators(const auto& tree) {
-  walk_expressions(tree, [](const ResolvedExpression& node, std::size_t /*depth*/) {
-    if (get_scalar_type(node.type).is(types::tid)) {
-      throw_unsupported("ctid or type tid in a stored definition");
-    }
-    return true;
-  });
-}
-
 }  // namespace
 
 bool stores_definitions_as_text(const StatementContext& context) {
@@ -89,7 +77,6 @@ AnalysisOptions make_definition_options(const StatementContext& context,
 
 StoredDefinition store_expression(const ResolvedExpression& expression, const Relation& table,
                                   StatementContext& context) {
-  reject_row_locators(expression);
   if (stores_definitions_as_text(context)) {
     return {write_expression_text(expression, table, context)};
   }
@@ -104,22 +91,11 @@ StoredDefinition store_references(std::vector<ObjectReference> references) {
 
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context) {
   if (stores_definitions_as_text(context)) {
-    reject_row_locators(query);
     return write_view_text(view, query, context);
   }
   view.view_text_dependencies.clear();
-  view.view_query = store_query(query, context);
-}
-
-StoredDefinition store_query(const ResolvedQuery& query, StatementContext& context) {
-  reject_row_locators(query);
-  StoredDefinition definition = encode_header({collect_references(query)});
-  append_encoded_tree(definition.bytes, query, *context.catalog);
-  return definition;
-}
-
-QueryPtr load_query(const StoredDefinition& definition, StatementContext& context) {
-  return decode_query_tree(get_encoded_tree(definition), context);
+  view.view_query = encode_header({collect_references(query)});
+  append_encoded_tree(view.view_query.bytes, query, *context.catalog);
 }
 
 ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
@@ -152,7 +128,7 @@ ResolvedPtr load_default_value(const Column& column, const Relation& table,
 
 QueryPtr load_view_query(const Relation& view, StatementContext& context) {
   if (!view.view_query.is_text()) {
-    return load_query(view.view_query, context);
+    return decode_query_tree(get_encoded_tree(view.view_query), context);
   }
   try {
     return resolve_view_text(view, context);

@@ -7,11 +7,6 @@
 namespace quorate::sql {
 
 void PlanAuthorization::check_role(const PlanBody& body, StatementContext& context) {
-  if (body.row_security_table != nullptr && !context.allows_row_security) [[unlikely]] {
-    throw_sql_error(SqlState::insufficient_privilege,
-                    "query would be affected by row-level security policy for table \"{}\"",
-                    body.row_security_table->name);
-  }
   if (role_oid_ == context.role_oid) {
     context.catalog->repeat_reads(catalog_reads_);
     return;
@@ -25,18 +20,10 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
     require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
                       privilege);
-    if (relation->is_unpopulated && (!body.explain || body.explain->is_analyzing)) {
-      throw SqlError(SqlState::object_not_in_prerequisite_state,
-                     fmt::format("materialized view \"{}\" has not been populated", relation->name))
-          .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
-    }
   }
   for (const Oid oid : body.used_schema_oids) {
     require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
                       Privilege::usage);
-  }
-  for (const Oid oid : body.inlined_routine_oids) {
-    require_privilege(*context.catalog, context.role_oid, context.catalog->resolve_routine(oid));
   }
   role_oid_ = context.role_oid;
 }

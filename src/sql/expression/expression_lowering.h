@@ -15,9 +15,7 @@ namespace quorate::sql {
 // what does not change a value, and folds constants.
 class ExpressionLowering {
  public:
-  // The database of `locale_table`, or else that of `context`, supplies the default collation.
-  explicit ExpressionLowering(StatementContext& context, const Relation* locale_table = nullptr)
-      : context_(context), locale_table_(locale_table) {}
+  explicit ExpressionLowering(StatementContext& context) : context_(context) {}
   virtual ~ExpressionLowering() = default;
 
   ExpressionPtr lower_expression(const ResolvedExpression& expression);
@@ -30,9 +28,6 @@ class ExpressionLowering {
   virtual ExpressionPtr find_substitute(const ResolvedExpression& /*expression*/) {
     return nullptr;
   }
-  virtual ExpressionPtr lower_call(ResolvedFunction function, ExpressionList arguments) {
-    return make_call(std::move(function), std::move(arguments));
-  }
   // Receives each operation that is not folded.
   virtual void register_operation(Expression& /*operation*/) {}
 
@@ -44,11 +39,6 @@ class ExpressionLowering {
   ExpressionPtr lower_as_compared(const ResolvedExpression& expression, Type type);
   // `comparisons` has a call of one operator for each pair of fields.
   ExpressionPtr lower_row_comparison(const ResolvedList& comparisons);
-
-  // The function of `call` with its collation, or the operator `operator_name` for its operands.
-  ResolvedFunction lower_function(const ResolvedExpression& call,
-                                  std::string_view operator_name = {});
-  KeyOrder lower_key_order(KeyOrder order, const ResolvedExpression& key);
 
   // Folds the operation if its arguments are constant.
   ExpressionPtr finish_expression(Expression expression);
@@ -71,14 +61,8 @@ class ExpressionLowering {
   StatementContext& context_;
   // The values of the placeholders.
   std::span<const ExpressionPtr> placeholders_;
-  // The values of the parameters within the body of an inlined function, or null.
-  const ExpressionList* inlined_arguments_ = nullptr;
 
  private:
-  DatabaseLocale get_locale();
-  // Zero if compare_values() gives the order of an expression of `type`.
-  CollationId get_order_collation(Type type);
-  ExpressionPtr lower_extremum(const ResolvedExpression& expression);
   ExpressionPtr dispatch_expression(const ResolvedExpression& expression);
   ExpressionPtr lower_default_argument(Oid routine_oid, std::size_t position, Type type);
   ExpressionPtr lower_cast(const ResolvedExpression& cast);
@@ -92,9 +76,6 @@ class ExpressionLowering {
   // Evaluates `value` once, however often the result of `make_body` uses its argument.
   ExpressionPtr make_let(const ExpressionPtr& value,
                          absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
-
-  const Relation* locale_table_;
-  std::optional<DatabaseLocale> locale_;
 };
 
 }  // namespace quorate::sql

@@ -1,7 +1,6 @@
 #include <functional>
 
 #include "sql/functions/builtins.h"
-#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 
 namespace quorate::sql {
@@ -9,11 +8,7 @@ namespace {
 
 template <typename Test>
 Value test_order(const FunctionCall& call) {
-  // It is set for a call by the function's name, such as text_lt.
-  const CollationId collation = call.function.collation;
-  return Value::from_bool(Test()(
-      collation ? compare_collated(call[0], call[1], collation) : compare_values(call[0], call[1]),
-      0));
+  return Value::from_bool(Test()(compare_values(call[0], call[1]), 0));
 }
 
 struct ComparisonOperator {

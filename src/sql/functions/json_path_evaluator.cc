@@ -339,8 +339,7 @@ class PathEvaluator {
     }
     const std::string text = decode_json_string(left.json);
     return node.kind == starts_with ? text.starts_with(decode_json_string(right.json))
-                                    : compile_regular_expression(node.text, node.get_regex_flags(),
-                                                                 input_.collation, text)
+                                    : compile_regular_expression(node.text, node.get_regex_flags())
                                           ->has_match(text, EvaluationScope::check_interrupts);
   }
 

@@ -50,10 +50,9 @@ class RegularExpression {
   std::optional<RegexAutomaton> automaton_;
 };
 
-// Recent patterns are cached per thread. See parse_regex() for `flags` and the errors. The
-// result is valid for `text` only.
+// Recent patterns are cached per thread. See parse_regex() for `flags` and the errors.
 [[nodiscard]] std::shared_ptr<const RegularExpression> compile_regular_expression(
-    std::string_view pattern, std::string_view flags, CollationId collation, std::string_view text);
+    std::string_view pattern, std::string_view flags);
 
 // Converts a SIMILAR TO pattern to a regular expression. `escape` has at most one character.
 [[nodiscard]] std::string convert_similar_pattern(std::string_view pattern,

@@ -5,7 +5,6 @@
 #include "sql/planner/index_matching.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
-#include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
 
 namespace quorate::sql {
@@ -18,7 +17,7 @@ constexpr double row_fetch_cost = 10;
 constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.
 constexpr double rejected_row_penalty = 100;
-constexpr std::size_t max_index_union_size = 256;
+constexpr std::size_t max_index_union_size = 16;
 // Each costs a pass over all conditions.
 constexpr std::size_t max_considered_union_count = 8;
 // Each merged range has an open cursor.
@@ -167,14 +166,10 @@ class AccessPathPlanner {
     for (const BoundIndex& index : scan_.table->indexes) {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
-          may_have_foreign_zone_rules(index) || has_foreign_text_rules(*index.index)) {
+          may_have_foreign_zone_rules(index)) {
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));
-      if (!index.index->token_method.empty() && match.scan.token_conditions.empty()) {
-        matches.pop_back();
-        continue;
-      }
       if (is_point_read(match)) {
         return {match};
       }
@@ -253,8 +248,7 @@ class AccessPathPlanner {
 
   // Whether the entries of `other` can spare `match` fetches. Reading them widens the read-set.
   [[nodiscard]] bool can_filter_by(const IndexMatch& match, const IndexMatch& other) const {
-    return match.scan.token_conditions.empty() && other.scan.token_conditions.empty() &&
-           !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
+    return !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
            is_keyed(match.scan) && !is_clustered(other.scan) &&
            !other.scan.index_conditions.empty() && find_set_subquery(other.scan) == nullptr &&
            std::ranges::count(match.remaining_conditions, other.scan.index_conditions[0]) != 0 &&
@@ -266,8 +260,7 @@ class AccessPathPlanner {
 
   double estimate_leading_gap(const IndexMatch& match) {
     const ScanNode& scan = match.scan;
-    const bool has_free_key =
-        scan.token_conditions.empty() && scan.key_prefix.size() < scan.index->keys.size();
+    const bool has_free_key = scan.key_prefix.size() < scan.index->keys.size();
     const BoundIndex& index = has_free_key ? *scan.index : scan_.table->indexes[0];
     const std::size_t position = has_free_key ? scan.key_prefix.size() : 0;
     const KeyOrder order = index.index->keys[position].order;
@@ -306,9 +299,8 @@ class AccessPathPlanner {
         std::max(estimate.row_count, std::min(result_row_count_, entries.row_count));
     if (!match.is_covering) {
       const bool is_sequential =
-          match.scan.token_conditions.empty() && match.scan.index->keys.size() == 1 &&
-          match.scan.index->predicate_conjuncts.empty() && filtering_match == nullptr &&
-          estimator_.follows_row_order(*match.scan.index->keys[0]);
+          match.scan.index->keys.size() == 1 && match.scan.index->predicate_conjuncts.empty() &&
+          filtering_match == nullptr && estimator_.follows_row_order(*match.scan.index->keys[0]);
       estimate.cost +=
           estimate.row_count * (is_sequential ? sequential_fetch_cost : row_fetch_cost);
     }

@@ -206,12 +206,7 @@ std::vector<const Index*> QueryLowering::infer_arbiters(const ConflictClause& cl
                                                         const ModifyTarget& target) {
   if (!clause.constraint_name.empty()) {
     require_privilege(*target.old_row.relation, Privilege::select, get_reading_role());
-    const Index& index = resolve_arbiter_constraint(*target.node.table, clause.constraint_name);
-    if (!index.is_unique && clause.action.command == CommandKind::update) {
-      throw SqlError(SqlState::wrong_object_type,
-                     "ON CONFLICT DO UPDATE not supported with exclusion constraints");
-    }
-    return {&index};
+    return {&resolve_arbiter_constraint(*target.node.table, clause.constraint_name)};
   }
   if (clause.keys.empty()) {
     return {};

@@ -1,9 +1,7 @@
 #include <algorithm>
 
 #include "sql/analysis/tree_traversal.h"
-#include "sql/functions/registry.h"
 #include "sql/planner/query_lowering.h"
-#include "sql/planner/row_locators.h"
 
 namespace quorate::sql {
 namespace {
@@ -137,19 +135,10 @@ ExpressionPtr QueryLowering::make_quantified_subquery(const ResolvedList& compar
                     .is_hashable = is_any != is_negated};
   ExpressionList operands;
   for (const ResolvedPtr& comparison : comparisons) {
-    const ResolvedFunction function = lower_function(*comparison);
+    const ResolvedFunction& function = comparison->call->function;
     operands.push_back(lower_argument(*comparison, 0));
     subquery.operators.push_back(is_negated ? replace_operator(function, "=") : function);
     subquery.is_hashable &= subquery.operators.back().definition->comparison == Comparison::equal;
-  }
-  // `ctid IN (...)` also compares the row's key, which an index can then look up.
-  if (subquery.is_hashable && operands.size() == 1) {
-    for (const auto& [column, value] : list_located_keys(*operands[0], subquery.outputs[0])) {
-      operands.push_back(column);
-      subquery.outputs.push_back(value);
-      subquery.operators.push_back(
-          context_.functions->resolve_operator("=", std::array{column->type, column->type}));
-    }
   }
   const ExpressionPtr test =
       make_subquery(std::move(subquery), types::boolean, std::move(operands));

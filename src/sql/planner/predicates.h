@@ -18,8 +18,7 @@ struct Restriction {
 // `row_slots`. A boolean `subject` alone, or negated, is an equality.
 [[nodiscard]] std::optional<Restriction> match_restriction(const Expression& condition,
                                                            const Expression& subject,
-                                                           const SlotSet& row_slots,
-                                                           CollationId collation = {});
+                                                           const SlotSet& row_slots);
 
 // The invariant expression that one of `conditions` equates `subject` with, or null.
 [[nodiscard]] ExpressionPtr find_invariant_operand(const ExpressionList& conditions,
@@ -53,9 +52,6 @@ struct HashKey {
 [[nodiscard]] ExpressionList extract_common_conjuncts(ExpressionList& alternatives);
 // A condition on `slots` alone that `disjunction` implies and that cannot fail, or null.
 [[nodiscard]] ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& slots);
-
-// Whether only its result, and no error or effect, can depend on the values in `row_slots`.
-[[nodiscard]] bool is_leakproof(const Expression& expression, const SlotSet& row_slots);
 
 [[nodiscard]] bool contains_subquery(const Expression& expression);
 

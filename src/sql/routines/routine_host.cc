@@ -11,9 +11,7 @@ namespace quorate::sql {
 namespace {
 
 [[noreturn]] void throw_missing_client() {
-  throw_unsupported(
-      "this statement or cursor in a function that an online schema change or a subscription "
-      "calls");
+  throw_unsupported("writing or using a cursor in a function that an online schema change calls");
 }
 
 }  // namespace

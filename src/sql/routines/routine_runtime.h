@@ -24,8 +24,6 @@ class RoutineRuntime final : public RoutineRunner {
   [[nodiscard]] int count_running_triggers() const override;
   void check_domain_value(const Value& value, Oid domain_oid) override;
   void validate_routine(Routine& routine) override;
-  [[nodiscard]] std::optional<AnalyzedStatement> analyze_inlinable_body(
-      const Routine& routine) override;
 
   // That of the innermost trigger.
   [[nodiscard]] std::unique_ptr<RowGenerator> read_transition_table(bool is_new) const;

@@ -49,8 +49,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   std::vector<Value> values;
   for (const FragmentIndex argument : query.arguments) {
     const auto [value, type] = evaluate_fragment(argument);
-    // A parameter has the collation of its type, not that of its expression.
-    types.push_back(type.domain_oid != 0 ? type : type.get_base_type());
+    types.push_back(type);
     values.push_back(value);
   }
   const std::shared_ptr<const Program> program =
@@ -220,11 +219,6 @@ void Activation::execute(const instructions::OpenCursor& opening) {
       runtime_->require_write_access(is_volatile_);
     }
     Value& variable = variables_[opening.cursor];
-    if (const Variable& declaration = routine_->program.variables[opening.cursor];
-        declaration.is_constant && variable.is_null()) {
-      throw_sql_error(SqlState::error_in_assignment, "variable \"{}\" is declared CONSTANT",
-                      declaration.name);
-    }
     variable = Value::from_string(runtime_->host->open_cursor(
         variable.is_null() ? std::nullopt : std::optional(variable.get_string()),
         statement.make_command(), opening.is_scrollable));

@@ -63,11 +63,8 @@ std::size_t estimate_retained_size(const Portal& cursor) {
 }
 
 void materialize_rows(Portal& cursor, const StatementContext& context) {
-  if (!cursor.execution) {
-    return;
-  }
-  if (!cursor.is_scrollable) {
-    cursor.unstored_row_count = cursor.position;
+  if (cursor.is_holdable) {
+    cursor.rows.charge_memory(estimate_retained_size(cursor), context);
   }
   while (cursor.execution->next()) {
     cursor.rows.append_row(cursor.execution->get_row(), context);
@@ -89,8 +86,8 @@ bool seek_row(StatementContext& context, Portal& cursor, std::int64_t target) {
     require_scrolling(cursor);
   }
   if (cursor.is_scrollable) {
-    cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count());
-    cursor.is_past_end = false;
+    cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count() + 1);
+    cursor.is_past_end = cursor.position > cursor.rows.get_row_count();
   }
   while (cursor.position < position && cursor.advance()) {
     context.check_interrupts();
@@ -106,7 +103,6 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
   if (command.direction == PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE) {
     if (count < 0) {
       require_scrolling(cursor);
-      materialize_rows(cursor, context);
       count += static_cast<std::int64_t>(cursor.rows.get_row_count()) + 1;
     }
     target = count;
@@ -139,10 +135,6 @@ void open_bound_query(SessionState& session, Portal& portal) {
   }
   portal.write_position = get_write_position(session);
   if (portal.streams_table_rows()) {
-    // Before the portal takes its view, which must show the commits of other holders.
-    if (Transaction* attempt = session.transaction.find_attempt()) {
-      attempt->get_locks().throw_if_lock_lost();
-    }
     run_in_portal(session, portal, [&] { open_execution(session, portal); });
   }
 }
@@ -169,16 +161,11 @@ void run_declare_command(SessionState& session, Portal& portal) {
     throw SqlError(SqlState::feature_not_supported,
                    "DECLARE CURSOR must not contain data-modifying statements in WITH");
   }
-  if ((is_holdable || is_scrollable) && command.query->select_stmt->n_locking_clause > 0) {
-    throw_unsupported(is_holdable ? "a locking clause in DECLARE CURSOR WITH HOLD"
-                                  : "a locking clause in DECLARE SCROLL CURSOR");
-  }
   if (!is_holdable && !session.is_in_statement_group()) {
     require_block(session, "DECLARE CURSOR");
   }
   Portal& cursor = session.portals.create_portal(command.portalname, statement);
   cursor.parameters = std::move(portal.parameters);
-  cursor.context = &session.environment.get_context();
   cursor.is_cursor = true;
   cursor.is_holdable = is_holdable;
   cursor.is_scrollable = is_scrollable;
@@ -187,43 +174,11 @@ void run_declare_command(SessionState& session, Portal& portal) {
   run_in_portal(session, cursor, [&] {
     session.transaction.mark_snapshot_used();
     open_execution(session, cursor);
+    if (is_holdable || is_scrollable) {
+      materialize_rows(cursor, session.environment.get_context());
+    }
   });
   session.send_command_complete("DECLARE CURSOR");
-}
-
-bool materialize_holdable_cursors(SessionState& session) {
-  // A cursor's functions can close other cursors.
-  std::vector<std::pair<std::uint64_t, std::string>> names;
-  for (const auto& [name, cursor] : session.portals.get_named_portals()) {
-    if (cursor.is_holdable && !cursor.is_materialized) {
-      names.emplace_back(cursor.creation_index, name);
-    }
-  }
-  std::ranges::sort(names);
-  const StatementContext& context = session.environment.get_context();
-  for (const auto& [creation_index, name] : names) {
-    Portal* cursor = session.portals.find_portal(name);
-    if (cursor == nullptr || cursor->creation_index != creation_index) {
-      continue;
-    }
-    if (cursor->has_failed) {
-      session.portals.close_portal(name);
-      continue;
-    }
-    if (cursor->execution && !cursor->is_past_end) {
-      run_in_portal(session, *cursor, [&] {
-        if (!cursor->execution) {
-          open_execution(session, *cursor);
-        }
-        materialize_rows(*cursor, context);
-      });
-    }
-    cursor->execution.reset();
-    cursor->view.reset();
-    cursor->rows.charge_memory(estimate_retained_size(*cursor), context);
-    cursor->is_materialized = true;
-  }
-  return !names.empty();
 }
 
 bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
@@ -280,14 +235,13 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   Transaction& transaction = *context.transaction;
   const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
   cursor.has_failed = true;
-  cursor.context = &context;
   cursor.write_position = transaction.get_write_position();
   cursor.view_statement_count = session.statement_count;
   cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
   {
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (plan->is_writing) {
+    if (cursor.is_scrollable || plan->is_writing) {
       materialize_rows(cursor, context);
     }
   }

@@ -15,12 +15,10 @@ namespace quorate::sql {
 
 // `portal` holds the DECLARE statement and its parameters.
 void run_declare_command(SessionState& session, Portal& portal);
-// Call before the commit. Stores the remaining rows of the transaction's cursors WITH HOLD, and
-// returns whether it had any such cursor.
-bool materialize_holdable_cursors(SessionState& session);
 // `portal` holds FETCH or MOVE. Sends the result and returns false or, for a FETCH with
 // `has_row_limit`, stores the rows in `portal` and returns true.
 [[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);
+// Returns the command tag.
 // These three run within a routine. The first needs a new cursor that has its parameters.
 void open_nested_cursor(SessionState& session, Portal& cursor);
 // Throws unless the routine may move or close it.
@@ -28,7 +26,6 @@ void open_nested_cursor(SessionState& session, Portal& cursor);
 void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__FetchStmt& command,
                        absl::FunctionRef<void(std::span<const Value>)> visit_row);
 
-// Returns the command tag.
 [[nodiscard]] std::string run_close_command(SessionState& session,
                                             const PgQuery__ClosePortalStmt& command);
 

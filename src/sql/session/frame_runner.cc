@@ -42,7 +42,7 @@ class FrameRunner final : public RetryController {
         transaction_(session.transaction),
         portal_(portal),
         is_for_write_(is_for_write),
-        is_portal_resumed_(portal != nullptr && portal->has_produced_rows()),
+        is_portal_resumed_(portal != nullptr && portal->position > 0),
         has_earlier_view_(portal != nullptr && portal->view),
         was_snapshot_used_(transaction_.has_used_snapshot),
         can_replace_snapshot_(!transaction_.has_run_query &&
@@ -361,7 +361,7 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   const CompiledStatement& statement = *portal.statement;
   const bool is_for_write = (statement.is_writing || (statement.calls_writing_routine &&
                                                       !session.transaction.is_read_only())) &&
-                            !portal.has_produced_rows();
+                            portal.position == 0;
   portal.has_failed = true;
   session.transaction.open_attempt(
       {.is_for_write = is_for_write,

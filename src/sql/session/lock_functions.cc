@@ -22,25 +22,17 @@ struct AdvisoryKey {
   std::uint32_t high_bits = 0;
   std::uint32_t low_bits = 0;
   std::uint32_t argument_count = 0;
-  Oid database_key = 0;
 
-  void serialize(auto& archive) {
-    archive(high_bits, low_bits, argument_count);
-    if (archive.has_trailing_fields(database_key != 0)) {
-      archive(database_key);
-    }
-  }
+  void serialize(auto& archive) { archive(high_bits, low_bits, argument_count); }
 };
 
 std::string encode_advisory_key(const FunctionCall& call) {
   const auto first = static_cast<std::uint64_t>(call.get_integer(0));
-  AdvisoryKey key = call.get_argument_count() == 1
-                        ? AdvisoryKey{static_cast<std::uint32_t>(first >> 32U),
-                                      static_cast<std::uint32_t>(first), 1}
-                        : AdvisoryKey{static_cast<std::uint32_t>(first),
-                                      static_cast<std::uint32_t>(call.get_integer(1)), 2};
-  key.database_key =
-      get_database_key(call.context.get_service<SchemaSession>().get_context().database_oid);
+  const AdvisoryKey key = call.get_argument_count() == 1
+                              ? AdvisoryKey{static_cast<std::uint32_t>(first >> 32U),
+                                            static_cast<std::uint32_t>(first), 1}
+                              : AdvisoryKey{static_cast<std::uint32_t>(first),
+                                            static_cast<std::uint32_t>(call.get_integer(1)), 2};
   return std::string(advisory_key_prefix) + encode(key);
 }
 
@@ -136,8 +128,6 @@ struct LockTarget {
   std::string_view type;
   Value relation;
   std::array<Value, 3> advisory_key;
-  // Set for an advisory lock.
-  Oid database_oid = 0;
 };
 
 LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
@@ -147,12 +137,10 @@ LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
     if (advisory.argument_count == 0) {
       return {"relation", Value::from_integer(advisory.high_bits)};
     }
-    return {
-        .type = "advisory",
-        .advisory_key = {Value::from_integer(advisory.high_bits),
-                         Value::from_integer(advisory.low_bits),
-                         Value::from_integer(advisory.argument_count)},
-        .database_oid = advisory.database_key != 0 ? advisory.database_key : default_database_oid};
+    return {.type = "advisory",
+            .advisory_key = {Value::from_integer(advisory.high_bits),
+                             Value::from_integer(advisory.low_bits),
+                             Value::from_integer(advisory.argument_count)}};
   }
   if (!is_row_key(key)) {
     return {.type = "object"};
@@ -170,40 +158,32 @@ void list_locks(StatementContext& context,
       context.evaluation->get_service<SessionState>().environment.get_engine().transaction_manager;
   for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {
     const LockRequest& request = lock.request;
-    const Catalog catalog = context.catalog->select_database(0);
-    LockTarget target = describe_target(request, catalog);
-    if (const Relation* table =
-            target.relation.is_null()
-                ? nullptr
-                : catalog.find_relation(static_cast<Oid>(target.relation.get_integer()))) {
-      target.database_oid = catalog.get_schema(table->schema_oid).database_oid;
-    }
+    const LockTarget target = describe_target(request, *context.catalog);
     // The keys of sql/table/table_keys.h follow those of the rows.
     const auto key_count =
         std::ranges::count_if(request.intervals, [](const KeyInterval& interval) {
           return !interval.begin.starts_with(advisory_key_prefix);
         });
-    emit_row(std::array{
-        Value::from_string(target.type),
-        Value::from_integer(target.database_oid != 0 ? target.database_oid : context.database_oid),
-        target.relation,
-        Value(),
-        Value(),
-        Value(),
-        Value(),
-        target.advisory_key[0],
-        target.advisory_key[1],
-        target.advisory_key[2],
-        Value(),
-        Value::from_integer(request.process_id),
-        Value::from_string(get_mode_name(request.mode)),
-        Value::from_bool(lock.is_granted()),
-        Value::from_bool(false),
-        Value(),
-        Value::from_string(request.node_name),
-        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
-        Value::from_integer(std::max<std::int64_t>(key_count, 1)),
-        Value()});
+    emit_row(std::array{Value::from_string(target.type),
+                        Value::from_integer(database_oid),
+                        target.relation,
+                        Value(),
+                        Value(),
+                        Value(),
+                        Value(),
+                        target.advisory_key[0],
+                        target.advisory_key[1],
+                        target.advisory_key[2],
+                        Value(),
+                        Value::from_integer(request.process_id),
+                        Value::from_string(get_mode_name(request.mode)),
+                        Value::from_bool(lock.is_granted()),
+                        Value::from_bool(false),
+                        Value(),
+                        Value::from_string(request.node_name),
+                        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
+                        Value::from_integer(std::max<std::int64_t>(key_count, 1)),
+                        Value()});
   }
 }
 

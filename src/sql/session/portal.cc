@@ -44,14 +44,7 @@ bool Portal::advance() {
   if (is_past_end) {
     return false;
   }
-  if (execution && !is_scrollable) {
-    is_past_end = !execution->next();
-  } else {
-    if (execution && position == rows.get_row_count()) {
-      execution->next() ? rows.append_row(execution->get_row(), *context) : execution.reset();
-    }
-    is_past_end = position >= unstored_row_count + rows.get_row_count();
-  }
+  is_past_end = execution ? !execution->next() : position >= rows.get_row_count();
   ++position;
   return !is_past_end;
 }
@@ -66,9 +59,9 @@ std::uint64_t Portal::compute_fingerprint() const {
 
 std::set<std::string> Portal::list_table_prefixes() const {
   std::set<std::string> prefixes;
-  for (const Relation* relation : list_plan_relations(*statement->plan)) {
-    if (!relation->indexes.empty()) {
-      prefixes.insert(make_storage_prefix(relation->get_clustered_index().storage_id));
+  for (const RequiredPrivilege& required : statement->plan->body->required_privileges) {
+    if (!required.relation->indexes.empty()) {
+      prefixes.insert(make_storage_prefix(required.relation->get_clustered_index().storage_id));
     }
   }
   return prefixes;

@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
-#include "sql/catalog/database.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
-#include "sql/session/client_positions.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/activity_views.h"
-#include "sql/session/monitoring/peer_requests.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 
@@ -51,12 +48,7 @@ std::vector<Value> list_search_path(const FunctionCall& call, bool includes_impl
       std::ranges::find(context.search_path, "pg_catalog") == context.search_path.end()) {
     names.emplace_back("pg_catalog");
   }
-  const std::size_t implicit_schema_count = names.size();
   for (const std::string& name : context.search_path) {
-    // New objects go to a leading pg_temp, which gets its number with the first of them.
-    if (name == temporary_schema_alias && names.size() == implicit_schema_count) {
-      names.emplace_back(name);
-    }
     if (context.catalog->find_schema(name) == nullptr || std::ranges::count(names, name) > 0) {
       continue;
     }
@@ -79,12 +71,8 @@ Value get_current_schema(const FunctionCall& call) {
 }
 
 Value read_setting(const FunctionCall& call, std::string_view name, bool allows_missing) {
-  const std::string key = convert_to_lower_case(name);
-  if (key == last_position_setting) {
-    return Value::from_string(read_last_position(get_session(call)));
-  }
   const std::optional<std::string_view> value =
-      find_setting_value(get_environment(call).get_settings(), key);
+      find_setting_value(get_environment(call).get_settings(), convert_to_lower_case(name));
   if (!value && !allows_missing) {
     throw_unknown_setting(name);
   }
@@ -120,6 +108,27 @@ Value sleep_seconds(const FunctionCall& call) {
   }
 }
 
+// Null, with a warning, if there is no such session.
+std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
+  SessionState& session = get_session(call);
+  std::shared_ptr<SessionRecord> target = session.environment.get_engine().sessions.find_session(
+      static_cast<std::int32_t>(call.get_integer(0)));
+  if (!target) {
+    session.send_notice({SqlState::warning,
+                         fmt::format("PID {} is not a session on this node", call.get_integer(0))});
+    return nullptr;
+  }
+  const Catalog& catalog = session.environment.get_catalog();
+  const Oid role_oid = session.environment.get_context().role_oid;
+  if (!has_privileges_of_role(catalog, role_oid, target->role_oid) ||
+      (is_superuser(catalog, target->role_oid) && !is_superuser(catalog, role_oid))) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "must be a member of the role whose session is being signaled");
+  }
+  session.record_effect(Effect::external);
+  return target;
+}
+
 Value reset_statement_statistics(const FunctionCall& call) {
   StatementEnvironment& environment = get_session(call).environment;
   if (!is_superuser(environment.get_catalog(), environment.get_context().role_oid)) {
@@ -132,35 +141,27 @@ Value reset_statement_statistics(const FunctionCall& call) {
   return Value::from_string("");
 }
 
-template <bool is_termination>
-Value signal_backend(const FunctionCall& call) {
-  SessionState& session = get_session(call);
-  const auto process_id = static_cast<std::int32_t>(call.get_integer(0));
-  bool is_signaled = false;
-  visit_cluster_sessions(session, process_id, [&](const auto&, const SessionSummary& target) {
-    session.record_effect(Effect::external);
-    is_signaled = signal_session(session, target, is_termination);
-  });
-  if (!is_signaled) {
-    session.send_notice({SqlState::warning,
-                         fmt::format("PID {} is not a session of a reachable node", process_id)});
+Value cancel_backend(const FunctionCall& call) {
+  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
+  if (target) {
+    target->is_cancel_requested = true;
   }
-  return Value::from_bool(is_signaled);
+  return Value::from_bool(target != nullptr);
 }
 
-void register_version_4_functions(FunctionRegistry& registry) {
-  // As on any primary.
-  for (const auto& [name, type] :
-       {std::pair("pg_last_wal_receive_lsn", types::pg_lsn),
-        std::pair("pg_last_wal_replay_lsn", types::pg_lsn),
-        std::pair("pg_last_xact_replay_timestamp", types::timestamptz)}) {
-    registry.add_function(
-        name, {}, type, [](const FunctionCall&) { return Value(); }, volatile_options);
+Value terminate_backend(const FunctionCall& call) {
+  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
+  if (target) {
+    get_environment(call).get_engine().sessions.terminate_session(target->key.process_id);
   }
+  return Value::from_bool(target != nullptr);
+}
+
+void register_connection_functions(FunctionRegistry& registry) {
   registry.add_function(
       "inet_client_addr", {}, types::inet,
       [](const FunctionCall& call) {
-        return make_client_address(get_session(call).monitor.get_record().client_address);
+        return make_client_address(get_session(call).monitor.get_record());
       },
       stable_options);
   registry.add_function(
@@ -179,11 +180,7 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function("session_user", {}, types::name, get_session_user, stable_options);
   registry.add_function(
       "current_database", {}, types::name,
-      [](const FunctionCall& call) {
-        return Value::from_string(
-            call.context.get_service<SchemaSession>().get_context().catalog->get_database().name);
-      },
-      stable_options);
+      [](const FunctionCall&) { return Value::from_string(database_name); }, stable_options);
   registry.add_function("current_schema", {}, types::name, get_current_schema, stable_options);
   registry.add_function(
       "current_schemas", {types::boolean}, types::name_array,
@@ -219,14 +216,14 @@ void register_session_functions(FunctionRegistry& registry) {
       "pg_is_in_recovery", {}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
   register_lock_functions(registry);
-  registry.add_version_4_definitions(register_version_4_functions);
+  registry.add_version_4_definitions(register_connection_functions);
   registry.add_function("pg_stat_statements_reset", {}, types::void_type,
                         reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,
                         volatile_options);
-  registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, signal_backend<false>,
+  registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, cancel_backend,
                         volatile_options);
-  registry.add_function("pg_terminate_backend", {types::int4}, types::boolean, signal_backend<true>,
+  registry.add_function("pg_terminate_backend", {types::int4}, types::boolean, terminate_backend,
                         volatile_options);
 }
 

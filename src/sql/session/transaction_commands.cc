@@ -2,41 +2,20 @@
 
 #include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
-#include "sql/session/audit/audit_events.h"
-#include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
-#include "sql/session/notifications/session_listener.h"
 #include "sql/session/prepared/statement_types.h"
-#include "sql/session/replication/feed_session.h"
 #include "sql/session/settings/setting_commands.h"
-#include "sql/table/access_counters.h"
 
 namespace quorate::sql {
 namespace {
 
 void finish_transaction(SessionState& session, bool is_committed) {
-  if (session.transaction.is_active()) {
-    count_access(nullptr, session.environment.get_context().database_oid,
-                 is_committed ? AccessCounter::commits : AccessCounter::rollbacks);
-  }
-  if (session.online_change || session.effects.contains(Effect::schema_change) ||
-      session.effects.contains(Effect::separate_commit) ||
-      session.effects.contains(Effect::sequence_assignment)) [[unlikely]] {
-    session.transaction.record_separate_commits();
-  }
-  session.audit_event_keys.clear();
   // The rollback of an implicit transaction may precede its rerun.
   if (is_committed || session.transaction.is_in_block()) {
     release_described_catalog(session);
   }
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
-  if (session.listener) [[unlikely]] {
-    session.listener->finish_transaction(is_committed);
-  }
-  if (session.feed) [[unlikely]] {
-    session.feed->finish_transaction();
-  }
   session.savepoints.clear();
   session.replay_log.clear_entries();
   session.online_change = nullptr;
@@ -124,24 +103,15 @@ void commit_transaction(SessionState& session) {
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
       attempt->waive_certification();
     }
-    // A cursor's functions see the writes of deferred triggers, and can defer further checks.
-    do {
-      if (session.environment.get_schema().has_deferred_checks()) {
-        check_deferred_constraints(session);
-      }
-    } while (!session.portals.get_named_portals().empty() && materialize_holdable_cursors(session));
+    if (session.environment.get_schema().has_deferred_checks()) {
+      check_deferred_constraints(session);
+    }
     if (StatementContext& context = session.environment.get_context();
         session.environment.has_temporary_schema() &&
         session.transaction.find_attempt() != nullptr &&
         session.transaction.find_attempt()->has_writes() && has_commit_actions(context))
         [[unlikely]] {
       run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
-    }
-    if (!session.audit_event_keys.empty()) [[unlikely]] {
-      stamp_audit_events(session);
-    }
-    if (session.listener) [[unlikely]] {
-      session.listener->prepare_commit();
     }
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <random>
 
-#include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
 
 namespace quorate::sql {
@@ -53,12 +52,8 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
         continue;
       }
       try {
-        // Any role's statement may collect statistics, and must not run the owner's code.
-        if (StandaloneExpression expression =
-                bind_table_expression(key.expression, context, table, std::nullopt);
-            !expression.root->calls_routine) {
-          expressions.emplace(key.expression.bytes, std::move(expression));
-        }
+        expressions.emplace(key.expression.bytes,
+                            bind_table_expression(key.expression, context, table, std::nullopt));
       } catch (const SqlError& error) {
         // A table stays readable with a definition that an earlier release accepted.
         rethrow_if_interruption(error);

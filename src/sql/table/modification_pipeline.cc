@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/table/access_counters.h"
-#include "sql/table/partition_router.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -35,21 +33,6 @@ StatementTriggers& StatementModifications::get_triggers(StatementContext& contex
   return *triggers_;
 }
 
-void StatementModifications::end_operation(Oid relation_oid, TriggerEvent event,
-                                           std::span<const ColumnIndex> updated_columns,
-                                           StatementContext& context) {
-  if (get_triggers(context).end_operation(relation_oid, event, updated_columns)) {
-    queue_trigger_events(1, context);
-  }
-}
-
-void StatementModifications::queue_trigger_events(std::size_t count,
-                                                  const StatementContext& context) {
-  for (; count > 0; --count) {
-    events_->push_event({.kind = ForeignKeyEvent::Kind::trigger}, context);
-  }
-}
-
 void StatementModifications::record_nested_writes(const Transaction& transaction) {
   if (const WritePosition position = transaction.get_write_position();
       position.write_count != own_write_end_.write_count) {
@@ -62,81 +45,33 @@ void StatementModifications::finish_statement(StatementContext& context) {
     return;
   }
   process_foreign_key_events(*events_, *this, context);
+  if (triggers_) {
+    triggers_->finish_operations();
+  }
   if (context.is_in_block) {
     context.transaction->get_locks().lock_referenced_rows();
   }
 }
 
-ModificationPipeline::ModificationPipeline(const WritePlan& plan, StatementModifications& statement,
-                                           StatementContext& context)
-    : plan_(plan), statement_(statement), context_(context), writer_(plan, context) {
-  if (plan.table->partitioning) [[unlikely]] {
-    router_ = std::make_unique<PartitionRouter>(*this);
-  }
-}
-
-ModificationPipeline::~ModificationPipeline() = default;
-
-void ModificationPipeline::retain_row(std::span<const Value> row) {
-  if (router_ != nullptr) [[unlikely]] {
-    const auto [pipeline, leaf_row] = router_->locate_row(row);
-    return pipeline.retain_row(leaf_row);
-  }
-  writer_.retain_row(row);
-}
-
-bool ModificationPipeline::is_modified_by_statement(std::span<const Value> row) {
-  if (router_ != nullptr) [[unlikely]] {
-    const auto [pipeline, leaf_row] = router_->locate_row(row);
-    return pipeline.is_modified_by_statement(leaf_row);
-  }
-  return writer_.is_modified_by_statement(row);
-}
-
-inline void ModificationPipeline::prepare_new_row(std::span<Value> row) {
-  if (check_policies) [[unlikely]] {
-    if (plan_.generated_columns) {
-      plan_.generated_columns->complete_row(row, *context_.evaluation);
-    }
-    check_policies();
-  }
-  prepare_row(plan_, row, context_);
-}
-
 void ModificationPipeline::begin_operation(TriggerEvent event,
                                            std::span<const ColumnIndex> updated_columns) {
-  if (event == TriggerEvent::update && (plan_.triggers != nullptr || router_ != nullptr)) {
-    updated_columns_.assign(updated_columns.begin(), updated_columns.end());
-  }
   if (plan_.triggers == nullptr) {
     return;
   }
+  if (event == TriggerEvent::update) {
+    updated_columns_.assign(updated_columns.begin(), updated_columns.end());
+  }
   statement_.get_triggers(context_).begin_operation(plan_.triggers, event, updated_columns);
-  begun_events_.push_back(event);
 }
 
-void ModificationPipeline::end_operations() {
-  if (router_ != nullptr) [[unlikely]] {
-    router_->end_operations();
-  }
-  // Those of MERGE and of ON CONFLICT end in the reverse order of their start.
-  for (; !begun_events_.empty(); begun_events_.pop_back()) {
-    statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
-  }
-}
-
-bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
-                                                std::span<Value> new_row) {
+inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
+                                                       std::span<Value> new_row) {
   return plan_.triggers == nullptr ||
          statement_.get_triggers(context_).fire_row_triggers(
              TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
 }
 
 bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {
-  if (router_ != nullptr) [[unlikely]] {
-    const auto [pipeline, leaf_row] = router_->locate_row(row);
-    return pipeline.is_repeated_row(leaf_row);
-  }
   if (!writer_.is_modified_by_statement(row)) {
     return false;
   }
@@ -181,13 +116,10 @@ void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
 }
 
 bool ModificationPipeline::insert_row(std::span<Value> row) {
-  if (router_ != nullptr) [[unlikely]] {
-    return router_->insert_row(row);
-  }
   if (!fire_before_triggers({}, row)) {
     return false;
   }
-  prepare_new_row(row);
+  prepare_row(plan_, row, context_);
   writer_.insert_row(row);
   record_change({}, row);
   return true;
@@ -196,20 +128,11 @@ bool ModificationPipeline::insert_row(std::span<Value> row) {
 bool ModificationPipeline::try_insert_row(std::span<Value> row,
                                           std::span<const Index* const> arbiters,
                                           std::span<Value> existing_row) {
-  if (router_ != nullptr) [[unlikely]] {
-    return router_->try_insert_row(row, arbiters, existing_row);
-  }
   is_row_skipped_ = !fire_before_triggers({}, row);
   if (is_row_skipped_) {
     return false;
   }
-  prepare_new_row(row);
-  for (const ExclusionCheck& exclusion : plan_.exclusions) {
-    if ((arbiters.empty() || std::ranges::count(arbiters, &exclusion.get_index()) != 0) &&
-        exclusion.find_conflicting_row(row, {}, context_)) {
-      return false;
-    }
-  }
+  prepare_row(plan_, row, context_);
   const bool is_inserted = writer_.try_insert_row(row, arbiters, existing_row);
   if (is_inserted) {
     record_change({}, row);
@@ -218,28 +141,18 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
 }
 
 bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
-  if (router_ != nullptr) [[unlikely]] {
-    return router_->update_row(old_row, new_row);
-  }
   if (!fire_before_triggers(old_row, new_row)) {
     return false;
   }
-  store_update(old_row, new_row);
-  return true;
-}
-
-void ModificationPipeline::store_update(std::span<const Value> old_row, std::span<Value> new_row) {
-  prepare_new_row(new_row);
+  prepare_row(plan_, new_row, context_);
   require_current_row(old_row);
   writer_.update_row(old_row, new_row);
   statement_.own_write_end_ = context_.transaction->get_write_position();
   record_change(old_row, new_row);
+  return true;
 }
 
 bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
-  if (router_ != nullptr) [[unlikely]] {
-    return router_->delete_row(old_row);
-  }
   if (!fire_before_triggers(old_row, {})) {
     return false;
   }
@@ -285,33 +198,21 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
            .constraint_name = check.constraint->name});
     }
   }
-  if (plan.partition_constraint) [[unlikely]] {
-    plan.partition_constraint->check_row(row, context);
-  }
 }
 
 void ModificationPipeline::record_change(std::span<const Value> old_row, std::span<Value> new_row) {
-  count_access(context_.catalog, plan_.table->oid,
-               old_row.empty()   ? AccessCounter::inserted_rows
-               : new_row.empty() ? AccessCounter::deleted_rows
-                                 : AccessCounter::updated_rows);
-  for (const ExclusionCheck& exclusion : plan_.exclusions) {
-    if (!new_row.empty()) {
-      exclusion.check_change(old_row, new_row, context_);
-    }
-  }
-  StatementTriggers::QueuedEventCounts trigger_counts;
-  if (plan_.triggers != nullptr) [[unlikely]] {
-    trigger_counts = statement_.get_triggers(context_).record_change(
-        {*plan_.table, updated_columns_, old_row, new_row});
-    statement_.queue_trigger_events(trigger_counts.before_foreign_keys, context_);
-  }
   // As in PostgreSQL, where triggers enforce them.
   if ((!plan_.incoming_foreign_keys.empty() || !plan_.outgoing_foreign_keys.empty()) &&
       !context_.is_replica) {
     queue_foreign_key_events(old_row, new_row);
   }
-  statement_.queue_trigger_events(trigger_counts.after_foreign_keys, context_);
+  if (plan_.triggers != nullptr) [[unlikely]] {
+    for (std::size_t count = statement_.get_triggers(context_).record_change(
+             {*plan_.table, updated_columns_, old_row, new_row});
+         count > 0; --count) {
+      statement_.events_->push_event({.kind = ForeignKeyEvent::Kind::trigger}, context_);
+    }
+  }
 }
 
 void ModificationPipeline::queue_foreign_key_events(std::span<const Value> old_row,

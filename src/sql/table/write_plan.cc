@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "sql/table/change_capture.h"
-
 namespace quorate::sql {
 namespace {
 
@@ -18,12 +16,10 @@ bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
 }  // namespace
 
 std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, ModificationCause cause,
-                                                   StatementContext& context,
-                                                   const Relation* routing_table) {
+                                                   StatementContext& context) {
   const bool changes_rows = cause != ModificationCause::rewrite;
   WritePlan plan{.catalog = context.catalog->make_shared_copy(),
                  .table = &table,
-                 .cause = cause,
                  .encoder = RowEncoder(table),
                  .decoder = RowDecoder(table, list_all_columns(table))};
   std::vector<ColumnIndex> generated_columns;
@@ -56,32 +52,16 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
                     [](const WritePlan::Check& check) { return check.constraint->name; });
   for (const Index& index : std::span(table.indexes).subspan(1)) {
     plan.secondary_indexes.emplace_back(table, index, context);
-    if (!index.exclusion_elements.empty()) {
-      plan.exclusions.emplace_back(table, index, context);
-    }
   }
   if (table.has_next_storage()) {
     plan.mirror = std::make_unique<const RowMirror>(table, context);
   }
   if (changes_rows) {
     plan.triggers = create_trigger_plan(table, context);
-    plan.capture = ChangeCapture::create(table, context);
-  }
-  if (plan.triggers != nullptr && (table.partitioning || routing_table != nullptr)) {
-    auto triggers = std::make_shared<TriggerPlan>(*plan.triggers);
-    std::erase_if(triggers->triggers, [&](const TriggerPlan::BoundTrigger& bound) {
-      return bound.trigger->is_for_each_row == table.partitioning.has_value();
-    });
-    plan.triggers = std::move(triggers);
-  }
-  if (table.parent_oid != 0 && changes_rows) {
-    plan.partition_constraint.emplace(table, context);
   }
   if (changes_rows && !table.ignores_foreign_keys) {
-    if (!table.partitioning) {
-      plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
-    }
-    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table, routing_table);
+    plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
+    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
   }
   return std::make_shared<const WritePlan>(std::move(plan));
 }

@@ -56,11 +56,11 @@ class EvaluationScope {
     visit(bytes);
   }
 
-  [[nodiscard]] static const EvaluationContext* find_context() {
+ private:
+  static const EvaluationContext* find_context() {
     return static_cast<const EvaluationContext*>(fiber_local_pointer);
   }
 
- private:
   void* outer_context_;
 };
 

@@ -30,11 +30,7 @@ struct AdmissionQueue::Waiter {
 void AdmissionQueue::set_cluster_load(ClusterLoad load) {
   const std::scoped_lock lock(mutex_);
   new_data_capacity_ = load.new_data_capacity;
-  const MonotonicTime current_time = SystemClock().get_monotonic_time();
-  pacer_.set_pressure(load.pressure, current_time);
-  if (load.view_id != statistics_.load.view_id) {
-    pacer_.handle_view_change(current_time);
-  }
+  pacer_.set_pressure(load.pressure, SystemClock().get_monotonic_time());
   pacer_.set_has_small_commits(load.has_small_commits);
   bulk_threshold_ = pacer_.get_bulk_threshold();
   statistics_.load = std::move(load);

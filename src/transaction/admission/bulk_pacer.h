@@ -18,7 +18,6 @@ class BulkPacer {
   void set_has_small_commits(bool has_small_commits) {
     window_.set_has_small_commits(has_small_commits);
   }
-  void handle_view_change(MonotonicTime current_time) { window_.restart_measurement(current_time); }
   // Smaller write-sets count as bulk work as the pressure rises.
   [[nodiscard]] std::size_t get_bulk_threshold() const;
 

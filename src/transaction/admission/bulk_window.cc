@@ -6,25 +6,15 @@
 namespace quorate {
 namespace {
 
-// The round trip also changes within a view, with the network's routes.
+// The round trip changes when the sequencer moves.
 constexpr Duration base_latency_period = std::chrono::seconds(60);
 // The greatest change of the window within one round trip, as a fraction of it.
 constexpr double gain = 0.25;
 
 }  // namespace
 
-void BulkWindow::restart_measurement(MonotonicTime current_time) {
-  size_ = min_size;
-  recent_latencies_ = {};
-  min_latencies_.fill(Duration::max());
-  measurement_start_time_ = current_time;
-}
-
 void BulkWindow::record_outcome(std::size_t byte_count, std::size_t undecided_byte_count,
                                 Duration latency, MonotonicTime current_time) {
-  if (current_time - latency < measurement_start_time_) {
-    return;
-  }
   if (current_time - period_start_time_ >= base_latency_period) {
     period_start_time_ = current_time;
     min_latencies_ = {latency, min_latencies_[0]};

@@ -14,14 +14,11 @@ class BulkWindow {
  public:
   static constexpr std::size_t min_size = std::size_t{96} << 10U;
   static constexpr std::size_t max_size = std::size_t{8} << 20U;
-  // The p99 of small commits rises by about twice this. See journal/admission.md.
-  static constexpr Duration target_queue_delay = std::chrono::milliseconds(4);
+  static constexpr Duration target_queue_delay = std::chrono::milliseconds(10);
   // While no small commit would wait in the queue.
   static constexpr Duration idle_target_queue_delay = std::chrono::milliseconds(60);
 
   void set_has_small_commits(bool has_small_commits) { has_small_commits_ = has_small_commits; }
-  // Returns to min_size and measures the base latency again, from later admissions only.
-  void restart_measurement(MonotonicTime current_time);
   // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
   void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,
                       MonotonicTime current_time);
@@ -39,7 +36,6 @@ class BulkWindow {
   // The minimum latencies of the current and the previous period.
   std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};
   MonotonicTime period_start_time_;
-  MonotonicTime measurement_start_time_;
 };
 
 }  // namespace quorate

@@ -79,8 +79,6 @@ bool TransactionLocks::reacquire_lost_locks() {
   if (std::ranges::any_of(
           lost_locks, [](const HeldLock* lock) { return lock->granted_versions.has_value(); })) {
     transaction_.validate_query_reads(*latest);
-    reacquisition_snapshot_ = latest;
-    transaction_.pending_refresh = PendingRefresh::required;
   }
   // Last, so that an interrupted validation leaves the locks lost.
   for (std::size_t index = 0; index < handles.size(); ++index) {
@@ -188,14 +186,6 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
   // The commit need not wait for parents that the statement locks.
   implicit_locks_.get_referenced_rows() = {};
-  // A round trip for the table alone would prolong the block's row locks.
-  if (statement.locks_only_tables && get_request_count() > 0) {
-    for (KeyInterval& table : std::exchange(acquisition.request.intervals, {})) {
-      if (!announce_table_use(std::move(table.begin))) {
-        return WriteLockResult::changed;
-      }
-    }
-  }
   const bool needs_request = !acquisition.request.intervals.empty();
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
@@ -219,12 +209,6 @@ void TransactionLocks::prepare_view_change() {
   if (statement.last_write != nullptr) {
     statement.has_unlocked_keys = true;
     write_dependencies_->add_statement(std::move(statement));
-  }
-}
-
-void TransactionLocks::validate_reads_under_lost_locks() {
-  if (reacquisition_snapshot_) [[unlikely]] {
-    transaction_.validate_query_reads(*reacquisition_snapshot_);
   }
 }
 
@@ -257,7 +241,7 @@ void TransactionLocks::submit_reference_lock() {
 void TransactionLocks::release_locks_after(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position >= position; };
   std::erase_if(writer_exclusions_, is_later);
-  std::erase_if(table_announcements_, is_later);
+  std::erase_if(row_lock_announcements_, is_later);
   finish_retry();
   if (get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
@@ -472,8 +456,8 @@ void TransactionLocks::acquire_deferred_exclusions() {
   }
 }
 
-bool TransactionLocks::announce_table_use(std::string key) {
-  if (table_announcements_.contains(key)) {
+bool TransactionLocks::announce_row_locks(std::string key) {
+  if (row_lock_announcements_.contains(key)) {
     return true;
   }
   constexpr LockMode mode = LockMode::row_exclusive;
@@ -487,7 +471,7 @@ bool TransactionLocks::announce_table_use(std::string key) {
   if (must_wait) {
     throw_if_lock_failed(requester_.wait_for_decision(*handle));
   }
-  table_announcements_[std::move(key)] = {std::move(handle), get_position()};
+  row_lock_announcements_[std::move(key)] = {std::move(handle), get_position()};
   return !must_wait || transaction_.get_latest_snapshot()->get_catalog_version() ==
                            transaction_.snapshot->get_catalog_version();
 }
@@ -580,7 +564,7 @@ void TransactionLocks::finish_commit() {
     handle->mark_released();
   }
   writer_exclusions_.clear();
-  table_announcements_.clear();
+  row_lock_announcements_.clear();
   implicit_locks_.finish_commit();
 }
 

@@ -76,10 +76,10 @@ class TransactionLocks {
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
   void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
-  // For READ COMMITTED. Makes exclude_table_writers() with `key` wait for
+  // Call before locking rows at READ COMMITTED. Makes exclude_table_writers() with `key` wait for
   // this transaction. Waits only for an exclusion that this node knows of. Returns false if the
   // catalog has then changed, so that the statement must be retried.
-  [[nodiscard]] bool announce_table_use(std::string key);
+  [[nodiscard]] bool announce_row_locks(std::string key);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -136,9 +136,6 @@ class TransactionLocks {
   // changed since their original grants. Returns false unless locks were lost and all of them lock
   // rows at READ COMMITTED.
   [[nodiscard]] bool reacquire_lost_locks();
-  // Call before the commit. A statement or cursor keeps its snapshot across reacquire_lost_locks().
-  // Throws ConflictError if what it has read since then had changed before the new grants.
-  void validate_reads_under_lost_locks();
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
@@ -183,15 +180,13 @@ class TransactionLocks {
     std::uint64_t position = 0;
   };
   std::map<std::string, TableKeyLock> writer_exclusions_;
-  std::map<std::string, TableKeyLock> table_announcements_;
+  std::map<std::string, TableKeyLock> row_lock_announcements_;
   // Both are those of the running statement. The second counts its advisory locks of the session's
   // scope.
   std::vector<std::string> conflicting_keys_;
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
-  // This node's latest snapshot after the last reacquisition of a query's row lock, or null.
-  std::shared_ptr<const Snapshot> reacquisition_snapshot_;
   // The position before the running statement, if that is being retried.
   std::optional<std::uint64_t> retry_position_;
   // LockClient::get_loss_count() when no lock of the transaction had been lost.

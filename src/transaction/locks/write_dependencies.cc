@@ -78,15 +78,6 @@ void WriteDependencies::add_unchanged_key(std::string_view key) {
   }
 }
 
-void WriteDependencies::add_predecessor_search(KeyInterval range) {
-  constexpr std::size_t max_exact_count = 1024;
-  if (predecessor_searches_.size() < max_exact_count) {
-    predecessor_searches_.push_back(std::move(range));
-  } else {
-    add_guarded_search(std::move(range));
-  }
-}
-
 void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
   if (!held_locks_.use_lock(key, mode)) {
     required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
@@ -102,7 +93,7 @@ void WriteDependencies::visit_writes(
     check_interrupts(transaction_.client);
     const Mutation& mutation = write->mutation;
     if (const IndexLocking locking = find_index(mutation.key).second;
-        locking != IndexLocking::no_keys && mutation.kind <= MutationKind::remove &&
+        locking != IndexLocking::no_keys && mutation.kind != MutationKind::discard_range &&
         is_row_key(mutation.key)) {
       visit(*write, locking);
     }
@@ -126,7 +117,7 @@ void WriteDependencies::require_write_locks(Statement& statement, std::size_t ma
       statement.written_versions.add_version(version);
     }
     if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
-      (locks_new_keys ? statement.has_generated_keys : statement.has_unlocked_keys) = true;
+      statement.has_unlocked_keys = true;
       return;
     }
     const bool is_removed =
@@ -168,9 +159,7 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
                       .start = std::exchange(start_, writes.get_position()),
                       .existing_keys = existing_keys_.take_intervals(),
-                      .searches = searches_.take_intervals(),
-                      .guarded_searches = guarded_searches_.take_intervals(),
-                      .predecessor_searches = std::exchange(predecessor_searches_, {})};
+                      .searches = searches_.take_intervals()};
   if (const BufferedWrite* write = writes.get_last_write();
       write != nullptr && write->position >= statement.start.write_count) {
     statement.last_write = write;
@@ -189,7 +178,6 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
   require_write_locks(statement, max_key_count);
   add_required_locks(request, max_key_count);
-  statement.locks_only_tables = request.intervals.empty();
   for (const std::string& key : table_keys) {
     // Using a request of an earlier run for this key would keep its rows locked.
     if (constexpr LockMode mode = LockMode::row_exclusive; !held_locks_.has_used_lock(key, mode)) {
@@ -251,17 +239,9 @@ std::optional<std::string> WriteDependencies::find_changed_key(const Statement& 
   if (versions != statement.written_versions) {
     return changed_key;
   }
-  for (const KeyIntervalSet* searches : {&statement.searches, &statement.guarded_searches}) {
-    for (const KeyInterval& range : searches->get_intervals()) {
-      if (auto key = find_row(later, range, is_new)) {
-        return key;
-      }
-    }
-  }
-  for (const KeyInterval& range : statement.predecessor_searches) {
-    const auto rows = later.scan(range.get_range(), ScanDirection::reverse);
-    if (const StoredRow* row = read_next_row(*rows); row != nullptr && is_new(*row)) {
-      return std::string(row->key);
+  for (const KeyInterval& range : statement.searches.get_intervals()) {
+    if (auto key = find_row(later, range, is_new)) {
+      return key;
     }
   }
   return find_removed_key(statement, later);
@@ -273,12 +253,8 @@ void WriteDependencies::add_statement(Statement statement) {
     return;
   }
   memory_size_ += sizeof(Statement);
-  for (const std::span<const KeyInterval> intervals :
-       {std::span<const KeyInterval>(statement.existing_keys.get_intervals()),
-        std::span<const KeyInterval>(statement.searches.get_intervals()),
-        std::span<const KeyInterval>(statement.guarded_searches.get_intervals()),
-        std::span<const KeyInterval>(statement.predecessor_searches)}) {
-    for (const KeyInterval& interval : intervals) {
+  for (const KeyIntervalSet* keys : {&statement.existing_keys, &statement.searches}) {
+    for (const KeyInterval& interval : keys->get_intervals()) {
       memory_size_ += sizeof(KeyInterval) + interval.begin.size() + interval.end.size();
     }
   }
@@ -287,29 +263,13 @@ void WriteDependencies::add_statement(Statement statement) {
 
 void WriteDependencies::validate_statements(const Snapshot& later, bool includes_locked) const {
   for (const Statement& statement : statements_) {
-    // A comparison of snapshots does not show the removal of an absent key by another writer.
-    if (!includes_locked && statement.has_unlocked_keys) {
-      const auto certify_range = [this](const KeyInterval& range) {
-        transaction_.reads.add({ReadKind::range, range.begin, range.end});
-      };
-      std::ranges::for_each(statement.guarded_searches.get_intervals(), certify_range);
-      std::ranges::for_each(statement.predecessor_searches, certify_range);
-    }
-    if (!(includes_locked || statement.has_unlocked_keys || statement.has_generated_keys) ||
+    if (!(includes_locked || statement.has_unlocked_keys) ||
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
-    // find() knows only single puts and removals. A statement without one is always validated.
     const BufferedWrite* write = statement.last_write;
-    const auto is_in_statement = [&] {
-      return write != nullptr && write->position >= statement.start.write_count;
-    };
-    while (is_in_statement() &&
-           (write->mutation.kind > MutationKind::remove || write->run_size != 0)) {
-      write = write->previous_write;
-    }
     const bool is_undone =
-        is_in_statement() &&
+        write != nullptr &&
         transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
     if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);

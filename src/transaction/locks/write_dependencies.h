@@ -52,11 +52,6 @@ class WriteDependencies {
   void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
-  // The same where the lock is that of an absent key, which the statement removes and may leave
-  // unlocked.
-  void add_guarded_search(KeyInterval range) { guarded_searches_.add_interval(std::move(range)); }
-  // Such a search that relies only on the last key of `range` being an old one.
-  void add_predecessor_search(KeyInterval range);
 
   // The rest is for TransactionLocks.
 
@@ -69,15 +64,9 @@ class WriteDependencies {
     KeyVersions written_versions;
     KeyIntervalSet existing_keys;
     KeyIntervalSet searches;
-    KeyIntervalSet guarded_searches;
-    std::vector<KeyInterval> predecessor_searches;
     // Set only if existing_keys were merged into ranges.
     std::shared_ptr<const Snapshot> snapshot;
     bool has_unlocked_keys = false;
-    // Those need no lock, and do not count as unlocked.
-    bool has_generated_keys = false;
-    // Its request has only keys of require_table_lock().
-    bool locks_only_tables = false;
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
@@ -87,7 +76,6 @@ class WriteDependencies {
                                                             const Snapshot& later) const;
   void add_statement(Statement statement);
   // Throws ConflictError if a dependency of an added statement has changed in `later`.
-  // Without `includes_locked`, the commit follows and certifies the searches that no lock guards.
   void validate_statements(const Snapshot& later, bool includes_locked) const;
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
@@ -129,8 +117,6 @@ class WriteDependencies {
   WritePosition start_;
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
-  IntervalCollector guarded_searches_;
-  std::vector<KeyInterval> predecessor_searches_;
   std::set<std::string> table_keys_;
   // By index prefix and mode.
   std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;

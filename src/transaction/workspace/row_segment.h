@@ -7,7 +7,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "common/mutation.h"
@@ -35,9 +34,6 @@ class RowSegment {
   [[nodiscard]] std::string_view get_encoded_put(std::size_t index) const {
     return {bytes_ + entries_[index].offset, bytes_ + entries_[index + 1].offset};
   }
-  [[nodiscard]] std::string_view get_encoded_puts() const {
-    return {bytes_ + entries_.front().offset, get_encoded_size()};
-  }
   [[nodiscard]] Mutation get_put(std::size_t index) const {
     Decoder decoder(get_encoded_put(index));
     return read_mutation(decoder);
@@ -53,8 +49,6 @@ class RowSegment {
   }
   // The index of the first put whose key is not less than `key`.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
-  // The number of leading puts whose encoded size is at most max_size.
-  [[nodiscard]] std::size_t count_puts_within(std::size_t max_size) const;
   [[nodiscard]] RowSegment get_slice(std::size_t begin, std::size_t end) const {
     return {owner_, bytes_, entries_.subspan(begin, end - begin + 1)};
   }
@@ -64,16 +58,6 @@ class RowSegment {
   const char* bytes_;
   std::span<const Entry> entries_;
 };
-
-// Each key that starts with a first element gets the second one instead. That must keep their
-// order.
-using PrefixReplacements = std::vector<std::pair<std::string, std::string>>;
-
-// Uses memory as RowSegmentBuilder::build_segment() does. Throws TransactionLimitError.
-// Precondition: there is a segment, and none is empty.
-[[nodiscard]] RowSegment merge_row_segments(std::span<const RowSegment> segments,
-                                            const PrefixReplacements& replacements,
-                                            WriteMemoryPool& pool);
 
 // Collects puts in any order.
 class RowSegmentBuilder {

@@ -22,13 +22,9 @@ class SegmentRun final : public WriteRun {
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const override;
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                           KeyHash hash) const override;
-  [[nodiscard]] std::optional<RowSegment> get_slice(std::size_t index, std::string_view end_key,
-                                                    std::size_t max_size) const override;
 
  private:
   static constexpr std::size_t group_entry_count = 1024;
-
-  [[nodiscard]] std::size_t find_segment_index(std::size_t entry_index) const;
 
   std::vector<RowSegment> segments_;
   const BufferedWrite& shared_write_;

@@ -5,10 +5,6 @@
 #include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
 
-#if __has_feature(address_sanitizer)
-#include <sanitizer/asan_interface.h>
-#endif
-
 namespace quorate {
 namespace {
 
@@ -27,10 +23,6 @@ void throw_if_spill_failed(const absl::Status& status) {
 
 // Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
 WriteArena::~WriteArena() {
-#if __has_feature(address_sanitizer)
-  // A container that is never destroyed leaves its unused slots poisoned.
-  ASAN_UNPOISON_MEMORY_REGION(initial_block_.data(), initial_block_.size());
-#endif
   if (!regions_.empty()) {
     post_to_reader_thread([regions = std::move(regions_)]() mutable { regions.clear(); });
   }

@@ -31,7 +31,14 @@ def test_asyncpg_cursor_keeps_rows(start_cluster, level, first_statement, fetche
     writer = cluster.execute_setup(SETUP)
 
     async def fetch_ids():
-        reader = await asyncpg.connect(cluster.get_url())
+        node = cluster.nodes[0]
+        reader = await asyncpg.connect(
+            host=node["host"],
+            port=node["port"],
+            user="admin",
+            password=cluster.password,
+            database="quorate",
+        )
         await reader.transaction(isolation=level).start()
         await reader.execute(first_statement)
         cursor = await reader.cursor("TABLE jobs")

@@ -22,7 +22,7 @@ from node_operations import (
 from outcomes import poll_until
 from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
-from volume import restart_on_volumes
+from volume import Volume
 
 DIVERGENCE_ERROR = re.compile(r"^\S+ error the logs have diverged.* entries \d+ to \d+", re.M)
 BATCH_HEADER_SIZE = 42
@@ -59,7 +59,13 @@ def wait_for_row(cluster):
 def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupted, loses_power):
     require_root()
     cluster = start_cluster()
-    volumes = restart_on_volumes(cluster)
+    cluster.run_dev("down")
+    volumes = []
+    for node in range(3):
+        shutil.rmtree(get_data_directory(cluster, node))
+        volumes.append(Volume(get_data_directory(cluster, node)))
+        cluster.cleanup_stack.callback(volumes[-1].remove_volume)
+    cluster.run_dev("up")
     sequencer, follower, stale_node = kill_one_follower(cluster)
     insert_row(cluster, sequencer)
     cluster.send_signal(sequencer, signal.SIGKILL)

@@ -146,8 +146,7 @@ void fuzz_handshake(sql::Engine& engine, FuzzedDataProvider& input) {
   stream.input += input.ConsumeRemainingBytesAsString();
   MessageReader reader(stream);
   ProtocolChannel channel(stream, reader);
-  const ClientAccessSource get_access = [] { return std::make_shared<const ClientAccess>(); };
-  Handshake handshake(engine, stream, reader, channel, {.is_same_host = true}, get_access);
+  Handshake handshake(engine, stream, reader, channel, {.is_same_host = true});
   QUORATE_ASSERT(handshake.process_input() != HandshakeResult::authenticated,
                  "authenticated without the password");
 }

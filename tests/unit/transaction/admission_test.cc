@@ -83,17 +83,6 @@ TEST(BulkWindowTest, OccasionalDelayShrinksItOnlyBesideSmallCommits) {
   }
 }
 
-TEST(BulkWindowTest, RestartIgnoresTheLatenciesOfEarlierAdmissions) {
-  BulkWindow window;
-  window.record_outcome(mebibyte / 4, window.get_size(), 12ms, start_time);
-  window.restart_measurement(start_time + 1s);
-  window.record_outcome(mebibyte / 4, window.get_size(), 2ms, start_time + 1001ms);
-  for (int index = 0; index < 200; ++index) {
-    window.record_outcome(mebibyte / 4, window.get_size(), 30ms, start_time + 2s);
-  }
-  EXPECT_EQ(window.get_size(), BulkWindow::max_size);
-}
-
 class AdmissionTest : public testing::Test {
  protected:
   struct CanceledError {};

@@ -68,7 +68,6 @@ class StatementMonitor final : public TransactionClient {
   [[nodiscard]] RequestMemory& get_memory() { return memory_; }
 
  private:
-  void audit_statement(const CompiledStatement& statement);
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;

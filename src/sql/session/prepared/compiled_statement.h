@@ -29,8 +29,7 @@ enum class StatementKind : std::uint8_t {
   fetch,
   close_cursor,
   discard,
-  // LISTEN, UNLISTEN or NOTIFY.
-  notification,
+  unlisten,
   call,  // has the plan of its arguments
   do_block,
 };

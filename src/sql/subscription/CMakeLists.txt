@@ -1,1 +1,0 @@
-quorate_add_module(quorate_sql_ddl)
