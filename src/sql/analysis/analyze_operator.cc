@@ -123,7 +123,7 @@ ResolvedPtr ExpressionAnalyzer::make_distinct_test(const ResolvedPtr& left,
   }
   for (const auto& [operand, other] : {std::pair(left, right), std::pair(right, left)}) {
     if (other->is_constant() && other->type.is(types::unknown) && other->value.is_null() &&
-        !operand->type.is(types::record)) {
+        !is_row_type(operand->type)) {
       return make_value_test(ValueTest::is_not_null, operand);
     }
   }

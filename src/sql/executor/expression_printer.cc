@@ -60,8 +60,10 @@ std::string ExpressionPrinter::print(const Expression& expression) const {
     case ExpressionKind::logical_not:
       return enclose("(NOT ", "", ")");
     case ExpressionKind::is_null:
+    case ExpressionKind::has_only_null_fields:
       return enclose("(", "", " IS NULL)");
     case ExpressionKind::is_not_null:
+    case ExpressionKind::has_no_null_field:
       return enclose("(", "", " IS NOT NULL)");
     case ExpressionKind::is_distinct:
       return enclose("(", " IS DISTINCT FROM ", ")");

@@ -415,9 +415,9 @@ class LookupOperator final : public HashingOperator {
   CorrelationKey correlation_key_;
   MergeCursor merge_cursor_;
   std::uint64_t estimated_build_work_;
-  // Each worker would repeat a large build.
-  bool can_build_ =
-      !instance.is_worker() || node_.children[0]->estimate.get_total_cost() < min_selective_work;
+  // Each worker would repeat a large build, so it probes the direct input if there is one.
+  bool can_build_ = direct_ == nullptr || !instance.is_worker() ||
+                    node_.children[0]->estimate.get_total_cost() < min_selective_work;
   bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;

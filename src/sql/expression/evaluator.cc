@@ -68,10 +68,6 @@ Value call_function(const Expression& call, Frame& frame) {
   }
   absl::InlinedVector<Value, 4> values(arguments.size());
   evaluate_expressions(arguments, frame, values.data());
-  // The cached results of stable functions may depend on the setting.
-  if (frame.instance != nullptr && call.function.definition->name == "set_config") {
-    frame.instance->clear_cached_values();
-  }
   return call.function.evaluate(values, *frame.evaluation);
 }
 
@@ -128,9 +124,15 @@ Value evaluate_junction(const Expression& expression, Frame& frame) {
 bool evaluate_null_test(const Expression& test, Frame& frame) {
   Value storage;
   const Value& value = evaluate_in_place(*test.arguments[0], frame, storage);
-  const bool expects_null = test.kind == ExpressionKind::is_null;
-  if (value.get_kind() != ValueKind::record) {
-    return value.is_null() == expects_null;
+  return value.is_null() == (test.kind == ExpressionKind::is_null);
+}
+
+bool evaluate_field_null_test(const Expression& test, Frame& frame) {
+  Value storage;
+  const Value& value = evaluate_in_place(*test.arguments[0], frame, storage);
+  const bool expects_null = test.kind == ExpressionKind::has_only_null_fields;
+  if (value.is_null()) {
+    return expects_null;
   }
   return std::ranges::all_of(value.get_elements(),
                              [&](const Value& field) { return field.is_null() == expects_null; });
@@ -284,6 +286,9 @@ Value compute_operation(const Expression& expression, Frame& frame) {
     case ExpressionKind::is_null:
     case ExpressionKind::is_not_null:
       return Value::from_bool(evaluate_null_test(expression, frame));
+    case ExpressionKind::has_only_null_fields:
+    case ExpressionKind::has_no_null_field:
+      return Value::from_bool(evaluate_field_null_test(expression, frame));
     case ExpressionKind::is_distinct:
       return evaluate_distinct_test(expression, frame);
     case ExpressionKind::case_when:
@@ -332,6 +337,7 @@ Value evaluate_operation(const Expression& expression, Frame& frame) {
       frame.instance == nullptr) {
     return compute_operation(expression, frame);
   }
+  frame.instance->discard_outdated_values(frame.evaluation->settings_version);
   std::optional<Value>& cached_value = frame.instance->get_cached_value(expression.cache_index);
   if (!cached_value) {
     cached_value = compute_operation(expression, frame);

@@ -38,8 +38,17 @@ class ExecutionState {
       element_sets_.clear();
     }
   }
+  // A stable function may read a setting, which a volatile one or a trigger can change.
+  void discard_outdated_values(std::uint64_t settings_version) {
+    if (settings_version != settings_version_) [[unlikely]] {
+      settings_version_ = settings_version;
+      clear_cached_values();
+      clear_element_sets();
+    }
+  }
 
  private:
+  std::uint64_t settings_version_ = 0;
   std::vector<std::optional<Value>> cached_values_;
   absl::node_hash_map<std::uint32_t, ValueSet> element_sets_;
 };

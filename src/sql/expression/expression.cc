@@ -164,8 +164,8 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
       }
       break;
     case ExpressionKind::row_constructor:
-      if (!std::ranges::equal(*left.record_shape, *right.record_shape, {}, &RecordField::name,
-                              &RecordField::name)) {
+      // The types of the fields decide how the row is formatted.
+      if (*left.record_shape != *right.record_shape) {
         return false;
       }
       break;
@@ -269,6 +269,7 @@ bool is_null_rejecting(const Expression& condition, const SlotSet& slots) {
       return condition.function.definition->options.is_strict &&
              is_null_propagating(*condition.arguments[0], slots);
     case ExpressionKind::is_not_null:
+    case ExpressionKind::has_no_null_field:
       return is_null_propagating(*condition.arguments[0], slots);
     default:
       return is_null_propagating(condition, slots);

@@ -55,8 +55,12 @@ enum class ExpressionKind : std::uint8_t {
   logical_and,
   logical_or,
   logical_not,
+  // These two test the value itself, also of a row.
   is_null,
-  is_not_null,  // not the negation of is_null for a record
+  is_not_null,
+  // IS NULL and IS NOT NULL of a row, which test each field. Neither is the other's negation.
+  has_only_null_fields,
+  has_no_null_field,
   is_distinct,  // `function` is the equality operator
   case_when,    // condition, result, ..., default result
   coalesce,

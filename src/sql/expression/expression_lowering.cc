@@ -179,9 +179,13 @@ ExpressionPtr ExpressionLowering::lower_value_test(const ResolvedExpression& tes
       return replace_null(true);
     case ValueTest::is_null:
     case ValueTest::is_unknown:
-      return finish_expression(ExpressionKind::is_null, types::boolean, {operand});
+      return finish_expression(is_row_type(operand->type) ? ExpressionKind::has_only_null_fields
+                                                          : ExpressionKind::is_null,
+                               types::boolean, {operand});
     default:
-      return finish_expression(ExpressionKind::is_not_null, types::boolean, {operand});
+      return finish_expression(is_row_type(operand->type) ? ExpressionKind::has_no_null_field
+                                                          : ExpressionKind::is_not_null,
+                               types::boolean, {operand});
   }
 }
 

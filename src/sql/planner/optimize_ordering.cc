@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/planner/optimizer.h"
+#include "sql/planner/predicates.h"
 #include "sql/planner/substitution.h"
 
 namespace quorate::sql {
@@ -10,17 +11,6 @@ namespace {
 
 constexpr double assumed_row_limit = 100;
 constexpr double assumed_iteration_count = 10;
-
-// Such as 1.0 and 1.00.
-bool can_distinguish_equal_values(const Expression& condition) {
-  bool has_inexact_column = false;
-  visit_expression(condition, [&](const Expression& part) {
-    has_inexact_column |= part.kind == ExpressionKind::slot && !is_key_decodable(part.type);
-  });
-  return has_inexact_column &&
-         !(condition.kind == ExpressionKind::comparison && condition.arguments[0]->is_leaf() &&
-           condition.arguments[1]->is_leaf());
-}
 // A cheaper full sort is not worth a search for an incremental one.
 constexpr double min_incremental_sort_saving = 200;
 constexpr std::size_t max_presorted_key_count = 3;
@@ -114,9 +104,11 @@ PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionLi
       assignments[child].push_back({operation.slots[column], operation.inputs[child][column]});
     }
   }
+  const SlotSet inexact_slots = operation.kind == SetOperationKind::append
+                                    ? SlotSet()
+                                    : collect_inexact_slots(assignments[0]);
   std::erase_if(conditions, [&](const ExpressionPtr& condition) {
-    // It could keep a row, and drop the equal one that removes it.
-    if (operation.kind == SetOperationKind::except && can_distinguish_equal_values(*condition)) {
+    if (can_distinguish_equal_values(*condition, inexact_slots)) {
       return false;
     }
     ExpressionList versions;

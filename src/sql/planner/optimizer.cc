@@ -287,7 +287,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
 
 PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                            ExpressionList conditions, Request request) {
-  ExpressionList pushed = push_conditions(conditions, projection.assignments, {});
+  ExpressionList pushed = push_conditions(conditions, projection.assignments, {}, {});
   if (!request.ordering.empty()) {
     request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
     if (request.ordering.empty()) {
@@ -316,7 +316,8 @@ PlannedNode Optimizer::optimize_aggregate(const PlanNode& node, ExpressionList c
   std::ranges::transform(aggregate.keys, std::back_inserter(keys), &Assignment::expression);
   bool follows_requested_order = false;
   if (!aggregate.keys.empty() && aggregate.grouping_sets.empty()) {
-    pushed = push_conditions(conditions, aggregate.keys, result_slots);
+    pushed = push_conditions(conditions, aggregate.keys, result_slots,
+                             collect_inexact_slots(aggregate.keys));
     // Any order of the keys groups the input, so the parent's order is tried first.
     std::vector<SortKey> ordering = substitute_ordering(request.ordering, aggregate.keys);
     follows_requested_order =
@@ -422,48 +423,54 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
   PlanNodePtr child = node.children[0];
   // The slots that a condition may read and still be applied first.
   SlotSet passing_slots;
+  SlotSet inexact_slots;
   Request child_request = request;
   child_request.bound_slot.reset();
   double row_count_factor = 1;
   NodeDetails details = node.details;
-  std::visit(
-      Overloaded{
-          [&](const UniqueNode& unique) { passing_slots = collect_plain_slots(unique.keys); },
-          [&](const WindowNode& window) {
-            passing_slots = collect_plain_slots(window.partition_keys);
-            if (window.order_keys.empty()) {
-              child_request.row_limit.reset();
-            }
-            if (ExpressionPtr count = find_row_number_bound(node, conditions)) {
-              child = make_node(LimitNode{.count = std::move(count), .bound_slot = allocate_slot()},
-                                {child});
-            }
-          },
-          [&](const SetFunctionNode& functions) {
-            passing_slots = child->produced_slots;
-            const bool has_set = std::ranges::any_of(functions.calls, [](const auto& call) {
-              return call.function.definition != nullptr;
-            });
-            row_count_factor = has_set ? assumed_function_row_count : 1;
-          },
-          [&](const LockNode& lock) {
-            passing_slots = child->produced_slots;
-            std::get<LockNode>(details).bound_slot = request.bound_slot;
-            if (std::ranges::none_of(lock.tables, [](const LockedTable& locked) {
-                  return locked.clause.policy == LockWaitPolicy::skip_locked;
-                })) {
-              child_request.bound_slot = request.bound_slot;
-            }
-          },
-          [&](const auto&) { child_request = {}; },
-      },
-      node.details);
+  std::visit(Overloaded{
+                 [&](const UniqueNode& unique) {
+                   passing_slots = collect_plain_slots(unique.keys);
+                   inexact_slots = collect_inexact_slots(unique.keys);
+                 },
+                 [&](const WindowNode& window) {
+                   passing_slots = collect_plain_slots(window.partition_keys);
+                   inexact_slots = collect_inexact_slots(window.partition_keys);
+                   if (window.order_keys.empty()) {
+                     child_request.row_limit.reset();
+                   }
+                   if (ExpressionPtr count = find_row_number_bound(node, conditions)) {
+                     child = make_node(
+                         LimitNode{.count = std::move(count), .bound_slot = allocate_slot()},
+                         {child});
+                   }
+                 },
+                 [&](const SetFunctionNode& functions) {
+                   passing_slots = child->produced_slots;
+                   const bool has_set = std::ranges::any_of(functions.calls, [](const auto& call) {
+                     return call.function.definition != nullptr;
+                   });
+                   row_count_factor = has_set ? assumed_function_row_count : 1;
+                 },
+                 [&](const LockNode& lock) {
+                   passing_slots = child->produced_slots;
+                   std::get<LockNode>(details).bound_slot = request.bound_slot;
+                   if (std::ranges::none_of(lock.tables, [](const LockedTable& locked) {
+                         return locked.clause.policy == LockWaitPolicy::skip_locked;
+                       })) {
+                     child_request.bound_slot = request.bound_slot;
+                   }
+                 },
+                 [&](const auto&) { child_request = {}; },
+             },
+             node.details);
   const SlotSet own_slots = node.produced_slots.get_difference(child->produced_slots);
   if (collect_slots(get_key_expressions(child_request.ordering)).intersects(own_slots)) {
     child_request = request.keep_starts_only();
   }
   ExpressionList pushed = extract_conditions(conditions, [&](const Expression& condition) {
-    return condition.slots.get_intersection(node.produced_slots).is_subset_of(passing_slots);
+    return condition.slots.get_intersection(node.produced_slots).is_subset_of(passing_slots) &&
+           !can_distinguish_equal_values(condition, inexact_slots);
   });
   const PlannedNode input = optimize(child, std::move(pushed), child_request);
   Estimate estimate = input.node->estimate;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/types/comparison.h"
+#include "sql/types/key_encoding.h"
 
 namespace quorate::sql {
 namespace {
@@ -249,6 +250,41 @@ ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& s
     alternatives.push_back(make_junction(ExpressionKind::logical_and, std::move(terms)));
   }
   return make_junction(ExpressionKind::logical_or, std::move(alternatives));
+}
+
+SlotSet collect_inexact_slots(const ExpressionList& keys) {
+  SlotSet slots;
+  for (const ExpressionPtr& key : keys) {
+    if (key->is_slot() && !is_key_decodable(key->type)) {
+      slots.insert(key->index);
+    }
+  }
+  return slots;
+}
+
+SlotSet collect_inexact_slots(const std::vector<Assignment>& keys) {
+  ExpressionList references;
+  for (const Assignment& key : keys) {
+    references.push_back(make_slot_reference(key.slot, key.expression->type));
+  }
+  return collect_inexact_slots(references);
+}
+
+bool can_distinguish_equal_values(const Expression& condition, const SlotSet& inexact_slots) {
+  if (!condition.slots.intersects(inexact_slots)) {
+    return false;
+  }
+  if (condition.is_slot() || condition.subquery != nullptr) {
+    return true;
+  }
+  const FunctionDefinition* definition = condition.function.definition;
+  const bool only_compares = (definition != nullptr && definition->comparison) ||
+                             condition.kind == ExpressionKind::is_null ||
+                             condition.kind == ExpressionKind::is_not_null;
+  return std::ranges::any_of(condition.arguments, [&](const ExpressionPtr& argument) {
+    return !(only_compares && argument->is_slot()) &&
+           can_distinguish_equal_values(*argument, inexact_slots);
+  });
 }
 
 bool contains_subquery(const Expression& expression) {

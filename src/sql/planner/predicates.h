@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "sql/expression/expression.h"
+#include "sql/expression/plan_node.h"
 
 namespace quorate::sql {
 
@@ -52,6 +52,14 @@ struct HashKey {
 [[nodiscard]] ExpressionList extract_common_conjuncts(ExpressionList& alternatives);
 // A condition on `slots` alone that `disjunction` implies and that cannot fail, or null.
 [[nodiscard]] ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& slots);
+
+// Those of `keys` that are slots whose equal values can differ, as 1.0 and 1.00 do.
+[[nodiscard]] SlotSet collect_inexact_slots(const ExpressionList& keys);
+[[nodiscard]] SlotSet collect_inexact_slots(const std::vector<Assignment>& keys);
+// False only if `condition` has one result for all equal values of `inexact_slots`. Otherwise it
+// must not run before rows are grouped by them, because it could remove a part of a group.
+[[nodiscard]] bool can_distinguish_equal_values(const Expression& condition,
+                                                const SlotSet& inexact_slots);
 
 [[nodiscard]] bool contains_subquery(const Expression& expression);
 

@@ -44,12 +44,14 @@ ExpressionPtr substitute_slots(const ExpressionPtr& expression,
 
 ExpressionList push_conditions(ExpressionList& conditions,
                                const std::vector<Assignment>& assignments,
-                               const SlotSet& blocking_slots) {
+                               const SlotSet& blocking_slots, const SlotSet& inexact_slots) {
   ExpressionList pushed;
   std::erase_if(conditions, [&](const ExpressionPtr& condition) {
-    const ExpressionPtr substituted = condition->slots.intersects(blocking_slots)
-                                          ? nullptr
-                                          : substitute_slots(condition, assignments);
+    const ExpressionPtr substituted =
+        condition->slots.intersects(blocking_slots) ||
+                can_distinguish_equal_values(*condition, inexact_slots)
+            ? nullptr
+            : substitute_slots(condition, assignments);
     if (substituted != nullptr) {
       append_conjuncts(pushed, substituted);
     }

@@ -344,6 +344,7 @@ double guess_selectivity(const Expression& condition) {
     case ExpressionKind::function:
       return 0.05;
     case ExpressionKind::is_not_null:
+    case ExpressionKind::has_no_null_field:
       return 1;
     default:
       return 0.3;

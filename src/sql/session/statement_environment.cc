@@ -69,6 +69,7 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
+  evaluation_.settings_version = settings_->version;
   context_.is_replica = settings_->is_replica;
   if (context_.calling_role_oid == 0 && context_.defining_role_oid == 0) {
     context_.role_oid = settings_->get_current_role_oid();

@@ -33,7 +33,8 @@ std::optional<Oid> find_catalog_oid(std::string_view name, Type reference_type,
   const std::optional<Oid> element_oid =
       context.catalog->find_object_oid(reference_type, schema_name, object_name.substr(1));
   return element_oid
-             ? std::optional(get_array_type(resolve_type({*element_oid}, context.catalog)).oid)
+             ? std::optional(
+                   get_array_type(resolve_type({*element_oid}, context.catalog)).get_declared_oid())
              : std::nullopt;
 }
 
@@ -63,7 +64,8 @@ std::optional<Oid> find_type_oid(std::string_view name, const EvaluationContext&
   } else {
     oid = find_catalog_oid(base_name, types::regtype, context);
   }
-  return oid && is_array ? get_array_type(resolve_type({*oid}, context.catalog)).oid : oid;
+  return oid && is_array ? get_array_type(resolve_type({*oid}, context.catalog)).get_declared_oid()
+                         : oid;
 }
 
 std::vector<Oid> list_routine_oids(std::string_view text, Type reference_type,

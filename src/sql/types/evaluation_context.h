@@ -86,6 +86,8 @@ class EvaluationContext {
   // Read them through get_settings().
   ValueSettings settings;
   bool uses_default_settings = false;
+  // Differs whenever any setting of the session may differ.
+  std::uint64_t settings_version = 0;
   WallTime transaction_time;
   WallTime statement_time;
   const TypeCatalog* catalog = nullptr;

@@ -28,6 +28,8 @@ struct Settings {
   // except the roles, are derived from it.
   std::map<std::string, std::string, std::less<>> values;
 
+  // Identifies the latest change among those of the session.
+  std::uint64_t version = 0;
   Oid session_role_oid = 0;
   // Zero means the session role.
   Oid role_oid = 0;

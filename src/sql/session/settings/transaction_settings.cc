@@ -12,6 +12,7 @@ void TransactionSettings::change_settings(bool is_local,
   const auto copy_and_change = [this, change](const Settings& settings) {
     auto copy = std::make_shared<Settings>(settings);
     change(*copy);
+    copy->version = ++change_count_;
     return charge_settings(environment_.get_engine().memory, std::move(copy));
   };
   if (!initial_settings_) {

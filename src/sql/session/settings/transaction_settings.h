@@ -35,6 +35,7 @@ class TransactionSettings {
 
  private:
   StatementEnvironment& environment_;
+  std::uint64_t change_count_ = 0;
   // Both are null until the transaction changes a setting.
   std::shared_ptr<const Settings> initial_settings_;
   std::shared_ptr<const Settings> post_commit_settings_;
