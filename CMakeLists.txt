@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(quorate VERSION 0.4.0 LANGUAGES CXX)
+project(quorate VERSION 0.5.0 LANGUAGES CXX)
 
 option(QUORATE_BUILD_TESTS "Build the tests and microbenchmarks" OFF)
 set(QUORATE_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty")

@@ -29,7 +29,8 @@ void require_supported_release(const NodeStatus& status, const NodeStatus& clust
   const std::string release = status.value("version", "");
   const int cluster_version = cluster_status.value("cluster_version", 1);
   // Release 0.2 reports itself as 0.1.0.
-  if (release == "0.1.0" || (release == "0.3.0" && cluster_version > 3)) {
+  if (release == "0.1.0" || (release == "0.3.0" && cluster_version > 3) ||
+      (release == "0.4.0" && cluster_version > 4)) {
     throw OperationError("the release of node {} does not support cluster_version={}; upgrade it",
                          status.value("name", ""), cluster_version);
   }

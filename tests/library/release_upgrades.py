@@ -10,9 +10,10 @@ from cluster import BINARY_DIRECTORY, get_release_directory
 from node_operations import get_log_path, restart_until_synced
 from outcomes import poll_until
 
-# The only release whose nodes can run beside those of this one.
+# The oldest release whose nodes can run beside those of this one.
 PREVIOUS_RELEASE = 3
-LATEST_CLUSTER_VERSION = 4
+COMPATIBLE_RELEASES = [PREVIOUS_RELEASE, 4]
+LATEST_CLUSTER_VERSION = 5
 
 
 def start_stopped_nodes(cluster, release=None):
@@ -22,8 +23,8 @@ def start_stopped_nodes(cluster, release=None):
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
     # The precondition of a rolling upgrade.
-    if release == PREVIOUS_RELEASE:
-        wait_for_version(cluster, LATEST_CLUSTER_VERSION - 1)
+    if release in COMPATIBLE_RELEASES:
+        wait_for_version(cluster, release)
 
 
 def start_release(start_cluster, release, **options):
@@ -48,7 +49,7 @@ def wait_for_latest_version(cluster):
 
 
 def upgrade_nodes(cluster, nodes):
-    """Restarts `nodes` of PREVIOUS_RELEASE on this release, one at a time."""
+    """Restarts `nodes` of one of COMPATIBLE_RELEASES on this release, one at a time."""
     for node in nodes:
         restart_until_synced(cluster, node)
     if len(nodes) == len(cluster.nodes):
@@ -79,3 +80,8 @@ def wait_until_verified(cluster, node=0):
 
 def wait_until_converted(cluster, node=0):
     wait_for_log_message(cluster, node, "no definition is left to convert")
+
+
+def wait_for_version_5_rules(cluster, node=0):
+    """Waits until `node` applies them, and every index that they may outdate is verified."""
+    wait_for_log_message(cluster, node, "every index follows the rules of cluster version 5")

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -36,8 +37,18 @@ struct CatalogHeader {
   std::uint64_t version = 0;
   Oid next_oid = first_user_oid;
   StorageId next_storage_id{1};
+  // Whether routines and stored expressions have the results of cluster version 5. Until then they
+  // keep those of release 0.4, whose nodes may write the same indexes.
+  bool has_version_5_rules = false;
+  // Indexes that may have entries from before those rules. Queries must not read them.
+  std::vector<Oid> unverified_index_oids;
 
-  void serialize(auto& archive) { archive(format_version, version, next_oid, next_storage_id); }
+  void serialize(auto& archive) {
+    archive(format_version, version, next_oid, next_storage_id);
+    if (archive.has_trailing_fields(has_version_5_rules)) {
+      archive(has_version_5_rules, unverified_index_oids);
+    }
+  }
 };
 
 template <typename Descriptor>
@@ -74,6 +85,10 @@ class Catalog {
   // Equal versions mean equal contents, so it can key a plan cache.
   [[nodiscard]] std::uint64_t get_version() const { return get_header().version; }
   [[nodiscard]] const CatalogHeader& get_header() const;
+  [[nodiscard]] bool has_version_5_rules() const { return get_header().has_version_5_rules; }
+  [[nodiscard]] bool is_index_unverified(Oid index_oid) const {
+    return std::ranges::count(get_header().unverified_index_oids, index_oid) != 0;
+  }
 
   // These depend on every schema change.
   [[nodiscard]] const DescriptorMap<Schema>& get_schemas() const;

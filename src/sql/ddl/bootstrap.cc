@@ -12,7 +12,10 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
   if (read_catalog_header(transaction)) {
     return false;
   }
-  write_catalog_header(transaction, CatalogHeader{.version = generate_random_id()});
+  write_catalog_header(transaction,
+                       CatalogHeader{.version = generate_random_id(),
+                                     .has_version_5_rules =
+                                         transaction.get_cluster_version() >= ClusterVersion::v5});
   transaction.put(repair_position_key, encode_end_of_repair());
   transaction.put(upgrade_prepared_key, {});
   write_descriptor(

@@ -213,8 +213,14 @@ void CatalogEditor::change_ttl(const Relation& table, TtlChange change) {
   }
 }
 
+void CatalogEditor::set_version_5_rules(std::vector<Oid> unverified_index_oids) {
+  header_.has_version_5_rules = true;
+  header_.unverified_index_oids = std::move(unverified_index_oids);
+  has_changed_rules_ = true;
+}
+
 void CatalogEditor::finish() {
-  if (changed_oids_.empty()) {
+  if (changed_oids_.empty() && !has_changed_rules_) {
     return;
   }
   check_memory_size();

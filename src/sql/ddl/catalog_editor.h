@@ -40,6 +40,9 @@ class CatalogEditor {
   // Applies `change` to the rows and index entries of the table, whose descriptor the caller edits.
   void change_ttl(const Relation& table, TtlChange change);
 
+  // See CatalogHeader. Precondition: the cluster version is at least 5.
+  void set_version_5_rules(std::vector<Oid> unverified_index_oids);
+
   // Writes each changed descriptor once, and publishes the catalog to later statements. Call it
   // last.
   void finish();
@@ -55,6 +58,7 @@ class CatalogEditor {
   CatalogHeader header_;
   std::vector<std::shared_ptr<const void>> retired_descriptors_;
   std::set<Oid> changed_oids_;
+  bool has_changed_rules_ = false;
 };
 
 }  // namespace quorate::sql

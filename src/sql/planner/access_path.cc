@@ -165,6 +165,7 @@ class AccessPathPlanner {
     std::vector<IndexMatch> matches;
     for (const BoundIndex& index : scan_.table->indexes) {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
+          optimizer_.context_.catalog->is_index_unverified(index.index->oid) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
           may_have_foreign_zone_rules(index)) {
         continue;

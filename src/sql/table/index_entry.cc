@@ -26,7 +26,10 @@ std::string_view get_clustered_key(const Index& index, std::string_view entry_ke
 
 IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                      StatementContext& context)
-    : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {
+    : table_(&table),
+      index_(&index),
+      has_expressions_(index.has_expressions()),
+      is_unverified_(context.catalog->is_index_unverified(index.oid)) {
   // A call that fails is not folded, which would use this host's rules.
   context.evaluation->pin_zone_rules = [](const TimeZone& zone) {
     if (zone.find_rules() != nullptr) {
@@ -39,6 +42,7 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
     StandaloneExpression expression =
         bind_table_expression(definition, context, table, target_type);
     depends_on_settings_ |= expression.volatility != Volatility::immutable;
+    calls_routine_ |= expression.root->calls_routine;
     columns_.insert(columns_.end(), expression.column_positions.begin(),
                     expression.column_positions.end());
     return expression;

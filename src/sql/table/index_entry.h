@@ -50,6 +50,11 @@ class IndexEntryEncoder {
   [[nodiscard]] const Index& get_index() const { return *index_; }
   // Whether a key or the predicate reads a setting, for which release 0.1 took the writer's value.
   [[nodiscard]] bool depends_on_settings() const { return depends_on_settings_; }
+  [[nodiscard]] bool calls_routine() const { return calls_routine_; }
+  // Whether writers must check its entries against the rows; see inherited_index.h.
+  [[nodiscard]] bool may_have_wrong_entries() const {
+    return depends_on_settings_ || is_unverified_;
+  }
   // The columns that the keys and the predicate read, ascending.
   [[nodiscard]] const std::vector<ColumnIndex>& get_columns() const { return columns_; }
 
@@ -60,7 +65,9 @@ class IndexEntryEncoder {
   const Relation* table_;
   const Index* index_;
   bool has_expressions_;
+  bool is_unverified_;
   bool depends_on_settings_ = false;
+  bool calls_routine_ = false;
   // Per key; unbound for a column.
   std::vector<StandaloneExpression> key_expressions_;
   std::optional<StandaloneExpression> predicate_;

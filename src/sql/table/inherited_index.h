@@ -2,7 +2,8 @@
 
 // Release 0.1 computed index entries under each writer's settings. So an entry of an index that
 // depends on settings proves nothing about the rows, and neither does its absence until the index
-// is verified. Queries never read such an index; these functions enforce its uniqueness.
+// is verified. The same holds for CatalogHeader::unverified_index_oids. Queries never read such an
+// index; these functions enforce its uniqueness.
 
 #include <optional>
 #include <string>

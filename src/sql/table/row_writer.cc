@@ -308,7 +308,8 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   // During a build or in an inherited index, the entry may belong to a duplicate of this row. An
   // absent entry is removed nonetheless, so that this transaction conflicts with a concurrent step
   // that adds it.
-  if (kind == EntryKind::unique && (!index.get_index().is_ready || index.depends_on_settings())) {
+  if (kind == EntryKind::unique &&
+      (!index.get_index().is_ready || index.may_have_wrong_entries())) {
     std::string owner_key;
     if (context_->transaction->get(entry_key_, owner_key, constraint_read_mode) &&
         owner_key != clustered_key) {
@@ -323,7 +324,7 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
 
 std::optional<std::string> RowWriter::find_duplicate_row(const IndexEntryEncoder& index,
                                                          std::string_view own_clustered_key) {
-  if (index.depends_on_settings() && index.get_index().is_ready) [[unlikely]] {
+  if (index.may_have_wrong_entries() && index.get_index().is_ready) [[unlikely]] {
     return InheritedIndex(*plan_->table, index, *context_)
         .find_row(entry_key_, own_clustered_key, scanned_row_count_);
   }

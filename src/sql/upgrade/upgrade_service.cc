@@ -15,6 +15,7 @@
 #include "sql/upgrade/definition_conversion.h"
 #include "sql/upgrade/index_verification.h"
 #include "sql/upgrade/preparation.h"
+#include "sql/upgrade/rule_activation.h"
 #include "sql/upgrade/step_scanner.h"
 
 namespace quorate::sql {
@@ -101,13 +102,13 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
       if (!is_prepared_) {
         continue;
       }
-      if (convert_definitions(stop_token) ||
+      if (convert_definitions(stop_token) || activate_rules(stop_token) ||
           commit_verification_step(history, failure_count, stop_token)) {
         delay = std::min(SystemClock().get_monotonic_time() - start_time, retry_delay);
         continue;
       }
       // An online rewrite can make an index with duplicates unverified again.
-      delay = are_definitions_converted_ ? idle_delay : retry_delay;
+      delay = are_definitions_converted_ && are_rules_active_ ? idle_delay : retry_delay;
       if (!std::exchange(has_logged_completion, true)) {
         spdlog::info("no table is left to verify after an upgrade");
       }
@@ -142,6 +143,26 @@ bool UpgradeService::convert_definitions(const std::stop_token& stop_token) {
   return progress == ConversionProgress::committed;
 }
 
+bool UpgradeService::activate_rules(const std::stop_token& stop_token) {
+  if (are_rules_active_) {
+    return false;
+  }
+  Transaction transaction = schema_service_.get_transaction_manager().begin();
+  if (transaction.get_cluster_version() < ClusterVersion::v5) {
+    return false;
+  }
+  StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
+  standalone.context.transaction = &transaction;
+  standalone.context.functions = &functions_;
+  standalone.session.refresh_catalog();
+  const ConversionProgress progress = commit_activation_step(standalone.context);
+  if (progress == ConversionProgress::complete) {
+    are_rules_active_ = true;
+    spdlog::info("every index follows the rules of cluster version 5");
+  }
+  return progress == ConversionProgress::committed;
+}
+
 bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_t failure_count,
                                               const std::stop_token& stop_token) {
   Transaction transaction = schema_service_.get_transaction_manager().begin();
@@ -151,6 +172,7 @@ bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_
   }
   StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
   standalone.context.transaction = &transaction;
+  standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
   const std::string& key = keys[failure_count % keys.size()];
   if (key.starts_with(unverified_index_prefix)) {

@@ -10,13 +10,16 @@
 #include <string_view>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "replication/submission.h"
 #include "transaction/workspace/workspace.h"
 
 namespace quorate {
 
 struct ReplayRequest {
-  static constexpr std::uint8_t current_format_version = 3;
+  // Another release may give the same statements other types or results, so a sequencer declines
+  // its requests.
+  static constexpr auto current_format_version = static_cast<std::uint8_t>(latest_cluster_version);
 
   std::uint8_t format_version = current_format_version;
   // Counted from the arrival at the sequencer.

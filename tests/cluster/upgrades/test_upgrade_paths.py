@@ -8,6 +8,7 @@ import pytest
 from cluster import BINARY_DIRECTORY, get_release_directory, wait_until
 from node_operations import run_command, signal_until_exit
 from release_upgrades import (
+    COMPATIBLE_RELEASES,
     LATEST_CLUSTER_VERSION,
     PREVIOUS_RELEASE,
     start_release,
@@ -60,7 +61,9 @@ def hash_files(directory):
     return {path: hashlib.sha256(path.read_bytes()).digest() for path in files}
 
 
-@pytest.mark.parametrize("releases", [(1, 1, 1), (2, 2, 2), (3, 3, 3), (1, 2, 3)], ids=str)
+@pytest.mark.parametrize(
+    "releases", [(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4), (1, 2, 3)], ids=str
+)
 def test_killed_cluster_starts_on_this_release(create_cluster, releases):
     cluster = create_loaded_cluster(create_cluster, releases)
     for node in cluster.nodes:
@@ -73,7 +76,7 @@ def test_killed_cluster_starts_on_this_release(create_cluster, releases):
     cluster.verify_data()
 
 
-@pytest.mark.parametrize("release", [1, 2, 3])
+@pytest.mark.parametrize("release", [1, 2, 3, 4])
 def test_cluster_with_a_lost_node_starts_on_this_release(create_cluster, release):
     cluster = create_loaded_cluster(create_cluster, [release] * 3)
     lost_node = cluster.find_sequencer()
@@ -131,6 +134,30 @@ def test_process_of_an_old_release_cannot_rejoin(create_cluster, release):
     check_rows_and_locks(cluster.nodes)
 
 
+def test_node_returns_to_release_4_with_its_directory_until_version_rises(create_cluster):
+    cluster = create_loaded_cluster(create_cluster, [4] * 3)
+    node = cluster.nodes[0]
+    node.stop_process()
+    cluster.start_nodes()
+    check_rows_and_locks([node])
+    node.stop_process()
+
+    start_process(node, 4)
+
+    cluster.wait_until_synced()
+    check_rows_and_locks(cluster.nodes)
+    cluster.verify_data()
+    for upgraded_node in cluster.nodes:
+        upgraded_node.stop_process()
+        cluster.start_nodes()
+    wait_for_version(cluster, LATEST_CLUSTER_VERSION)
+    node.stop_process()
+    start_process(node, 4)
+    assert node.wait_for_exit() == 1
+    cluster.start_nodes()
+    check_rows_and_locks(cluster.nodes)
+
+
 def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cluster):
     cluster = create_loaded_cluster(create_cluster, [PREVIOUS_RELEASE] * 3)
     node = cluster.nodes[0]
@@ -152,9 +179,10 @@ def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cl
 
 
 @pytest.mark.parametrize("is_joiner_upgraded", [False, True], ids=["old_joiner", "old_donors"])
-def test_snapshot_between_releases(start_cluster, is_joiner_upgraded):
+@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
+def test_snapshot_between_releases(start_cluster, is_joiner_upgraded, release):
     cluster = start_release(
-        start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
+        start_cluster, release, memory_budget_mib=256, log_retention_size="1MiB"
     )
     upgrade_nodes(cluster, [2] if is_joiner_upgraded else [0, 1])
     signal_until_exit(cluster, 2)
@@ -168,7 +196,7 @@ def test_snapshot_between_releases(start_cluster, is_joiner_upgraded):
         return all(cluster.get_status(node)[key] > first_missed_entry for node in (0, 1))
 
     wait_until(write_until_evicted, "both donors have evicted the entries that node 2 lacks")
-    start_stopped_nodes(cluster, None if is_joiner_upgraded else PREVIOUS_RELEASE)
+    start_stopped_nodes(cluster, None if is_joiner_upgraded else release)
 
     query = "SELECT count(*) FROM labels"
     assert read_linearizable(cluster, 2, query) == connection.execute(query).fetchall()

@@ -1,0 +1,16 @@
+# Changing the result of an indexed function
+
+Fixes to name resolution and to `IS NULL` change what some functions return. An index over such a function breaks if two nodes compute its entries differently, or if old entries meet new results.
+
+| Option | Verdict |
+|---|---|
+| Switch at the view entry that raises the cluster version | A query could read the index under the new rules before anything had marked it, and a writer from before the entry would still commit |
+| Tell the operator to rebuild | Wrong answers until then, by default |
+| Clear `is_ready`, and build the index again online | A unique index would not be enforced meanwhile, and a duplicate would drop it |
+| A flag in the catalog header, set by the commit that marks the indexes | Chosen |
+
+That commit rewrites the descriptors of the indexed tables, so every writer that computed an entry under the old rules conflicts, and cached plans are dropped with the catalog version. The verification of inherited indexes then corrects the entries. Unlike an index that depends on settings, these must serve queries again, so the header lists them until a later commit finds them verified.
+
+The commit waits for the online changes of those tables: a build assumes that every entry which it meets is correct.
+
+No body is analyzed to tell whether a fix affects it, because a body can call `EXECUTE`. So every index that calls a routine is verified, which also repairs those that 0.4.0 built wrongly.

@@ -1,0 +1,72 @@
+#include "sql/upgrade/rule_activation.h"
+
+#include <algorithm>
+
+#include "sql/catalog/upgrade_keys.h"
+#include "sql/ddl/catalog_editor.h"
+#include "sql/upgrade/bindable_indexes.h"
+
+namespace quorate::sql {
+namespace {
+
+ConversionProgress activate_rules(StatementContext& context) {
+  const Catalog old_catalog(*context.catalog, nullptr);
+  std::vector<Oid> index_oids;
+  for (const auto& [oid, table] : old_catalog.get_relations()) {
+    if (std::ranges::none_of(table->indexes, &Index::has_expressions)) {
+      continue;
+    }
+    context.role_oid = table->access.owner;
+    for (const IndexEntryEncoder& encoder : bind_valid_indexes(context, *table)) {
+      if (encoder.calls_routine()) {
+        if (!table->list_pending_oids().empty()) {
+          return ConversionProgress::waiting;
+        }
+        index_oids.push_back(encoder.get_index().oid);
+      }
+    }
+  }
+  CatalogEditor editor(context);
+  for (const Oid index_oid : index_oids) {
+    const Relation& table = *old_catalog.find_table_of_index(index_oid);
+    // Writers that have computed entries under the earlier rules conflict with the descriptor.
+    editor.put_descriptor(table);
+    context.transaction->put(make_unverified_index_key(table.find_index(index_oid)->storage_id),
+                             {});
+  }
+  editor.set_version_5_rules(std::move(index_oids));
+  editor.finish();
+  context.transaction->commit();
+  return ConversionProgress::committed;
+}
+
+// An index with duplicates lacks the entries of some rows.
+bool has_unverified_entries(StatementContext& context, Oid index_oid) {
+  const Relation* table = context.catalog->find_table_of_index(index_oid);
+  if (table == nullptr) {
+    return false;
+  }
+  const StorageId storage_id = table->find_index(index_oid)->storage_id;
+  return context.transaction->contains(make_unverified_index_key(storage_id)) ||
+         context.transaction->scan_prefix(make_duplicate_row_prefix(storage_id)).next();
+}
+
+}  // namespace
+
+ConversionProgress commit_activation_step(StatementContext& context) {
+  if (!context.catalog->has_version_5_rules()) {
+    return activate_rules(context);
+  }
+  std::vector<Oid> index_oids = context.catalog->get_header().unverified_index_oids;
+  if (std::erase_if(index_oids, [&](Oid oid) { return !has_unverified_entries(context, oid); }) ==
+      0) {
+    return index_oids.empty() ? ConversionProgress::complete : ConversionProgress::waiting;
+  }
+  CatalogEditor editor(context);
+  editor.set_version_5_rules(std::move(index_oids));
+  editor.finish();
+  context.transaction->commit();
+  return ConversionProgress::committed;
+}
+
+}  // namespace quorate::sql

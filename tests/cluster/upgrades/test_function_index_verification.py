@@ -1,0 +1,54 @@
+"""At cluster version 5, the entries of each index over a function are computed again."""
+
+from node_operations import run_command
+from outcomes import SUCCESS, poll_until, try_execute
+from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
+
+ROW_COUNT = 2000
+LOOKUP = "SELECT id FROM parcels WHERE compute_code(id) = 70"
+
+
+def start_with_outdated_entries(start_cluster, new_factor):
+    """The function is falsely IMMUTABLE, which stands in for a result that a release changes."""
+    cluster = start_release(start_cluster, 4, memory_budget_mib=256)
+    cluster.execute_setup(
+        "CREATE TABLE factors AS SELECT 1 AS factor",
+        """CREATE FUNCTION compute_code(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+           AS 'BEGIN RETURN id * (SELECT factor FROM public.factors); END'""",
+        "CREATE TABLE parcels (id int PRIMARY KEY)",
+        "CREATE UNIQUE INDEX codes ON parcels (compute_code(id))",
+        f"INSERT INTO parcels SELECT generate_series(1, {ROW_COUNT})",
+        f"UPDATE factors SET factor = {new_factor}",
+    )
+    assert uses_index(cluster)
+    assert cluster.try_execute(0, LOOKUP).rows == []
+    return cluster
+
+
+def uses_index(cluster):
+    return "codes" in str(cluster.try_execute(0, f"EXPLAIN {LOOKUP}").rows)
+
+
+def test_entries_are_corrected_once_every_node_is_upgraded(start_cluster):
+    cluster = start_with_outdated_entries(start_cluster, new_factor=10)
+    upgrade_nodes(cluster, [0, 1, 2])
+
+    wait_for_version_5_rules(cluster)
+
+    assert uses_index(cluster)
+    assert cluster.try_execute(0, LOOKUP).rows == [(7,)]
+    run_command(cluster, "verify")
+
+
+def test_index_with_duplicates_serves_no_query_and_admits_no_further_one(start_cluster):
+    cluster = start_with_outdated_entries(start_cluster, new_factor=0)
+    upgrade_nodes(cluster, [0, 1, 2])
+
+    assert poll_until(lambda: not uses_index(cluster), 60)
+
+    connection = cluster.open_connection()
+    query = "SELECT count(*) FROM parcels WHERE compute_code(id) = 0"
+    assert try_execute(connection, query).rows == [(ROW_COUNT,)]
+    assert try_execute(connection, "INSERT INTO parcels VALUES (0)").sqlstate == "23505"
+    assert try_execute(connection, "DROP INDEX codes").sqlstate == SUCCESS
+    wait_for_version_5_rules(cluster)
