@@ -29,6 +29,10 @@ struct ClusterLoad {
   std::string fullest_node;
   // False while bulk writes are nearly the only ones, so that nothing gains from short queues.
   bool has_small_commits = true;
+  // The latency of an undisturbed commit changes with these two. The second is the sum over the
+  // reachable peers.
+  std::uint64_t view_id = 0;
+  Duration round_trip_sum{0};
 };
 
 struct MemberLoad {

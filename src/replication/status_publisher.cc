@@ -78,6 +78,10 @@ ClusterLoad StatusPublisher::collect_cluster_load() {
   }
   ClusterLoad load =
       compute_cluster_load(group.get_log().get_latest_view(), members, parts_.options.max_lag);
+  load.view_id = group.get_log().get_stable_view().view_id;
+  for (const auto& [node, peer] : group.get_peers()) {
+    load.round_trip_sum += peer.is_reachable() ? group.estimate_round_trip(node) : Duration::zero();
+  }
   const std::uint64_t commit_count = parts_.counters.applied_small_commit_count;
   if (const bool has_enough =
           commit_count - period_start_commit_count_ >= min_small_commits_per_second;

@@ -150,6 +150,9 @@ class CommitDriver {
     if (outcome.kind != OutcomeKind::committed) {
       throw std::logic_error("the sequencer declined the write-set as malformed");
     }
+    if (permit_) {
+      permit_->has_committed = true;
+    }
     locks_.finish_commit();
     services_.counters.count_commit(SystemClock().get_monotonic_time() - submission_time_);
     result_ = {outcome.sequence_number,

@@ -30,7 +30,9 @@ struct AdmissionQueue::Waiter {
 void AdmissionQueue::set_cluster_load(ClusterLoad load) {
   const std::scoped_lock lock(mutex_);
   new_data_capacity_ = load.new_data_capacity;
-  pacer_.set_pressure(load.pressure, SystemClock().get_monotonic_time());
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  pacer_.set_pressure(load.pressure, current_time);
+  pacer_.update_routes(load.view_id, load.round_trip_sum, current_time);
   pacer_.set_has_small_commits(load.has_small_commits);
   bulk_threshold_ = pacer_.get_bulk_threshold();
   statistics_.load = std::move(load);
@@ -83,7 +85,8 @@ MonotonicTime AdmissionQueue::wait_for_admission(WaiterQueue& queue, std::size_t
 AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* client,
                                                              bool has_waited) {
   wait_for_admission(has_waited ? returning_commit_waiters_ : staged_commit_waiters_, 0, client);
-  return {this, [queue = shared_from_this()](void*) {
+  return {new AdmittedWriteSet, [queue = shared_from_this()](const AdmittedWriteSet* write_set) {
+            delete write_set;
             const std::scoped_lock lock(queue->mutex_);
             --queue->staged_commit_count_;
             queue->admit_waiters();
@@ -93,15 +96,20 @@ AdmissionPermit AdmissionQueue::acquire_staged_commit_permit(TransactionClient* 
 AdmissionPermit AdmissionQueue::acquire_bulk_permit(std::size_t byte_count,
                                                     TransactionClient* client) {
   const MonotonicTime admission_time = wait_for_admission(waiters_, byte_count, client);
-  return {this, [queue = shared_from_this(), byte_count, admission_time](void*) {
-            queue->release_permit(byte_count, admission_time);
+  return {new AdmittedWriteSet, [queue = shared_from_this(), byte_count,
+                                 admission_time](const AdmittedWriteSet* write_set) {
+            queue->release_permit(byte_count, admission_time, write_set->has_committed);
+            delete write_set;
           }};
 }
 
-void AdmissionQueue::release_permit(std::size_t byte_count, MonotonicTime admission_time) {
+void AdmissionQueue::release_permit(std::size_t byte_count, MonotonicTime admission_time,
+                                    bool has_committed) {
   const std::scoped_lock lock(mutex_);
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
-  pacer_.record_outcome(byte_count, current_time - admission_time, current_time);
+  pacer_.record_outcome(byte_count,
+                        has_committed ? std::optional(current_time - admission_time) : std::nullopt,
+                        current_time);
   admit_waiters();
 }
 

@@ -13,9 +13,14 @@
 
 namespace quorate {
 
+struct AdmittedWriteSet {
+  // Its holder sets it before releasing the permit.
+  bool has_committed = false;
+};
+
 // Holds bytes of the BulkPacer's window until its last copy is destroyed, on any thread. Null for a
 // write-set that is no bulk work.
-using AdmissionPermit = std::shared_ptr<void>;
+using AdmissionPermit = std::shared_ptr<AdmittedWriteSet>;
 
 struct AdmissionStatistics {
   ClusterLoad load;
@@ -74,7 +79,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
   // Returns the time of the admission.
   MonotonicTime wait_for_admission(WaiterQueue& queue, std::size_t byte_count,
                                    TransactionClient* client);
-  void release_permit(std::size_t byte_count, MonotonicTime admission_time);
+  void release_permit(std::size_t byte_count, MonotonicTime admission_time, bool has_committed);
   void require_reserved_disk_space(std::size_t byte_count, bool adds_rows);
   // Requires mutex_.
   void admit_waiters();

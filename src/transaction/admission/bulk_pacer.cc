@@ -52,9 +52,11 @@ bool BulkPacer::try_admit(std::size_t byte_count, MonotonicTime current_time) {
   return true;
 }
 
-void BulkPacer::record_outcome(std::size_t byte_count, Duration latency,
+void BulkPacer::record_outcome(std::size_t byte_count, std::optional<Duration> latency,
                                MonotonicTime current_time) {
-  window_.record_outcome(byte_count, undecided_byte_count_, latency, current_time);
+  if (latency) {
+    window_.record_outcome(byte_count, undecided_byte_count_, *latency, current_time);
+  }
   undecided_byte_count_ -= byte_count;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "transaction/admission/bulk_window.h"
 
@@ -18,12 +19,17 @@ class BulkPacer {
   void set_has_small_commits(bool has_small_commits) {
     window_.set_has_small_commits(has_small_commits);
   }
+  void update_routes(std::uint64_t view_id, Duration round_trip_sum, MonotonicTime current_time) {
+    window_.update_routes(view_id, round_trip_sum, current_time);
+  }
   // Smaller write-sets count as bulk work as the pressure rises.
   [[nodiscard]] std::size_t get_bulk_threshold() const;
 
   // If it returns true, call record_outcome() later.
   [[nodiscard]] bool try_admit(std::size_t byte_count, MonotonicTime current_time);
-  void record_outcome(std::size_t byte_count, Duration latency, MonotonicTime current_time);
+  // Only a write-set that has committed has a `latency`. A refusal may take no round trip at all.
+  void record_outcome(std::size_t byte_count, std::optional<Duration> latency,
+                      MonotonicTime current_time);
   [[nodiscard]] std::size_t get_window_size() const { return window_.get_size(); }
 
  private:

@@ -17,6 +17,7 @@ void FragmentPipeline::submit_fragments(WriteSet write_set) {
   channel_.submit_write_set(
       std::move(write_set),
       [pending = pending_.back(), permit = std::move(permit)](Outcome outcome) mutable {
+        permit->has_committed = outcome.kind == OutcomeKind::committed;
         permit.reset();
         pending->outcome = std::move(outcome);
         pending->completion.signal();

@@ -83,6 +83,42 @@ TEST(BulkWindowTest, OccasionalDelayShrinksItOnlyBesideSmallCommits) {
   }
 }
 
+// Returns the size after outcomes that each take `latency`.
+std::size_t record_outcomes(BulkWindow& window, Duration latency, MonotonicTime time) {
+  for (int index = 0; index < 200; ++index) {
+    window.record_outcome(mebibyte / 4, window.get_size(), latency, time);
+  }
+  return window.get_size();
+}
+
+TEST(BulkWindowTest, NewViewIgnoresTheLatenciesOfEarlierAdmissions) {
+  BulkWindow window;
+  record_outcomes(window, 12ms, start_time);
+  window.update_routes(1, 0ms, start_time + 1s);
+  record_outcomes(window, 2ms, start_time + 1001ms);
+  EXPECT_EQ(record_outcomes(window, 30ms, start_time + 2s), BulkWindow::max_size);
+}
+
+TEST(BulkWindowTest, HigherLatencyIsAQueueUnlessTheRoutesAreLonger) {
+  BulkWindow window;
+  window.update_routes(1, 32ms, start_time);
+  record_outcomes(window, 12ms, start_time + 1s);
+  ASSERT_EQ(record_outcomes(window, 30ms, start_time + 2s), BulkWindow::min_size);
+  window.update_routes(1, 33ms, start_time + 3s);
+  EXPECT_EQ(record_outcomes(window, 30ms, start_time + 4s), BulkWindow::min_size);
+  window.update_routes(1, 50ms, start_time + 5s);
+  EXPECT_EQ(record_outcomes(window, 30ms, start_time + 6s), BulkWindow::max_size);
+}
+
+TEST(BulkPacerTest, RefusalDoesNotCountAsTheBaseLatency) {
+  BulkPacer pacer;
+  ASSERT_TRUE(pacer.try_admit(mebibyte, start_time));
+  pacer.record_outcome(mebibyte, std::nullopt, start_time);
+  ASSERT_TRUE(pacer.try_admit(mebibyte, start_time + 1s));
+  pacer.record_outcome(mebibyte, 30ms, start_time + 1030ms);
+  EXPECT_GT(pacer.get_window_size(), BulkWindow::min_size);
+}
+
 class AdmissionTest : public testing::Test {
  protected:
   struct CanceledError {};
