@@ -67,9 +67,10 @@ class GroupMember {
   void set_log_suspended(bool is_suspended) { is_log_suspended_ = is_suspended; }
   // True if the log lacks entries that the live stream will not bring.
   [[nodiscard]] bool is_fetch_needed() const;
-  // True if the live stream has brought the entries from `sequence_number` on.
-  [[nodiscard]] bool has_buffered_batch_at_or_before(SequenceNumber sequence_number) const {
-    return log_.has_buffered_batch_at_or_before(sequence_number);
+  [[nodiscard]] bool has_buffered_batch() const { return log_.has_buffered_batch(); }
+  // The live stream has brought or will bring the entries from this one on; zero without a stream.
+  [[nodiscard]] SequenceNumber get_first_live_sequence_number() const {
+    return log_.get_first_live_sequence_number();
   }
   // False while too much awaits the disk.
   [[nodiscard]] bool has_write_capacity() const { return log_.has_write_capacity(); }

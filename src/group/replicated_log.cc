@@ -16,6 +16,7 @@ void ReplicatedLog::handle_promise() {
   is_verified_ = false;
   acknowledgement_ = {};
   stream_start_ = {};
+  is_stream_contiguous_ = false;
 }
 
 void ReplicatedLog::handle_election_victory() {
@@ -76,7 +77,9 @@ void ReplicatedLog::handle_live_batch(const LiveBatch& live_batch) {
     return;
   }
   buffered_byte_count_ += batch->get_bytes().size();
+  const LogPosition previous_position = context_.get_last_position();
   append_buffered_batches();
+  is_stream_contiguous_ |= context_.get_last_position() != previous_position;
   update_stability();
 }
 
@@ -84,6 +87,7 @@ void ReplicatedLog::handle_fetched_batch(Epoch epoch, const Batch& batch) {
   if (is_verified_ && epoch == context_.get_promised_epoch() &&
       batch.get_header().first_sequence_number ==
           context_.get_last_position().sequence_number + 1) {
+    is_stream_contiguous_ = false;
     append_batch(batch);
     append_buffered_batches();
     update_stability();
@@ -235,12 +239,13 @@ bool ReplicatedLog::is_fetch_needed(const MemberStatus& sequencer_status) const 
     return true;
   }
   const SequenceNumber next_sequence_number = context_.get_last_position().sequence_number + 1;
-  if (!buffered_batches_.empty() &&
-      buffered_batches_.begin()->first.epoch == context_.get_promised_epoch()) {
+  if (has_buffered_batch()) {
     return buffered_batches_.begin()->first.sequence_number > next_sequence_number;
   }
+  const bool is_sent_live =
+      is_stream_contiguous_ || (stream_start_ && stream_start_ <= next_sequence_number);
   return sequencer_status.last_position.sequence_number >= next_sequence_number &&
-         (!stream_start_ || stream_start_ > next_sequence_number ||
+         (!is_sent_live ||
           context_.current_time - last_progress_time_ > context_.options.gap_timeout);
 }
 

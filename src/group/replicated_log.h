@@ -46,10 +46,14 @@ class ReplicatedLog {
   }
   // True if the log lacks entries that the live stream of the given sequencer will not bring.
   [[nodiscard]] bool is_fetch_needed(const MemberStatus& sequencer_status) const;
-  [[nodiscard]] bool has_buffered_batch_at_or_before(SequenceNumber sequence_number) const {
+  // Of the promised epoch.
+  [[nodiscard]] bool has_buffered_batch() const {
     return !buffered_batches_.empty() &&
-           buffered_batches_.begin()->first <=
-               LogPosition{context_.get_promised_epoch(), sequence_number};
+           buffered_batches_.begin()->first.epoch == context_.get_promised_epoch();
+  }
+  // The first buffered entry, or else the first that was sent live; zero without a stream.
+  [[nodiscard]] SequenceNumber get_first_live_sequence_number() const {
+    return has_buffered_batch() ? buffered_batches_.begin()->first.sequence_number : stream_start_;
   }
   // What `peer` needs to verify its log, if this log can tell.
   [[nodiscard]] std::optional<EpochEnd> find_epoch_end_for(const Peer& peer) const;
@@ -78,6 +82,9 @@ class ReplicatedLog {
   // The first entry that the sequencer sent live to this node; zero if it sends none.
   SequenceNumber stream_start_;
   MonotonicTime last_progress_time_;
+  // The log's last batch was appended as it arrived live. A stream that the sequencer has stopped
+  // or restarted still delivers what it had queued.
+  bool is_stream_contiguous_ = false;
   std::map<NodeId, MonotonicTime> next_divergence_report_times_;
   // Live batches that do not continue the log yet, by first entry.
   std::map<LogPosition, Batch> buffered_batches_;

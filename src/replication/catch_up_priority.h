@@ -13,8 +13,6 @@ namespace quorate {
 // journal/catch-up-under-load.md.
 class CatchUpPriority {
  public:
-  // Without a reply for this long, the next one begins a new catch-up.
-  static constexpr Duration idle_timeout = std::chrono::seconds(2);
   // The rate of a catch-up is judged over this period.
   static constexpr Duration measurement_period = std::chrono::seconds(2);
   // A catch-up must fetch this many bytes for each one that is appended meanwhile.
@@ -26,11 +24,7 @@ class CatchUpPriority {
   void record_reply(std::uint64_t reply_size, std::uint64_t appended_byte_count,
                     MonotonicTime current_time) {
     const Period new_period{.start_time = current_time, .start_byte_count = appended_byte_count};
-    if (!period_ || current_time - last_reply_time_ > idle_timeout) {
-      period_ = new_period;
-      is_urgent_ = false;
-    }
-    last_reply_time_ = current_time;
+    period_ = period_.value_or(new_period);
     period_->sent_byte_count += reply_size;
     if (current_time - period_->start_time >= measurement_period) {
       const std::uint64_t log_growth = appended_byte_count - period_->start_byte_count;
@@ -39,6 +33,10 @@ class CatchUpPriority {
       period_ = new_period;
     }
   }
+
+  // The next reply begins a new catch-up. An interval without replies ends none, because a
+  // catch-up that other traffic starves has the longest intervals.
+  void finish_catch_up() { *this = {}; }
 
   // Stays true until the catch-up ends, because each change reorders the replies in transit.
   [[nodiscard]] bool is_urgent() const { return is_urgent_; }
@@ -51,7 +49,6 @@ class CatchUpPriority {
   };
 
   std::optional<Period> period_;
-  MonotonicTime last_reply_time_;
   bool is_urgent_ = false;
 };
 

@@ -91,10 +91,12 @@ void Donor::send_reply(NodeId joiner, Channel channel, bool should_compress, Pee
       });
 }
 
-void Donor::handle_request(NodeId joiner, const FetchRequest& request) {
+void Donor::handle_request(NodeId joiner, const BoundedFetchRequest& bounded_request) {
   const GroupMember& group = parts_.group;
+  const FetchRequest& request = bounded_request.request;
   const SequenceNumber first_sequence_number = request.first_sequence_number;
-  const SequenceNumber last_sequence_number = group.get_durable_sequence_number();
+  const SequenceNumber last_sequence_number =
+      std::min(group.get_durable_sequence_number(), bounded_request.last_sequence_number);
   if (!is_verified_in(request.epoch) || first_sequence_number > last_sequence_number) {
     send_batches(joiner, request, {});
     return;
@@ -187,7 +189,10 @@ std::optional<SequenceNumber> Donor::update_pins() {
     return parts_.thread.current_time - entry.second.last_request_time > parts_.options.pin_timeout;
   });
   std::optional<SequenceNumber> pinned_sequence_number;
-  for (const auto& [joiner, pin] : pins_) {
+  for (auto& [joiner, pin] : pins_) {
+    if (parts_.group.get_peers().at(joiner).get_status().service.is_synced) {
+      pin.priority.finish_catch_up();
+    }
     for (const auto& fetch : pin.fetches) {
       lower_pin(pinned_sequence_number, fetch->first_sequence_number);
     }

@@ -43,7 +43,7 @@ class Donor {
 
   explicit Donor(const Dependencies& dependencies) : parts_(dependencies) {}
 
-  void handle_request(NodeId joiner, const FetchRequest& request);
+  void handle_request(NodeId joiner, const BoundedFetchRequest& bounded_request);
   void handle_request(NodeId joiner, const ManifestRequest& request,
                       SequenceNumber applied_sequence_number);
   void handle_request(NodeId joiner, const ChunkRequest& request);

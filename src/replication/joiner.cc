@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "replication/message_codec.h"
 
 namespace quorate {
 namespace {
@@ -39,7 +40,10 @@ void Joiner::send_due_fetches() {
     }
     return;
   }
-  if (parts_.thread.current_time < next_fetch_time_) {
+  const SequenceNumber next_sequence_number =
+      group.get_log().get_last_position().sequence_number + 1;
+  if (parts_.thread.current_time < next_fetch_time_ ||
+      (is_sent_live(next_sequence_number) && parts_.thread.current_time < next_live_fetch_time_)) {
     return;
   }
   const std::optional<NodeId> donor =
@@ -48,7 +52,7 @@ void Joiner::send_due_fetches() {
     no_donor_time_.reset();
     if (can_fetch()) {
       reset_fetch_deadline();
-      send_fetch(*donor, group.get_log().get_last_position().sequence_number + 1);
+      send_fetch(*donor, next_sequence_number);
     }
     return;
   }
@@ -85,12 +89,24 @@ bool Joiner::can_fetch() const {
          (!is_storage_behind || progress_.is_needed_for_quorum());
 }
 
+bool Joiner::is_sent_live(SequenceNumber sequence_number) const {
+  const SequenceNumber first_live_sequence_number = parts_.group.get_first_live_sequence_number();
+  return first_live_sequence_number && first_live_sequence_number <= sequence_number;
+}
+
 void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
   QUORATE_ASSERT(parts_.group.is_verified() && fetches_.size() < max_outstanding_fetch_count,
                  "cannot fetch from sequence_number={}: is_verified={} outstanding_fetch_count={}",
                  first_sequence_number, parts_.group.is_verified(), fetches_.size());
   fetches_.push_back({donor, {parts_.group.get_promised_epoch(), first_sequence_number}});
-  parts_.sender.send_message(donor, fetches_.back().request);
+  const FetchRequest& request = fetches_.back().request;
+  if (const SequenceNumber end = parts_.group.get_first_live_sequence_number();
+      end > first_sequence_number &&
+      parts_.sender.get_message_version(donor) >= bounded_fetch_message_version) {
+    parts_.sender.send_message(donor, BoundedFetchRequest{request, end - 1});
+  } else {
+    parts_.sender.send_message(donor, request);
+  }
 }
 
 void Joiner::reset_fetch_deadline() {
@@ -105,9 +121,10 @@ void Joiner::extend_fetches() {
   const SequenceNumber next_sequence_number = last_fetch.last_sequence_number + 1;
   const SequenceNumber durable_sequence_number =
       group.get_peers().at(last_fetch.donor).get_status().durable_sequence_number;
+  // A stream that has brought nothing may have failed.
+  const bool has_reached_stream = group.has_buffered_batch() && is_sent_live(next_sequence_number);
   if (last_fetch.last_sequence_number && fetches_.size() < max_outstanding_fetch_count &&
-      next_sequence_number <= durable_sequence_number &&
-      !group.has_buffered_batch_at_or_before(next_sequence_number) && can_fetch()) {
+      next_sequence_number <= durable_sequence_number && !has_reached_stream && can_fetch()) {
     send_fetch(last_fetch.donor, next_sequence_number);
   }
 }
@@ -125,6 +142,9 @@ void Joiner::complete_fetches() {
          fetch.last_sequence_number > parts_.group.get_log().get_last_position().sequence_number)) {
       break;
     }
+    if (fetch.early_batches.empty()) {
+      next_live_fetch_time_ = parts_.thread.current_time + parts_.options.transfer_timeout;
+    }
     reset_fetch_deadline();
   }
 }
@@ -138,9 +158,8 @@ void Joiner::expire_fetches() {
     return;
   }
   const OutstandingFetch& fetch = fetches_.front();
-  const bool continues_log = fetch.last_sequence_number
-                                 ? fetch.request.first_sequence_number <= next_sequence_number
-                                 : fetch.request.first_sequence_number == next_sequence_number;
+  // The donor answers every request in full, so a fetch is kept if live batches pass its start.
+  const bool continues_log = fetch.request.first_sequence_number <= next_sequence_number;
   const MonotonicTime current_time = parts_.thread.current_time;
   const ReplicaOptions& options = parts_.options;
   // A congested link also loses heartbeats. Only a synced node cannot afford to wait for the reply.

@@ -49,6 +49,7 @@ class Joiner {
   // Requests the range after the outstanding ones, once their end is known.
   void extend_fetches();
   [[nodiscard]] bool can_fetch() const;
+  [[nodiscard]] bool is_sent_live(SequenceNumber sequence_number) const;
   void send_fetch(NodeId donor, SequenceNumber first_sequence_number);
   void reset_fetch_deadline();
 
@@ -69,6 +70,9 @@ class Joiner {
   std::uint64_t probe_count_ = 0;
   unsigned timeout_factor_ = 1;
   MonotonicTime next_fetch_time_;
+  // Until then, entries that were sent live are not fetched. A redundant reply delays the stream,
+  // and that delay must not cause the next one.
+  MonotonicTime next_live_fetch_time_;
   // Since when no peer has had the missing entries.
   std::optional<MonotonicTime> no_donor_time_;
 };

@@ -74,6 +74,15 @@ struct FetchRequest {
   void serialize(auto& archive) { archive(epoch, first_sequence_number); }
 };
 
+// Since message version 4. The live stream brings the entries after last_sequence_number, so the
+// reply omits them.
+struct BoundedFetchRequest {
+  FetchRequest request;
+  SequenceNumber last_sequence_number;
+
+  void serialize(auto& archive) { archive(request, last_sequence_number); }
+};
+
 struct FetchReply {
   FetchRequest request;
   // The donor has evicted or cannot read the range.
@@ -155,7 +164,7 @@ struct PositionReply {
 using PeerMessage =
     std::variant<GroupMessage, SubmissionBatch, SubmissionGap, FetchRequest, FetchReply,
                  ManifestRequest, ManifestReply, ChunkRequest, ChunkReply, FetchNotice,
-                 RelayedBatch, DirectMessage, PositionRequest, PositionReply>;
+                 RelayedBatch, DirectMessage, PositionRequest, PositionReply, BoundedFetchRequest>;
 
 // One network message.
 struct Envelope {

@@ -138,53 +138,54 @@ void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& b
     const View& view = group_.get_log().get_latest_view();
     const bool is_configured = view.find_node(sender) != nullptr;
     const bool is_replica = view.has_replica(sender);
-    std::visit(
-        Overloaded{
-            [](GroupMessage&) {},
-            [&](SubmissionBatch& batch) {
-              update_sequencer();
-              if (!sequencer_ || !is_configured) {
-                return;
-              }
-              if (const auto gap =
-                      sequencer_->accept_batch(sender, envelope.sender_boot, std::move(batch))) {
-                sender_.send_message(sender, *gap);
-              }
-            },
-            [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
-            [&](DirectMessage& message) {
-              if (is_configured && hooks_.handle_direct_message) {
-                hooks_.handle_direct_message(sender, message.payload);
-              }
-            },
-            [&](PositionRequest& request) {
-              if (const auto reply = origin_.get_barrier_tracker().make_reply(request);
-                  reply && is_replica) {
-                sender_.send_message(sender, *reply);
-              }
-            },
-            [&](PositionReply& reply) {
-              origin_.get_barrier_tracker().handle_reply(sender, reply);
-            },
-            [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
-            [&](FetchRequest& request) {
-              if (is_replica) {
-                donor_.handle_request(sender, request);
-              } else {
-                sender_.send_message(sender, FetchReply{.request = request, .is_refused = true});
-              }
-            },
-            [&](ManifestRequest& request) {
-              if (is_replica) {
-                donor_.handle_request(sender, request, applier_.get_sequence_number());
-              } else {
-                sender_.send_message(sender, ManifestReply{});
-              }
-            },
-            [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
-            [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
-        },
-        envelope.message);
+    const auto handle_fetch = [&](const BoundedFetchRequest& fetch) {
+      if (is_replica) {
+        donor_.handle_request(sender, fetch);
+      } else {
+        sender_.send_message(sender, FetchReply{.request = fetch.request, .is_refused = true});
+      }
+    };
+    std::visit(Overloaded{
+                   [](GroupMessage&) {},
+                   [&](SubmissionBatch& batch) {
+                     update_sequencer();
+                     if (!sequencer_ || !is_configured) {
+                       return;
+                     }
+                     if (const auto gap = sequencer_->accept_batch(sender, envelope.sender_boot,
+                                                                   std::move(batch))) {
+                       sender_.send_message(sender, *gap);
+                     }
+                   },
+                   [&](RelayedBatch& batch) { handle_relayed_batch(batch); },
+                   [&](DirectMessage& message) {
+                     if (is_configured && hooks_.handle_direct_message) {
+                       hooks_.handle_direct_message(sender, message.payload);
+                     }
+                   },
+                   [&](PositionRequest& request) {
+                     if (const auto reply = origin_.get_barrier_tracker().make_reply(request);
+                         reply && is_replica) {
+                       sender_.send_message(sender, *reply);
+                     }
+                   },
+                   [&](PositionReply& reply) {
+                     origin_.get_barrier_tracker().handle_reply(sender, reply);
+                   },
+                   [&](SubmissionGap& gap) { origin_.handle_gap(gap, thread_.current_time); },
+                   [&](FetchRequest& request) { handle_fetch({request, {UINT64_MAX}}); },
+                   [&](BoundedFetchRequest& request) { handle_fetch(request); },
+                   [&](ManifestRequest& request) {
+                     if (is_replica) {
+                       donor_.handle_request(sender, request, applier_.get_sequence_number());
+                     } else {
+                       sender_.send_message(sender, ManifestReply{});
+                     }
+                   },
+                   [&](ChunkRequest& request) { donor_.handle_request(sender, request); },
+                   [&](auto& reply) { joiner_.handle_reply(sender, std::as_const(reply)); },
+               },
+               envelope.message);
   } catch (const DecodeError& error) {
     spdlog::error("dropping a malformed message: sender={} error=\"{}\"",
                   group_.get_node_name(sender), error.what());

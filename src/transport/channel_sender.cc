@@ -32,6 +32,12 @@ bool MessageQueue::push_message(SharedBytes message, MonotonicTime now) {
   return true;
 }
 
+void MessageQueue::discard_messages() {
+  messages_.clear();
+  front_offset_ = 0;
+  byte_count_ = 0;
+}
+
 PackedBlock MessageQueue::take_block(std::size_t byte_limit, std::size_t datagram_byte_count,
                                      bool may_split) {
   const std::size_t shard_byte_limit = datagram_byte_count - shard_overhead_byte_count;
@@ -141,7 +147,7 @@ void ReliableSender::mark_in_flight_blocks_lost() {
 }
 
 void ReliableSender::discard_messages() {
-  queue_ = MessageQueue();
+  queue_.discard_messages();
   discard_outstanding_blocks();
 }
 

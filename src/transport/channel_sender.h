@@ -37,6 +37,7 @@ class MessageQueue {
 
   // Returns false, dropping the message, if the queue is full.
   bool push_message(SharedBytes message, MonotonicTime now);
+  void discard_messages();
   // Precondition: !is_empty(). Only with `may_split` does a message continue in the next block.
   PackedBlock take_block(std::size_t byte_limit, std::size_t datagram_byte_count, bool may_split);
 

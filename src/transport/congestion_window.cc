@@ -16,6 +16,7 @@ constexpr Duration base_delay_period = 10s;
 // Timers have a resolution of one millisecond.
 constexpr Duration min_burst_duration = 1100us;
 constexpr Duration overflow_memory = 2s;
+constexpr Duration slow_link_memory = 10s;
 constexpr Duration max_block_duration = 400us;
 constexpr std::size_t min_full_block_shard_count = 12;
 // A queue this long delays reports enough to make the link look dead, and the pause that follows
@@ -78,13 +79,13 @@ std::size_t CongestionWindow::get_max_block_byte_count() const {
 }
 
 bool CongestionWindow::sends_single_packets() const {
-  return options_.is_bulk &&
+  return (options_.is_bulk || is_link_slow()) &&
          get_pacing_bytes_per_microsecond() < max_single_packet_bytes_per_microsecond &&
          byte_count_ < max_outstanding_block_count / 2 * max_shard_byte_count;
 }
 
 std::size_t CongestionWindow::get_min_byte_count() const {
-  return options_.is_bulk ? min_bulk_byte_count : min_interactive_byte_count;
+  return options_.is_bulk || is_link_slow() ? min_bulk_byte_count : min_interactive_byte_count;
 }
 
 Duration CongestionWindow::get_max_queue_delay() const {
@@ -132,6 +133,7 @@ void CongestionWindow::handle_sample(const PathSample& sample, Duration round_tr
 void CongestionWindow::restart(MonotonicTime now) {
   base_delay_ = previous_base_delay_ = Duration::max();
   ineffective_reduction_count_ = 0;
+  slow_link_expiry_time_ = {};
   round_ = {.start_time = now};
 }
 
@@ -162,9 +164,14 @@ void CongestionWindow::finish_round() {
       (round_.lost_shard_count >= min_congestion_loss_count &&
        static_cast<double>(round_.lost_shard_count) >
            congestion_loss_fraction * static_cast<double>(round_.sent_shard_count));
-  const bool has_long_queue = queue_delay > get_max_queue_delay();
-  if (reset_base_delay_if_persistent(has_long_queue)) {
+  const bool has_long_queue = is_long_queue(round_.min_delay);
+  // The delay of a buffer that overflows stays constant while the window shrinks.
+  if (reset_base_delay_if_persistent(has_long_queue && !has_heavy_loss)) {
     return;
+  }
+  if (!options_.is_bulk && has_long_queue &&
+      (is_link_slow() || (has_heavy_loss && byte_count_ == min_interactive_byte_count))) {
+    slow_link_expiry_time_ = round_.start_time + slow_link_memory;
   }
   if (has_heavy_loss || has_long_queue) {
     reduce_window(queue_delay, has_heavy_loss);
@@ -214,9 +221,10 @@ void CongestionWindow::reduce_window(Duration queue_delay, bool has_heavy_loss) 
 }
 
 void CongestionWindow::increase_window(Duration queue_delay) {
-  // Beyond its initial size, a window grows only while at least half of it is in use.
+  // Beyond its initial size, or on a slow link, a window grows only while at least half of it is in
+  // use.
   if (2 * round_.peak_in_flight_byte_count < byte_count_ &&
-      byte_count_ >= options_.initial_byte_count) {
+      (byte_count_ >= options_.initial_byte_count || is_link_slow())) {
     return;
   }
   const bool has_spare_capacity =

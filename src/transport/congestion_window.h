@@ -47,10 +47,13 @@ class CongestionWindow {
   [[nodiscard]] MonotonicTime get_release_time() const;
   // A block leaves in one burst, so a slow flow uses small ones.
   [[nodiscard]] std::size_t get_max_block_byte_count() const;
-  // True while a bulk flow is too slow for large blocks. Each packet is then a
-  // block without parity, and is sent again if it is lost.
+  // True while a bulk flow, or any flow on a slow link, is too slow for large blocks. Each packet
+  // is then a block without parity, and is sent again if it is lost.
   [[nodiscard]] bool sends_single_packets() const;
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
+  [[nodiscard]] bool is_long_queue(Duration one_way_delay) const {
+    return get_queue_delay(one_way_delay) > get_max_queue_delay();
+  }
 
  private:
   // The observations on packets sent with one window size.
@@ -72,6 +75,7 @@ class CongestionWindow {
   void reduce_window(Duration queue_delay, bool has_heavy_loss);
   void increase_window(Duration queue_delay);
   [[nodiscard]] double get_pacing_bytes_per_microsecond() const;
+  [[nodiscard]] bool is_link_slow() const { return round_.start_time < slow_link_expiry_time_; }
   [[nodiscard]] std::size_t get_min_byte_count() const;
   [[nodiscard]] Duration get_max_queue_delay() const;
   [[nodiscard]] Duration get_queue_delay(Duration delay) const;
@@ -91,6 +95,9 @@ class CongestionWindow {
   // short and growth up to it is slow.
   std::size_t overflow_byte_count_ = 0;
   MonotonicTime overflow_expiry_time_;
+  // A link is slow once the minimum window of an interactive flow has overflowed its buffer, and
+  // for as long as it stays congested. The flow then has the minimum of a bulk flow.
+  MonotonicTime slow_link_expiry_time_;
   // Consecutive reductions that did not lower the delay below unreduced_delay_.
   int ineffective_reduction_count_ = 0;
   Duration unreduced_delay_{};

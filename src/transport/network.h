@@ -43,7 +43,7 @@ inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} <<
 inline constexpr std::uint32_t base_message_version = 1;
 inline constexpr std::uint32_t compressed_message_version = 2;
 inline constexpr std::uint32_t forwarded_message_version = 3;
-inline constexpr std::uint32_t latest_message_version = 3;
+inline constexpr std::uint32_t latest_message_version = 4;
 
 struct PeerAddress {
   NodeId id;

@@ -43,17 +43,20 @@ std::optional<PathSample> PathEstimator::handle_feedback(const Feedback& feedbac
     sample.sent_shard_count = get_increase(counts.expected, previous_counts_->expected);
     sample.lost_shard_count =
         sample.sent_shard_count - get_increase(counts.received, previous_counts_->received);
-    const auto sent_count = static_cast<double>(sample.sent_shard_count);
-    const double decay = std::exp(-sent_count / loss_memory_shard_count);
-    sent_shard_sum_ = sent_shard_sum_ * decay + sent_count;
-    lost_shard_sum_ = lost_shard_sum_ * decay +
-                      std::clamp(static_cast<double>(sample.lost_shard_count), 0.0,
-                                 max_random_loss_count + max_random_loss_fraction * sent_count);
   }
   if (feedback.latest_send_time >= outage_end_time_) {
     previous_counts_ = counts;
   }
   return sample;
+}
+
+void PathEstimator::record_random_loss(const PathSample& sample) {
+  const auto sent_count = static_cast<double>(sample.sent_shard_count);
+  const double decay = std::exp(-sent_count / loss_memory_shard_count);
+  sent_shard_sum_ = sent_shard_sum_ * decay + sent_count;
+  lost_shard_sum_ = lost_shard_sum_ * decay +
+                    std::clamp(static_cast<double>(sample.lost_shard_count), 0.0,
+                               max_random_loss_count + max_random_loss_fraction * sent_count);
 }
 
 void PathEstimator::restart(MonotonicTime now) {

@@ -27,6 +27,8 @@ class PathEstimator {
   std::optional<PathSample> handle_feedback(const Feedback& feedback,
                                             MonotonicTime report_send_time,
                                             MonotonicTime report_arrival_time);
+  // Call it for the samples whose loss no queue explains.
+  void record_random_loss(const PathSample& sample);
   // Call when the route changes or the peer restarts.
   void restart(MonotonicTime now);
   // Packets sent until now do not count as lost.

@@ -145,7 +145,7 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
   // Reports follow the shards, so the loss of the last block shows without a timer of its own.
   const MonotonicTime loss_time =
       feedback.latest_send_time - std::max(min_reordering_allowance, round_trip_time / 8);
-  const ReliableSender& stream = senders_[get_reliable_index(Channel::stream)];
+  ReliableSender& stream = senders_[get_reliable_index(Channel::stream)];
   const MonotonicTime oldest_time = stream.get_oldest_enqueue_time(arrival_time);
   for (std::size_t index = 0; index < senders_.size(); ++index) {
     if (sample) {
@@ -154,6 +154,10 @@ void PeerSession::handle_feedback(const Feedback& feedback, MonotonicTime report
     senders_[index].handle_acknowledgement(feedback.acknowledgements[index], loss_time);
   }
   if (sample) {
+    // Parity against the loss of a full buffer would only add to it.
+    if (!stream.get_window().is_long_queue(sample->one_way_delay)) {
+      path_.record_random_loss(*sample);
+    }
     round_trip_filter_.record_sample(sample->round_trip_time);
     queue_meter_.record_report(
         oldest_time, stream.get_oldest_enqueue_time(arrival_time) != oldest_time,

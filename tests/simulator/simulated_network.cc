@@ -23,7 +23,8 @@ bool has_base_message_version(const SharedBytes& message) {
   }
   const PeerMessage content = decode_message(message).message;
   return !std::holds_alternative<FetchNotice>(content) &&
-         !std::holds_alternative<RelayedBatch>(content);
+         !std::holds_alternative<RelayedBatch>(content) &&
+         !std::holds_alternative<BoundedFetchRequest>(content);
 }
 
 }  // namespace

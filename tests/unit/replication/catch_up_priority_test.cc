@@ -37,9 +37,18 @@ TEST_F(CatchUpPriorityTest, CatchUpThatFallsBehindStopsYielding) {
   EXPECT_TRUE(priority_.is_urgent());
 }
 
+TEST_F(CatchUpPriorityTest, StarvedCatchUpStopsYielding) {
+  for (int reply_index = 0; reply_index < 3; ++reply_index, now_ += 3s) {
+    priority_.record_reply(2'000'000, appended_byte_count_, now_);
+    appended_byte_count_ += 30'000'000;
+    EXPECT_EQ(priority_.is_urgent(), reply_index > 0);
+  }
+}
+
 TEST_F(CatchUpPriorityTest, LaterCatchUpIsJudgedAgain) {
   run_fetches(3s, 45'000);
   ASSERT_TRUE(priority_.is_urgent());
+  priority_.finish_catch_up();
   now_ += 10s;
   run_fetches(10s, 400'000);
   EXPECT_FALSE(priority_.is_urgent());
