@@ -9,6 +9,7 @@
 #include "sql/types/evaluation_scope.h"
 #include "transaction/bulk_insert.h"
 #include "transaction/snapshot_reads.h"
+#include "sql/executor/unavailable_catalog.h"
 
 namespace quorate::sql {
 namespace {
@@ -17,8 +18,7 @@ namespace {
 constexpr std::size_t max_worker_value_size = std::size_t{1} << 20U;
 constexpr std::size_t max_worker_output_size = std::size_t{16} << 20U;
 
-// The session's catalog certifies each look-up, so it is not thread-safe.
-class WorkerCatalog final : public TypeCatalog {
+class WorkerCatalog final : public UnavailableCatalog {
  public:
   explicit WorkerCatalog(const Catalog& catalog) : catalog_(catalog) {}
 
@@ -28,18 +28,6 @@ class WorkerCatalog final : public TypeCatalog {
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override {
     const EnumDescriptor* enumeration = catalog_.find_enum(enum_oid);
     return enumeration != nullptr ? std::span(enumeration->labels) : std::span<const EnumLabel>();
-  }
-  [[nodiscard]] RecordShape find_record_shape(Oid) const override { throw_session_required(); }
-  [[nodiscard]] std::optional<std::string> find_object_name(Type, Oid) const override {
-    throw_session_required();
-  }
-  [[nodiscard]] std::optional<Oid> find_object_oid(Type, std::string_view,
-                                                   std::string_view) const override {
-    throw_session_required();
-  }
-
-  [[noreturn]] static void throw_session_required() {
-    throw_unsupported("this step of COPY on a background thread");
   }
 
  private:
@@ -83,7 +71,7 @@ ChunkEncoder::ChunkEncoder(const WritePlan& plan, const CopyRowParser& parser,
   evaluation_.statement_time = context.evaluation->statement_time;
 }
 
-void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tasks) const {
+void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tasks) const try {
   Builders builders;
   Transaction transaction = reader_.fork_reader(nullptr);
   const WorkerCatalog catalog(*catalog_);
@@ -93,7 +81,7 @@ void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tas
   evaluation.check_memory = [&](std::size_t upcoming_size) {
     if (upcoming_size > max_worker_value_size ||
         builders[0].get_encoded_size() > max_worker_output_size) {
-      WorkerCatalog::throw_session_required();
+      throw WorkerRefusalError();
     }
   };
   const EvaluationScope scope(evaluation);
@@ -102,6 +90,9 @@ void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tas
   if (!encode_records(chunk, builders, context)) {
     build_segments(chunk, builders);
   }
+} catch (const WorkerRefusalError&) {
+  // The chunk keeps its input, so the session encodes it.
+  return;
 }
 
 std::optional<SqlError> ChunkEncoder::encode_chunk(CopyChunk& chunk,

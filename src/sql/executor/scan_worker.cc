@@ -3,25 +3,10 @@
 #include "runtime/background_tasks.h"
 #include "sql/executor/aggregate_input.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/executor/unavailable_catalog.h"
 
 namespace quorate::sql {
 namespace {
-
-// The session's catalog certifies each look-up, so it is not thread-safe.
-class UnavailableCatalog final : public TypeCatalog {
- public:
-  [[nodiscard]] std::optional<Type> find_type(Oid) const override { throw WorkerRefusalError(); }
-  [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid) const override {
-    throw WorkerRefusalError();
-  }
-  [[nodiscard]] std::optional<std::string> find_object_name(Type, Oid) const override {
-    throw WorkerRefusalError();
-  }
-  [[nodiscard]] std::optional<Oid> find_object_oid(Type, std::string_view,
-                                                   std::string_view) const override {
-    throw WorkerRefusalError();
-  }
-};
 
 const UnavailableCatalog unavailable_catalog;
 

@@ -182,6 +182,9 @@ void Activation::run_instructions() {
 }
 
 bool Activation::try_enter_handler(const SqlError& error) {
+  if (error.bypasses_handlers) {
+    return false;
+  }
   // No routine can outlast a cancellation, a timeout or a shutdown.
   if (format_sqlstate(error.sqlstate).starts_with("57") && error.routine != "exec_stmt_raise") {
     return false;

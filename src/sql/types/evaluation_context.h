@@ -30,22 +30,19 @@ struct EnumLabel {
   void serialize(auto& archive) { archive(name, sort_key); }
 };
 
-// The catalog look-ups that values need.
+// The catalog look-ups that values need. No method has a default: an implementation that cannot
+// answer must throw.
 class TypeCatalog {
  public:
   virtual ~TypeCatalog() = default;
   // A user-defined type or its array type.
   [[nodiscard]] virtual std::optional<Type> find_type(Oid oid) const = 0;
   [[nodiscard]] virtual std::vector<Oid> list_routine_oids(
-      const RoutineReference& /*reference*/) const {
-    return {};
-  }
+      const RoutineReference& reference) const = 0;
   // Null if there is no such composite type.
-  [[nodiscard]] virtual RecordShape find_record_shape(Oid /*type_oid*/) const { return nullptr; }
+  [[nodiscard]] virtual RecordShape find_record_shape(Oid type_oid) const = 0;
   // Throws unless `value`, which may be NULL, satisfies the constraints of the domain.
-  virtual void check_domain_value(const Value& /*value*/, Oid /*domain_oid*/) const {
-    throw_unsupported("a domain in this context");
-  }
+  virtual void check_domain_value(const Value& value, Oid domain_oid) const = 0;
   // Ordered by sort_key; empty if there is no such enum. Valid until the statement ends.
   [[nodiscard]] virtual std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const = 0;
   // `reference_type` is regclass, regtype (asked for enums only, not their arrays), regnamespace or
@@ -57,9 +54,9 @@ class TypeCatalog {
                                                            std::string_view schema_name,
                                                            std::string_view name) const = 0;
   // Whether the cluster may still have a node of release 0.3.
-  [[nodiscard]] virtual bool is_below_version_4() const { return false; }
+  [[nodiscard]] virtual bool is_below_version_4() const = 0;
   // Whether a function of postgresql_objects.h is implemented.
-  [[nodiscard]] virtual bool has_builtin_function(Oid /*oid*/) const { return false; }
+  [[nodiscard]] virtual bool has_builtin_function(Oid oid) const = 0;
 };
 
 // Converts to a timestamptz value.
@@ -139,7 +136,7 @@ class EvaluationContext {
     if (auto* service = find_service<Service>()) {
       return *service;
     }
-    throw_unsupported("calling a session or catalog function in this context");
+    throw_unsupported_in_context("calling a session or catalog function in this context");
   }
 
  private:

@@ -55,6 +55,12 @@ void throw_unsupported(std::string_view feature) {
   throw make_unsupported_error(feature);
 }
 
+void throw_unsupported_in_context(std::string_view feature) {
+  SqlError error = make_unsupported_error(feature);
+  error.bypasses_handlers = true;
+  throw SqlError(std::move(error));
+}
+
 void rethrow_if_interruption(const SqlError& error) {
   if (error.sqlstate == SqlState::query_canceled || error.sqlstate == SqlState::admin_shutdown) {
     throw error;

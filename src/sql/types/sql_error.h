@@ -45,6 +45,8 @@ struct SqlError : std::exception {
   std::string data_type_name;
   std::string constraint_name;
   std::string routine;
+  // The error depends on where the code runs, so no handler of a routine may turn it into a result.
+  bool bypasses_handlers = false;
 };
 
 [[noreturn]] void throw_formatted_sql_error(SqlState sqlstate, fmt::string_view format,
@@ -60,6 +62,8 @@ template <typename... Arguments>
 // SQLSTATE 0A000 with the message "<feature> is not supported".
 [[nodiscard]] SqlError make_unsupported_error(std::string_view feature);
 [[noreturn]] void throw_unsupported(std::string_view feature);
+// The same with bypasses_handlers, for what a client's own statement could do.
+[[noreturn]] void throw_unsupported_in_context(std::string_view feature);
 
 // For a handler that ignores errors: throws `error` if it is a cancellation or a shutdown.
 void rethrow_if_interruption(const SqlError& error);
