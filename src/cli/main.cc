@@ -11,6 +11,7 @@
 #include "cli/recovery_commands.h"
 #include "server/errors.h"
 #include "server/node_process.h"
+#include "runtime/fiber.h"
 
 namespace quorate {
 namespace {
@@ -274,6 +275,7 @@ class CommandLine {
 int main(int argument_count, char** argument_values) {
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  quorate::set_default_thread_stack_size();
   quorate::raise_open_file_limit();
   quorate::configure_logging("warning");
   CLI::App app("A multi-primary replicated SQL database.", "quorate");

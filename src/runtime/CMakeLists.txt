@@ -1,4 +1,6 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS context)
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing)
 
-quorate_add_module(quorate_common Boost::headers Boost::context PkgConfig::uring)
+find_package(absl REQUIRED)
+
+quorate_add_module(quorate_common absl::failure_signal_handler Boost::headers Boost::context PkgConfig::uring)

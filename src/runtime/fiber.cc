@@ -9,6 +9,7 @@
 #include <span>
 #include <system_error>
 #include <thread>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -277,7 +278,7 @@ class FiberPool {
 
 thread_local FiberPool fiber_pool;
 
-const char* find_thread_stack_bottom() {
+std::span<const char> find_thread_stack() {
   pthread_attr_t attributes;
   void* bottom = nullptr;
   std::size_t size = 0;
@@ -285,7 +286,12 @@ const char* find_thread_stack_bottom() {
     pthread_attr_getstack(&attributes, &bottom, &size);
     pthread_attr_destroy(&attributes);
   }
-  return static_cast<const char*>(bottom);
+  return {static_cast<const char*>(bottom), size};
+}
+
+std::span<const char> get_thread_stack() {
+  static thread_local const std::span<const char> stack = find_thread_stack();
+  return stack;
 }
 
 }  // namespace
@@ -407,8 +413,24 @@ std::size_t get_remaining_stack_size() {
   if (current_fiber != nullptr) {
     return static_cast<std::size_t>(frame - current_fiber->get_stack_bottom());
   }
-  static thread_local const char* const thread_stack_bottom = find_thread_stack_bottom();
-  return static_cast<std::size_t>(frame - thread_stack_bottom);
+  return static_cast<std::size_t>(frame - get_thread_stack().data());
+}
+
+bool is_stack_exhausted() {
+  const std::size_t remaining_size = get_remaining_stack_size();
+  if (remaining_size >= reserved_stack_size) [[likely]] {
+    return false;
+  }
+  const std::size_t size = current_fiber != nullptr ? fiber_stack_size : get_thread_stack().size();
+  return size - remaining_size >= std::min(fiber_stack_size - reserved_stack_size, size / 4 * 3);
+}
+
+void set_default_thread_stack_size() {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, fiber_stack_size);
+  pthread_setattr_default_np(&attributes);
+  pthread_attr_destroy(&attributes);
 }
 
 }  // namespace quorate

@@ -11,7 +11,10 @@
 namespace quorate {
 
 // Address space per fiber, followed by a guard region. Only touched pages use memory.
-inline constexpr std::size_t fiber_stack_size = std::size_t{8} << 20U;
+inline constexpr std::size_t fiber_stack_size = std::size_t{14} << 20U;
+// The part of it that is_stack_exhausted() keeps for the recursions that only count their levels,
+// such as those of libraries and destructors.
+inline constexpr std::size_t reserved_stack_size = std::size_t{8} << 20U;
 
 class Fiber;
 
@@ -71,5 +74,9 @@ inline void yield_if_time_slice_expired() {
 
 // Returns the unused bytes of the current fiber's or thread's stack, for recursion limits.
 [[nodiscard]] std::size_t get_remaining_stack_size();
+// Whether only the reserve is left. A thread whose stack is smaller than a fiber's reserves less.
+[[nodiscard]] bool is_stack_exhausted();
+// Gives every later thread as much stack as a fiber, whatever `ulimit -s` is.
+void set_default_thread_stack_size();
 
 }  // namespace quorate

@@ -11,6 +11,7 @@
 #include "server/background_log_sink.h"
 #include "server/interrupt_avoidance.h"
 #include "server/node.h"
+#include "runtime/fatal_signals.h"
 
 namespace quorate {
 namespace {
@@ -58,6 +59,7 @@ void configure_logging(const std::string& level) {
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
+  install_fatal_signal_handler();
   const sigset_t signals = block_control_signals();
   install_logger(BackgroundLogSink::start_sink(STDERR_FILENO),
                  node_configuration.settings.log_level);

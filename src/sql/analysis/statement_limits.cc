@@ -1,6 +1,5 @@
 #include "sql/analysis/statement_limits.h"
 
-#include "runtime/fiber.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -15,13 +14,6 @@ std::uint32_t check_expression_size(std::uint64_t term_count) {
     throw_plan_too_complex(fmt::format("{} terms in an expression", max_expression_size));
   }
   return static_cast<std::uint32_t>(term_count);
-}
-
-void check_stack_space() {
-  constexpr std::size_t reserved_stack_size = std::size_t{2} << 20U;
-  if (get_remaining_stack_size() < reserved_stack_size) {
-    throw SqlError(SqlState::statement_too_complex, "stack depth limit exceeded");
-  }
 }
 
 }  // namespace quorate::sql

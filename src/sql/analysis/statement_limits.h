@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "sql/types/stack_check.h"
+
 namespace quorate::sql {
 
 // Limits on the trees after views and WITH queries are expanded. Exceeding one is error 54001.
@@ -20,7 +22,5 @@ inline constexpr std::size_t max_grouping_set_count = 4096;
 [[noreturn]] void throw_plan_too_complex(std::string_view exceeded_limit);
 // Returns `term_count`, or throws 54001 if it exceeds max_expression_size.
 [[nodiscard]] std::uint32_t check_expression_size(std::uint64_t term_count);
-// Throws 54001 if the stack is nearly exhausted. Call it in recursive functions with large frames.
-void check_stack_space();
 
 }  // namespace quorate::sql

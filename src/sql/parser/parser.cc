@@ -18,6 +18,7 @@
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 
@@ -29,7 +30,7 @@ class ParseTree {
 
 namespace {
 
-static_assert(fiber_stack_size >= required_stack_size);
+static_assert(reserved_stack_size >= required_stack_size);
 
 constexpr std::string_view select_prefix = "SELECT ";
 // Text of this size takes a few milliseconds to parse.
@@ -101,6 +102,7 @@ std::string get_parse_error_hint(std::string_view message) {
 }
 
 std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
+  check_stack_space();
   validate_utf8(text);
   auto tree = std::make_shared<ParseTree>();
   tree->text = text;
@@ -181,6 +183,7 @@ ParsedStatement parse_expression(std::string_view text) {
 }
 
 std::string deparse_statement(const Node& statement) {
+  check_stack_space();
   PgQuery__RawStmt raw_statement = PG_QUERY__RAW_STMT__INIT;
   raw_statement.stmt = const_cast<Node*>(&statement);
   PgQuery__RawStmt* statements[] = {&raw_statement};

@@ -11,6 +11,7 @@
 #include "sql/types/numeric.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -82,6 +83,7 @@ struct TokenHandler {
 
 template <typename Listener>
 Listener parse_tokens(std::string_view text) {
+  check_stack_space();
   boost::json::parse_options options;
   options.max_depth = max_json_depth;
   boost::json::basic_parser<TokenHandler<Listener>> parser(options);

@@ -9,6 +9,7 @@
 #include "sql/types/regex_parser.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +21,7 @@ constexpr std::string_view method_names[] = {"abs",   "ceiling",  "datetime", "d
                                              "floor", "keyvalue", "size",     "type"};
 
 void check_depth(std::size_t depth) {
+  check_stack_space();
   if (depth > max_json_path_depth) {
     throw_sql_error(SqlState::statement_too_complex,
                     "nesting depth of a jsonpath exceeds the maximum of {}", max_json_path_depth);

@@ -1,5 +1,6 @@
 #include "sql/types/json.h"
 #include "sql/types/json_path.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -78,6 +79,7 @@ void append_operation(std::string& output, const PathNode& node) {
 }
 
 void append_node(std::string& output, const PathNode& node, int parent_precedence) {
+  check_stack_space();
   const bool has_parentheses = get_precedence(node) <= parent_precedence;
   output += has_parentheses ? "(" : "";
   if (node.kind == variable) {
