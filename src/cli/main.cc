@@ -9,9 +9,9 @@
 #include "cli/dev_cluster.h"
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
+#include "runtime/fiber.h"
 #include "server/errors.h"
 #include "server/node_process.h"
-#include "runtime/fiber.h"
 
 namespace quorate {
 namespace {

@@ -9,7 +9,6 @@
 #include <span>
 #include <system_error>
 #include <thread>
-#include <span>
 #include <utility>
 #include <vector>
 

@@ -13,6 +13,7 @@
 #include "server/errors.h"
 #include "server/nodes_view.h"
 #include "server/runtime_directory.h"
+#include "server/small_files.h"
 #include "server/upgrade_check.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/upgrade_keys.h"
@@ -230,7 +231,14 @@ void Node::start_services() {
           },
       .temporary_directory = temporary_directory,
       .max_connection_count = settings.max_connections,
-      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+      .virtual_tables = {make_nodes_view(*replica_, node_.name)},
+      .job_attempt_store = {[this] {
+                              return read_line(data_directory_.get_root_files(), "unfinished-jobs");
+                            },
+                            [this](const std::string& line) {
+                              write_file_atomically(data_directory_.get_root_files(),
+                                                    "unfinished-jobs", line + '\n');
+                            }}};
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
   verifier_ = std::make_unique<Verifier>(
       *replica_, data_directory_.get_storage(), engine_->get_schema_service(),

@@ -7,11 +7,11 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include "runtime/fatal_signals.h"
 #include "server/allocator.h"
 #include "server/background_log_sink.h"
 #include "server/interrupt_avoidance.h"
 #include "server/node.h"
-#include "runtime/fatal_signals.h"
 
 namespace quorate {
 namespace {

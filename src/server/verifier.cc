@@ -175,23 +175,32 @@ ChecksumResult Verifier::compute_result(const Marker& request, const Snapshot& s
       throw OperationError("the comparison was cancelled");
     }
   };
-  absl::StatusOr<DataChecksum> checksum =
-      compute_checksum_in_parallel(snapshot, thread_count, check_interrupts);
-  // The scan skips footers, filters and replaced rows, and takes blocks from the caches.
-  if (const absl::Status status =
-          checksum.ok() ? verify_files_in_parallel(storage_, thread_count, check_interrupts)
-                        : absl::OkStatus();
-      !status.ok()) {
-    checksum = status;
+  absl::StatusOr<DataChecksum> checksum = absl::AbortedError("job verify-data is suspended");
+  const std::string job_name = "verify-data";
+  if (sql::JobAttempts& attempts = schema_service_.get_job_attempts();
+      !request.is_periodic || !attempts.is_suspended(job_name)) {
+    attempts.run_attempt({&job_name, 1}, [&] {
+      checksum = compute_checksum_in_parallel(snapshot, thread_count, check_interrupts);
+      // The scan skips footers, filters and replaced rows, and takes blocks from the caches.
+      if (const absl::Status status =
+              checksum.ok() ? verify_files_in_parallel(storage_, thread_count, check_interrupts)
+                            : absl::OkStatus();
+          !status.ok()) {
+        checksum = status;
+      }
+    });
   }
   ChecksumResult result{.sequence_number = snapshot.get_sequence_number(),
                         .checksum = checksum.value_or(DataChecksum{}),
                         .error = get_message(checksum.status())};
   if (checksum.ok() && request.sender_name == node_name_) {
     try {
-      result.index_problems = schema_service_.check_all_indexes(check_interrupts, thread_count);
+      const sql::IndexReport report =
+          schema_service_.check_all_indexes(check_interrupts, thread_count, request.is_periodic);
+      result.index_problems = report.differences;
+      std::ranges::copy(report.failures, std::back_inserter(result.index_problems));
       const std::lock_guard lock(mutex_);
-      statistics_.mismatch_count += result.index_problems.size();
+      statistics_.mismatch_count += report.differences.size();
     } catch (const std::exception& error) {
       result.index_problems = {fmt::format("the indexes were not checked: {}", error.what())};
     }

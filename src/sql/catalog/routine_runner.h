@@ -9,6 +9,16 @@ namespace quorate::sql {
 
 class ValueLog;
 struct Routine;
+struct Settings;
+
+// What maintenance, and each of its workers, inherits from the session of its statement.
+struct SessionImage {
+  // Null if there is no such session.
+  std::shared_ptr<const Settings> settings;
+  std::vector<std::string> search_path;
+
+  [[nodiscard]] bool has_client() const { return settings != nullptr; }
+};
 
 struct TriggerCall {
   const Relation& table;
@@ -36,6 +46,7 @@ class RoutineRunner {
   [[nodiscard]] virtual int count_running_triggers() const = 0;
   // Throws if the body is invalid, and sets body_references. `routine` has its definition.
   virtual void validate_routine(Routine& routine) = 0;
+  [[nodiscard]] virtual SessionImage capture_session() const = 0;
   // See TypeCatalog.
   virtual void check_domain_value(const Value& value, Oid domain_oid) = 0;
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -16,6 +15,7 @@ namespace quorate::sql {
 class CatalogCache;
 class ChangeSupervisor;
 class FunctionRegistry;
+class JobAttempts;
 class NodeMemory;
 class RoutineRunner;
 class SequenceAllocator;
@@ -34,14 +34,13 @@ class SchemaService {
   [[nodiscard]] virtual CatalogCache& get_catalog_cache() = 0;
   [[nodiscard]] virtual SequenceAllocator& get_sequence_allocator() = 0;
   [[nodiscard]] virtual ChangeSupervisor& get_change_supervisor() = 0;
+  [[nodiscard]] virtual JobAttempts& get_job_attempts() = 0;
   [[nodiscard]] virtual NodeMemory* find_memory() = 0;
   [[nodiscard]] virtual StatisticsService& get_statistics_service() = 0;
-  // The functions that need no client session.
+  // Every function. Those that need a client's session throw 0A000 without one.
   [[nodiscard]] virtual const FunctionRegistry& get_standalone_functions() const = 0;
-
-  // Set once, by the module that can run routines.
-  std::atomic<std::unique_ptr<RoutineRunner> (*)(StatementContext&)> create_routine_runner =
-      nullptr;
+  [[nodiscard]] virtual std::unique_ptr<RoutineRunner> create_routine_runner(
+      StatementContext& context) const = 0;
 };
 
 }  // namespace quorate::sql

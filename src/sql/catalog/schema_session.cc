@@ -103,12 +103,11 @@ bool SchemaSession::has_deferred_triggers() const {
 }
 
 RoutineRunner& SchemaSession::get_routine_runner() const {
+  if (!allows_user_code) [[unlikely]] {
+    throw_unsupported_in_context("calling a routine in this context");
+  }
   if (routine_runner_ == nullptr) [[unlikely]] {
-    const auto create_runner = service_.create_routine_runner.load();
-    if (create_runner == nullptr) {
-      throw_unsupported("calling a routine in this context");
-    }
-    routine_runner_ = create_runner(context_);
+    routine_runner_ = service_.create_routine_runner(context_);
   }
   return *routine_runner_;
 }
@@ -131,7 +130,9 @@ RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
 }
 
 void SchemaSession::check_domain_value(const Value& value, Oid domain_oid) const {
-  get_routine_runner().check_domain_value(value, domain_oid);
+  if (checks_domains) {
+    get_routine_runner().check_domain_value(value, domain_oid);
+  }
 }
 
 void SchemaSession::finish_commit() {

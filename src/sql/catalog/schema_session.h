@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_service.h"
 #include "sql/context/statement_context.h"
 #include "transaction/options.h"
@@ -47,6 +48,12 @@ struct DeferredCheck {
   std::uint64_t firing_number = 0;
 
   [[nodiscard]] bool is_pending() const { return !completion_position && firing_number == 0; }
+};
+
+struct RelationUse {
+  Oid relation_oid = 0;
+  // The statement then also uses the tables that foreign keys connect with it.
+  bool is_written = false;
 };
 
 // One connection's schema state. Not thread-safe. The session calls, per transaction:
@@ -102,7 +109,12 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   }
   [[nodiscard]] SchemaService& get_service() const { return service_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
+  // Throws 0A000 unless allows_user_code.
   [[nodiscard]] RoutineRunner& get_routine_runner() const;
+  // For MaintenanceScope. A null runner is created when it is needed.
+  void exchange_routine_runner(std::unique_ptr<RoutineRunner>& runner) {
+    routine_runner_.swap(runner);
+  }
   // Switches context.catalog within a statement; the previous catalog stays alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog);
 
@@ -126,6 +138,14 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // The session restores both before finish_rollback_to().
   ConstraintTiming constraint_timing;
   std::uint64_t fired_trigger_count = 0;
+  // Whether routines and the constraints of domains may run.
+  bool allows_user_code = true;
+  // False while the index entry of a stored row is computed again.
+  bool checks_domains = true;
+  // Those of the running utility statements. The routines that they call must not change them.
+  std::vector<RelationUse> utility_relations;
+  // For a context without a session: that of the statement for which it works.
+  SessionImage inherited_session;
 
  private:
   using TaskList = std::vector<std::function<void(StatementContext&)>>;

@@ -10,8 +10,9 @@
 
 namespace quorate::sql {
 
-// A statement context for work that has no client, with only the privileges of PUBLIC. It is
-// used where it was created: on one fiber, or on one thread.
+// A statement context for work that has no client, with only the privileges of PUBLIC. It runs
+// routines only in a MaintenanceScope. It is used where it was created: on one fiber, or on one
+// thread.
 struct StandaloneContext {
   // `check_interrupts` is called periodically and may throw.
   StandaloneContext(SchemaService& service, std::function<void()> check_interrupts)

@@ -61,12 +61,9 @@ void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) 
 }  // namespace
 
 ChangeSupervisor::ChangeSupervisor(SchemaService& service)
-    : service_(service), thread_([this] { supervise_changes(); }) {}
-
-void ChangeSupervisor::set_session_emulator(SessionEmulator emulator) {
-  const std::lock_guard lock(mutex_);
-  session_emulator_ = std::move(emulator);
-}
+    : service_(service),
+      thread_([this] { supervise_changes(); }),
+      cleanup_thread_([this] { drop_temporary_schemas(); }) {}
 
 void ChangeSupervisor::add_local_change(Oid pending_oid) {
   const std::lock_guard lock(mutex_);
@@ -91,6 +88,7 @@ void ChangeSupervisor::stop_threads() {
   stop_requested_.notify_all();
   if (thread_.joinable()) {
     thread_.join();
+    cleanup_thread_.join();
   }
   takeovers_.clear();
 }
@@ -107,6 +105,7 @@ void ChangeSupervisor::throw_if_stopping() const {
 }
 
 void ChangeSupervisor::supervise_changes() {
+  set_thread_name("supervisor");
   for (std::uint64_t count = 1; wait_unless_stopping(inspection_interval); ++count) {
     takeovers_.remove_if([](const std::future<void>& takeover) {
       return takeover.wait_for(Duration::zero()) == std::future_status::ready;
@@ -116,13 +115,25 @@ void ChangeSupervisor::supervise_changes() {
       if (count % (stall_timeout / inspection_interval) == 0) {
         drop_abandoned_loads(service_.get_transaction_manager());
       }
-      temporary_schemas.drop_abandoned_schemas(service_);
     } catch (const ConflictError&) {
       continue;
     } catch (const TransactionError&) {
       observations_.clear();  // The node cannot commit now; the changes stay pending.
     } catch (const std::exception& error) {
       spdlog::warn("the supervision of online schema changes failed: error={}", error.what());
+    }
+  }
+}
+
+void ChangeSupervisor::drop_temporary_schemas() {
+  set_thread_name("temp-cleanup");
+  while (wait_unless_stopping(inspection_interval)) {
+    try {
+      temporary_schemas.drop_abandoned_schemas(service_, [this] { throw_if_stopping(); });
+    } catch (const TransactionError&) {
+      continue;  // The node cannot commit now, or has lost a conflict.
+    } catch (const std::exception& error) {
+      spdlog::warn("the removal of temporary schemas failed: error={}", error.what());
     }
   }
 }
@@ -202,11 +213,6 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   if (is_cancelled) {
     remove_online_change(standalone.context, table_oid, pending_oid);
   } else {
-    std::unique_lock lock(mutex_);
-    const SessionEmulator emulate_session = session_emulator_;
-    lock.unlock();
-    const std::shared_ptr<void> session =
-        emulate_session ? emulate_session(standalone.context) : nullptr;
     run_online_change(standalone.context, table_oid, pending_oid, standalone.memory.get());
   }
 } catch (const std::exception& error) {

@@ -29,14 +29,10 @@ class SchemaService;
 // heartbeat have not moved for a few seconds. Thread-safe.
 class ChangeSupervisor {
  public:
-  // Makes session functions, such as current_user, available to a context while the result lives.
-  using SessionEmulator = std::function<std::shared_ptr<void>(StatementContext&)>;
-
   // `service` must outlive the supervisor.
   explicit ChangeSupervisor(SchemaService& service);
   ~ChangeSupervisor() { stop_threads(); }
 
-  void set_session_emulator(SessionEmulator emulator);
   // Enclose the time in which this node runs a change.
   void add_local_change(Oid pending_oid);
   void remove_local_change(Oid pending_oid);
@@ -58,6 +54,7 @@ class ChangeSupervisor {
   [[nodiscard]] bool wait_unless_stopping(Duration duration);
   void throw_if_stopping() const;
   void supervise_changes();
+  void drop_temporary_schemas();
   void inspect_changes();
   // Updates `observation`, which is that of the previous call.
   void inspect_change(Oid table_oid, Oid pending_oid, Observation& observation);
@@ -68,13 +65,14 @@ class ChangeSupervisor {
   std::mutex mutex_;
   std::condition_variable stop_requested_;
   std::atomic<bool> is_stopping_ = false;
-  // Both are guarded by mutex_.
-  SessionEmulator session_emulator_;
+  // Guarded by mutex_.
   std::multiset<Oid> local_oids_;
   // Only thread_ uses these two. Each takeover has a thread, so that a slow one delays no other.
   std::map<Oid, Observation> observations_;
   std::list<std::future<void>> takeovers_;
   std::thread thread_;
+  // It may wait for locks and run routines, which must not delay the heartbeats.
+  std::thread cleanup_thread_;
 };
 
 // Appends the mutations that make supervisors remove, instead of continue, the changes that are

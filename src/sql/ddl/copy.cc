@@ -4,6 +4,7 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/ddl/bulk_loader.h"
 #include "sql/ddl/copy_binary.h"
 #include "sql/ddl/copy_options.h"
@@ -11,6 +12,7 @@
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/references.h"
 #include "sql/executor/execution.h"
+#include "sql/planner/plan_body.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
@@ -204,6 +206,10 @@ std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
   if (!plan->returns_rows) {
     throw_sql_error(SqlState::feature_not_supported, "COPY query must have a RETURNING clause");
   }
+  for (const Relation* relation : list_plan_relations(*plan)) {
+    SchemaSession::from_context(context).utility_relations.push_back(
+        {relation->oid, plan->is_writing});
+  }
   if (options.is_binary) {
     return write_binary_rows(plan, context, client);
   }
@@ -333,6 +339,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     filter = bind_filter(*statement.where_clause, table, source_text, context);
   }
   context.transaction->require_certification();
+  SchemaSession::from_context(context).utility_relations.push_back({table.oid, true});
   return CopyLoader(table, columns, options, std::move(filter), context, client).load_rows();
 }
 

@@ -4,12 +4,12 @@
 
 #include "runtime/background_tasks.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/executor/unavailable_catalog.h"
 #include "sql/table/modification_pipeline.h"
 #include "sql/table/row_expiry.h"
 #include "sql/types/evaluation_scope.h"
 #include "transaction/bulk_insert.h"
 #include "transaction/snapshot_reads.h"
-#include "sql/executor/unavailable_catalog.h"
 
 namespace quorate::sql {
 namespace {

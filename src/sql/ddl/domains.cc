@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
@@ -103,6 +104,7 @@ void validate_stored_values(DdlContext& ddl, const Domain& domain, SqlState sqls
 }
 
 void validate_check(DdlContext& ddl, const Domain& domain, Constraint& constraint) {
+  const MaintenanceScope maintenance(ddl.context, domain.access.owner);
   const StandaloneExpression condition = bind_table_expression(
       constraint.check_expression, ddl.context, domain.make_value_relation(), types::boolean);
   validate_stored_values(ddl, domain, SqlState::check_violation, [&](const Value& value) {

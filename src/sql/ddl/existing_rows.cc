@@ -3,8 +3,9 @@
 #include <algorithm>
 #include <functional>
 
+#include "common/random.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
-#include "sql/ddl/owner_scope.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/expression.h"
 #include "sql/table/foreign_keys.h"
@@ -14,6 +15,7 @@
 #include "sql/table/table_parts.h"
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
+#include "sql/types/scoped_assignment.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -88,7 +90,7 @@ std::optional<std::string> scan_rows(StatementContext& context, const Relation& 
 
 std::optional<std::string> build_index(StatementContext& context, const Relation& table,
                                        const Index& index, const ScanStep& step) {
-  const OwnerScope owner(context, table);
+  const MaintenanceScope maintenance(context, table.access.owner);
   const IndexEntryEncoder encoder(table, index, context);
   const Constraint* primary_key = table.find_primary_key();
   const bool is_primary = primary_key != nullptr && primary_key->index_oid == index.oid;
@@ -119,14 +121,7 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
 
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
                                                 const ScanStep& step) {
-  std::optional<OwnerScope> owner;
-  // The expression of an ALTER TABLE runs as that statement's role.
-  if (const auto& rewrite = table.column_rewrite;
-      !rewrite ||
-      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
-          ResolvedKind::column) {
-    owner.emplace(context, table);
-  }
+  const MaintenanceScope maintenance(context, table.access.owner);
   const RowMirror mirror(table, context);
   const Constraint* pending_key =
       table.has_pending_primary_key() ? table.find_primary_key() : nullptr;
@@ -167,6 +162,7 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
       }
     });
   }
+  const MaintenanceScope maintenance(context, table.access.owner);
   const StandaloneExpression check =
       bind_table_expression(constraint.check_expression, context, table, types::boolean);
   return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
@@ -227,6 +223,32 @@ void validate_whole_table(StatementContext& context, const Relation& table,
         }
         return {};
       });
+}
+
+// Meanwhile, the queries of routines use `old_catalog`, in which the table has all its rows.
+void copy_rows(StatementContext& context, const Catalog& old_catalog, const Relation& old_table,
+               const Relation& new_table, const RowTransform& transform) {
+  Progress progress(describe_change(context, old_table, old_table.oid));
+  MaintenanceScope maintenance(context, new_table.access.owner);
+  const std::shared_ptr<const WritePlan> plan =
+      create_write_plan(new_table, ModificationCause::rewrite, context);
+  StatementModifications modifications;
+  ModificationPipeline pipeline(*plan, modifications, context);
+  Row new_row(new_table.columns.size());
+  const ScopedAssignment catalog(context.catalog, &old_catalog);
+  const ScopedAssignment edit_id(context.catalog_edit_id, generate_random_id());
+  scan_rows(context, old_table, list_all_columns(old_table), {.progress = &progress},
+            [&](Row& row, const Cursor&) {
+              for (std::size_t column = 0; column < new_row.size(); ++column) {
+                const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
+                new_row[column] = is_kept ? row[column] : Value();
+              }
+              if (transform) {
+                maintenance.run_outside([&] { transform(row, new_row); });
+              }
+              pipeline.insert_row(new_row);
+            });
+  modifications.finish_statement(context);
 }
 
 }  // namespace
@@ -326,37 +348,35 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   for (Column& column : new_table.columns) {
     column.missing_value.reset();
   }
+  const std::shared_ptr<const Catalog> old_catalog = context.catalog->make_shared_copy();
   editor.put_descriptor(new_table);
   if (new_table.expiry) {
     context.transaction->get_deadlines().defer_expiry();
   }
 
+  // A check that calls a routine may read the table, so it waits until that is complete.
+  std::vector<Constraint> later_checks;
   std::erase_if(new_table.constraints, [&](const Constraint& constraint) {
-    return constraint.kind == ConstraintKind::check &&
-           !have_common_column(constraint.columns, changed_columns);
+    if (constraint.kind != ConstraintKind::check) {
+      return false;
+    }
+    if (!have_common_column(constraint.columns, changed_columns)) {
+      return true;
+    }
+    if (constraint.is_validated &&
+        bind_table_expression(constraint.check_expression, context, new_table, types::boolean)
+            .root->calls_routine) {
+      later_checks.push_back(constraint);
+      return true;
+    }
+    return false;
   });
-  const std::shared_ptr<const WritePlan> plan =
-      create_write_plan(new_table, ModificationCause::rewrite, context);
-  StatementModifications modifications;
-  ModificationPipeline pipeline(*plan, modifications, context);
-  Progress progress(describe_change(context, old_table, old_table.oid));
-  Row new_row(new_table.columns.size());
-  std::optional<OwnerScope> owner;
-  if (!transform) {
-    owner.emplace(context, new_table);
+  copy_rows(context, *old_catalog, old_table, new_table, transform);
+  const Relation& table = context.catalog->get_relation(new_table.oid);
+  const KeyInterval keys = get_index_keys(table.get_clustered_index());
+  for (const Constraint& check : later_checks) {
+    validate_constraint(context, table, check, {.keys = keys.get_range()});
   }
-  scan_rows(context, old_table, list_all_columns(old_table), {.progress = &progress},
-            [&](Row& row, const Cursor&) {
-              for (std::size_t column = 0; column < new_row.size(); ++column) {
-                const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
-                new_row[column] = is_kept ? row[column] : Value();
-              }
-              if (transform) {
-                transform(row, new_row);
-              }
-              pipeline.insert_row(new_row);
-            });
-  modifications.finish_statement(context);
 }
 
 void cluster_by_primary_key(CatalogEditor& editor, StatementContext& context,

@@ -4,19 +4,22 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/statistics/statistics_service.h"
-#include "sql/system/catalog_functions.h"
 #include "sql/system/virtual_table.h"
 #include "sql/table/index_check.h"
 #include "sql/table/sequences.h"
+#include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
 
 NodeSchemaService::NodeSchemaService(TransactionManager& transaction_manager,
-                                     std::vector<Relation> virtual_tables, NodeMemory* memory)
+                                     SessionFeatures features, NodeMemory* memory,
+                                     JobAttemptStore attempt_store)
     : transaction_manager_(transaction_manager),
+      features_(std::move(features)),
       memory_(memory),
+      job_attempts_(std::move(attempt_store)),
       catalog_cache_(
-          std::make_unique<CatalogCache>(make_system_catalog(std::move(virtual_tables)))),
+          std::make_unique<CatalogCache>(make_system_catalog(std::move(features_.virtual_tables)))),
       sequence_allocator_(std::make_unique<SequenceAllocator>(transaction_manager)),
       statistics_service_(std::make_unique<StatisticsService>(*this)),
       change_supervisor_(std::make_unique<ChangeSupervisor>(*this)) {}
@@ -33,29 +36,63 @@ void NodeSchemaService::stop_change_supervisor() {
   change_supervisor_->stop_threads();
 }
 
-std::vector<std::string> NodeSchemaService::check_all_indexes(
-    std::function<void()> check_interrupts, std::size_t thread_count) {
+bool NodeSchemaService::is_table_dropped(Oid table_oid) try {
   Transaction transaction = transaction_manager_.begin();
-  StandaloneContext standalone(*this, std::move(check_interrupts));
-  standalone.context.transaction = &transaction;
-  standalone.session.refresh_catalog();
-  std::vector<std::string> problems;
-  for (const auto& [oid, relation] : standalone.context.catalog->get_relations()) {
-    if (relation->kind == RelationKind::table) {
-      std::ranges::move(check_indexes(*relation, standalone.context, thread_count),
-                        std::back_inserter(problems));
-    }
-  }
-  return problems;
+  return get_catalog(transaction)->find_relation(table_oid) == nullptr;
+} catch (const TransactionError&) {
+  return false;
 }
 
-const FunctionRegistry& NodeSchemaService::get_standalone_functions() const {
-  static const FunctionRegistry functions = [] {
-    FunctionRegistry registry = make_builtin_registry();
-    register_catalog_functions(registry);
-    return registry;
-  }();
-  return functions;
+IndexReport NodeSchemaService::check_all_indexes(const std::function<void()>& check_interrupts,
+                                                 std::size_t thread_count, bool is_periodic) {
+  struct TableDropped : std::exception {};
+  constexpr std::chrono::seconds drop_check_interval{1};
+  Oid table_oid = 0;
+  MonotonicTime drop_check_time = SystemClock().get_monotonic_time();
+  Transaction transaction = transaction_manager_.begin();
+  StandaloneContext standalone(*this, [&] {
+    check_interrupts();
+    if (const MonotonicTime current_time = SystemClock().get_monotonic_time();
+        table_oid != 0 && current_time - drop_check_time >= drop_check_interval) {
+      drop_check_time = current_time;
+      if (is_table_dropped(table_oid)) {
+        throw TableDropped();
+      }
+    }
+  });
+  standalone.context.transaction = &transaction;
+  standalone.session.refresh_catalog();
+  IndexReport report;
+  for (const auto& [oid, relation] : standalone.context.catalog->get_relations()) {
+    if (relation->kind != RelationKind::table) {
+      continue;
+    }
+    const Relation& table = *relation;
+    table_oid = oid;
+    const auto check_table = [&] {
+      check_indexes(table, standalone.context, thread_count, report);
+    };
+    const std::string job_name = fmt::format("verify-table-{}", oid);
+    try {
+      if (std::ranges::none_of(table.indexes, &Index::has_expressions)) {
+        check_table();
+      } else if (is_periodic && job_attempts_.is_suspended(job_name)) {
+        report.failures.push_back(
+            fmt::format(R"(the indexes of table "{}" were not checked: job {} is suspended)",
+                        table.name, job_name));
+      } else {
+        job_attempts_.run_attempt({&job_name, 1}, check_table);
+      }
+    } catch (const TableDropped&) {
+      continue;
+    }
+  }
+  return report;
+}
+
+std::unique_ptr<RoutineRunner> NodeSchemaService::create_routine_runner(
+    StatementContext& context) const {
+  return features_.create_routine_runner(context);
 }
 
 }  // namespace quorate::sql

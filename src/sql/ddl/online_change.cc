@@ -46,6 +46,23 @@ void allocate_next_storage(CatalogEditor& editor, Relation& table) {
   }
 }
 
+// Whether the text of a value may depend on the search path or, through a field, on IntervalStyle.
+bool has_contextual_text(Type type) {
+  const Type scalar_type = get_scalar_type(type);
+  return is_row_type(scalar_type) ||
+         std::ranges::any_of(std::array{types::regclass, types::regtype, types::regproc,
+                                        types::regprocedure, types::regnamespace, types::regrole},
+                             [&](Type reference_type) { return scalar_type.is(reference_type); });
+}
+
+bool may_convert_contextual_text(const ResolvedExpression& node) {
+  return (node.kind == ResolvedKind::cast || node.call != nullptr) &&
+         (has_contextual_text(node.type) ||
+          std::ranges::any_of(node.arguments, [](const ResolvedPtr& argument) {
+            return argument != nullptr && has_contextual_text(argument->type);
+          }));
+}
+
 // Whether the expression calls no function that needs the session or the catalog.
 bool is_self_contained(const ResolvedExpression& expression) {
   static const FunctionRegistry builtin_functions = make_builtin_registry();
@@ -56,6 +73,7 @@ bool is_self_contained(const ResolvedExpression& expression) {
             ? get_underlying_function_name(node.get_variant<ValueFunction>())
             : std::string_view();
     return (!name.empty() && builtin_functions.get_overloads(name).empty()) ||
+           may_convert_contextual_text(node) ||
            (node.call != nullptr && node.get_overload().routine_oid != 0) ||
            (node.kind == ResolvedKind::cast &&
             (node.type.domain_oid != 0 || is_composite_type(get_scalar_type(node.type))));
@@ -109,8 +127,10 @@ bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid
 }
 
 // Whether this node, and not the change or its statement, has failed, so that another continues.
-bool is_node_failure(const std::exception& error) {
+// A client learns of a damaged block, as its queries do.
+bool is_node_failure(const std::exception& error, const TransactionClient* client) {
   return dynamic_cast<const TransactionError*>(&error) != nullptr &&
+         (client == nullptr || dynamic_cast<const StorageReadError*>(&error) == nullptr) &&
          dynamic_cast<const TransactionLimitError*>(&error) == nullptr &&
          dynamic_cast<const LockError*>(&error) == nullptr;
 }
@@ -143,7 +163,7 @@ class OnlineChange {
         }
       }
     } catch (const std::exception& error) {
-      if (is_node_failure(error)) {
+      if (is_node_failure(error, client_)) {
         throw;
       }
       remove_change();
@@ -330,10 +350,12 @@ class OnlineChange {
   void run_workers(std::span<const std::size_t> indexes) {
     SchemaService& service = session_.get_service();
     const EvaluationContext evaluation = *context_.evaluation;
+    const SessionImage session_image = session_.get_routine_runner().capture_session();
     const auto run_worker = [&](std::size_t task_index, const BackgroundTasks& tasks) {
       WorkerClient client(tasks);
       StandaloneContext worker(service, [&] { tasks.check_cancellation(); });
       worker.context.role_oid = context_.role_oid;
+      worker.session.inherited_session = session_image;
       worker.evaluation.settings = evaluation.settings;
       OnlineChange change(worker.context, table_oid_, pending_oid_, worker.memory.get(), &client);
       change.lock_timeout_ = lock_timeout_;
@@ -412,7 +434,7 @@ void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
     } catch (const CommitOutcomeUnknownError&) {
       throw;
     } catch (const TransactionError& error) {
-      if (!is_node_failure(error)) {
+      if (!is_node_failure(error, client)) {
         throw;
       }
       // The statement has committed, so no error may claim that nothing was written.

@@ -98,6 +98,7 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   ddl.context.is_snapshot_current = true;
   StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
   builder.context.role_oid = ddl.context.role_oid;
+  builder.session.inherited_session = session.get_routine_runner().capture_session();
   run_online_change(builder.context, table.oid, index.oid, builder.memory.get(),
                     ddl.context.transaction->get_client());
   // The block overwrites that entry's descriptors. A cursor may prevent the refresh, and the commit

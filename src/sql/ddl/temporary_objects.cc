@@ -1,10 +1,16 @@
 #include "sql/ddl/temporary_objects.h"
 
+#include <spdlog/spdlog.h>
+
 #include "common/random.h"
+#include "sql/catalog/job_attempts.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/step_client.h"
 #include "sql/table/row_codec.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -12,6 +18,8 @@ namespace {
 
 // A name ends with the node's index and this many random digits.
 constexpr std::size_t random_digit_count = 15;
+constexpr Duration cleanup_lock_timeout = std::chrono::seconds(5);
+constexpr Duration max_retry_delay = std::chrono::hours(1);
 
 // For the removal of objects that no statement names.
 class SilentClient final : public UtilityClient {
@@ -35,7 +43,66 @@ void drop_with_dependents(StatementContext& context, std::span<const Oid> schema
     dropper.drop_schema(ddl.catalog.get_schema(oid));
   }
   dropper.drop_relations(table_oids);
-  ddl.editor.finish();
+  finish_catalog_edit(ddl, WriterExclusionMode::queued, /*conflicts_with_row_locks=*/true);
+}
+
+void commit_schema_removal(SchemaService& service, std::vector<Oid> oids, bool allows_user_code,
+                           const std::function<void()>& check_interrupts) {
+  // Other nodes' schema changes could win every attempt that takes no lock.
+  for (bool takes_lock = false;; takes_lock = true) {
+    check_interrupts();
+    StepClient client(nullptr, check_interrupts, cleanup_lock_timeout);
+    Transaction transaction = service.get_transaction_manager().begin({.client = &client});
+    try {
+      if (takes_lock) {
+        const std::string key = make_descriptor_key(catalog_header_oid);
+        transaction.get_locks().lock_range({key, key + '\0'}, key, LockMode::share_row_exclusive,
+                                           LockWaitPolicy::wait);
+        std::ignore = transaction.refresh_snapshot();
+      }
+      StandaloneContext standalone(service, check_interrupts);
+      standalone.context.transaction = &transaction;
+      standalone.context.role_oid = administrator_role_oid;
+      standalone.session.allows_user_code = allows_user_code;
+      standalone.session.refresh_catalog();
+      std::erase_if(
+          oids, [&](Oid oid) { return standalone.context.catalog->find_schema(oid) == nullptr; });
+      drop_with_dependents(standalone.context, oids);
+      transaction.commit();
+      return;
+    } catch (const ConflictError&) {
+      if (takes_lock) {
+        throw;
+      }
+    }
+  }
+}
+
+std::string make_job_name(Oid schema_oid) {
+  return fmt::format("drop-temporary-schema-{}", schema_oid);
+}
+
+// Returns the message of an error that the schemas, and not the state of the node, have caused.
+std::optional<std::string> try_drop_schemas(SchemaService& service, const std::vector<Oid>& oids,
+                                            const std::function<void()>& check_interrupts) {
+  std::vector<std::string> job_names;
+  std::ranges::transform(oids, std::back_inserter(job_names), make_job_name);
+  try {
+    service.get_job_attempts().run_attempt(job_names, [&] {
+      commit_schema_removal(service, oids, /*allows_user_code=*/oids.size() == 1, check_interrupts);
+    });
+    return std::nullopt;
+  } catch (const LockError& error) {
+    return error.what();
+  } catch (const TransactionLimitError& error) {
+    return error.what();
+  } catch (const StorageReadError& error) {
+    return error.what();
+  } catch (const TransactionError&) {
+    throw;
+  } catch (const std::exception& error) {
+    return error.what();
+  }
 }
 
 const Schema* find_own_schema(const Catalog& catalog, const StatementContext& context) {
@@ -87,18 +154,38 @@ std::vector<Oid> TemporarySchemaRegistry::list_abandoned_schemas(const Catalog& 
   return oids;
 }
 
-void TemporarySchemaRegistry::drop_abandoned_schemas(SchemaService& service) {
-  Transaction transaction = service.get_transaction_manager().begin();
-  const std::vector<Oid> oids = list_abandoned_schemas(*service.get_catalog(transaction));
-  if (oids.empty()) {
-    return;
+void TemporarySchemaRegistry::drop_abandoned_schemas(
+    SchemaService& service, const std::function<void()>& check_interrupts) {
+  std::vector<Oid> oids;
+  {
+    Transaction transaction = service.get_transaction_manager().begin();
+    oids = list_abandoned_schemas(*service.get_catalog(transaction));
   }
-  StandaloneContext standalone(service, {});
-  standalone.context.transaction = &transaction;
-  standalone.context.role_oid = administrator_role_oid;
-  standalone.session.refresh_catalog();
-  drop_with_dependents(standalone.context, oids);
-  transaction.commit();
+  std::erase_if(retries_,
+                [&](const auto& entry) { return std::ranges::count(oids, entry.first) == 0; });
+  const JobAttempts& attempts = service.get_job_attempts();
+  // One transaction drops the schemas that have caused no trouble.
+  std::vector<Oid> batch;
+  std::ranges::copy_if(oids, std::back_inserter(batch), [&](Oid oid) {
+    return !retries_.contains(oid) && attempts.get_unfinished_count(make_job_name(oid)) == 0;
+  });
+  if (batch.size() > 1 && !try_drop_schemas(service, batch, check_interrupts)) {
+    std::erase_if(oids, [&](Oid oid) { return std::ranges::count(batch, oid) != 0; });
+  }
+  for (const Oid oid : oids) {
+    if (attempts.is_suspended(make_job_name(oid)) ||
+        (retries_.contains(oid) && SystemClock().get_monotonic_time() < retries_[oid].time)) {
+      continue;
+    }
+    if (const std::optional<std::string> error =
+            try_drop_schemas(service, {oid}, check_interrupts)) {
+      spdlog::warn("cannot drop an abandoned temporary schema: schema_oid={} error={:?}", oid,
+                   *error);
+      Retry& retry = retries_[oid];
+      retry.delay = std::min(retry.delay * 4, max_retry_delay);
+      retry.time = SystemClock().get_monotonic_time() + retry.delay;
+    }
+  }
 }
 
 bool has_commit_actions(const StatementContext& context) {

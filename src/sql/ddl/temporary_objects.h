@@ -19,14 +19,23 @@ class TemporarySchemaRegistry {
   // The name is in use while the result lives. It does not create the schema.
   [[nodiscard]] std::shared_ptr<const std::string> reserve_name();
   // Drops this node's schemas whose names are not in use, those from before a restart included.
-  void drop_abandoned_schemas(SchemaService& service);
+  // One that fails delays no other. Only one thread calls it. `check_interrupts` may throw.
+  void drop_abandoned_schemas(SchemaService& service,
+                              const std::function<void()>& check_interrupts);
 
  private:
+  struct Retry {
+    MonotonicTime time;
+    Duration delay = std::chrono::seconds(1);
+  };
+
   [[nodiscard]] std::vector<Oid> list_abandoned_schemas(const Catalog& catalog);
 
   std::mutex mutex_;
   std::function<std::int32_t()> get_node_index_;
   std::map<std::string, std::weak_ptr<const std::string>> names_;
+  // By OID, the abandoned schemas whose removal has failed.
+  std::map<Oid, Retry> retries_;
 };
 
 [[nodiscard]] bool has_commit_actions(const StatementContext& context);

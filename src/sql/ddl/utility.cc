@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/copy.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/sequence_statements.h"
@@ -323,21 +325,21 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
-    check_row_type_changes(ddl);
-    check_indexed_functions(ddl);
-    preserve_text_definitions(ddl);
     // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
-    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
-      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
-                             choose_exclusion_mode(ddl, *statement_.node),
-                             conflicts_with_row_locks(*statement_.node));
-    }
-    ddl.editor.finish();
+    const bool waits_for_writers = tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT";
+    finish_catalog_edit(ddl,
+                        waits_for_writers
+                            ? std::optional(choose_exclusion_mode(ddl, *statement_.node))
+                            : std::nullopt,
+                        conflicts_with_row_locks(*statement_.node));
     return tag;
   }
 
   std::string run_truncate(const PgQuery__TruncateStmt& statement) {
     const std::vector<Oid> table_oids = list_truncated_tables(context_, client_, statement);
+    for (const Oid oid : table_oids) {
+      SchemaSession::from_context(context_).utility_relations.push_back({oid});
+    }
     StatementTriggers triggers(context_);
     for (const Oid oid : table_oids) {
       if (const auto plan = create_trigger_plan(context_.catalog->get_relation(oid), context_)) {
@@ -382,6 +384,18 @@ class StatementRunner {
 
 }  // namespace
 
+void finish_catalog_edit(DdlContext& ddl, std::optional<WriterExclusionMode> exclusion_mode,
+                         bool conflicts_with_row_locks) {
+  check_row_type_changes(ddl);
+  check_indexed_functions(ddl);
+  preserve_text_definitions(ddl);
+  if (exclusion_mode) {
+    wait_for_table_writers(*ddl.context.transaction, list_changed_tables(ddl), *exclusion_mode,
+                           conflicts_with_row_locks);
+  }
+  ddl.editor.finish();
+}
+
 std::string get_object_type_name(PgQuery__ObjectType type) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__object_type__descriptor, type)->name;
@@ -392,6 +406,12 @@ std::string get_object_type_name(PgQuery__ObjectType type) {
 std::string execute_utility_statement(const ParsedStatement& statement, StatementContext& context,
                                       UtilityClient& client, const UtilityOptions& options) {
   const EvaluationScope scope(*context.evaluation);
+  SchemaSession& session = SchemaSession::from_context(context);
+  // A routine that the statement calls may replace the catalog to which it refers.
+  const std::shared_ptr<const Catalog> catalog = session.get_uncertified_catalog();
+  const absl::Cleanup release_relations = [&session, count = session.utility_relations.size()] {
+    session.utility_relations.resize(count);
+  };
   return StatementRunner(statement, context, client, options).run_statement();
 }
 

@@ -6,7 +6,6 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/online_change.h"
-#include "sql/ddl/owner_scope.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
 
@@ -69,7 +68,6 @@ std::string execute_vacuum(const PgQuery__VacuumStmt& statement, StatementContex
   if (!is_vacuum || has_option(statement, "analyze")) {
     for (const Oid oid : table_oids) {
       const Relation& table = context.catalog->get_relation(oid);
-      const OwnerScope owner(context, table);
       StatisticsService::from_context(context).analyze_table(table, context);
     }
   }

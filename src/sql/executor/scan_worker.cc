@@ -2,8 +2,8 @@
 
 #include "runtime/background_tasks.h"
 #include "sql/executor/aggregate_input.h"
-#include "sql/types/evaluation_scope.h"
 #include "sql/executor/unavailable_catalog.h"
+#include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
 namespace {

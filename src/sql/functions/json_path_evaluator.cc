@@ -62,7 +62,7 @@ class PathEvaluator {
  private:
   // Returns the next depth.
   std::size_t count_step() {
-  check_stack_space();
+    check_stack_space();
     if (depth_ == max_evaluation_depth) {
       throw_sql_error(SqlState::statement_too_complex,
                       "evaluation depth of a jsonpath exceeds the maximum of {}", depth_);

@@ -17,8 +17,8 @@
 #include "sql/parser/tree_arena.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
-#include "sql/types/text.h"
 #include "sql/types/stack_check.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 

@@ -116,6 +116,11 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     context.transaction->record_effect(Effect::routine_call);
   }
   caller_ = runtime_->activation;
+  if (caller_ == nullptr) {
+    runtime_->host->begin_outermost_call();
+  }
+  is_in_stored_expression_ = context.evaluation->uses_default_settings ||
+                             (caller_ != nullptr && caller_->is_in_stored_expression_);
   const ScopedAssignment innermost(runtime_->activation, this);
   const ScopedAssignment depth(context.routine_depth, context.routine_depth + 1);
   const Routine& routine = routine_->routine;
@@ -182,7 +187,11 @@ void Activation::run_instructions() {
 }
 
 bool Activation::try_enter_handler(const SqlError& error) {
-  if (error.bypasses_handlers) {
+  // What a table stores must not depend on the free memory or stack of one evaluation.
+  const bool lacks_resources = format_sqlstate(error.sqlstate).starts_with("53") ||
+                               error.sqlstate == SqlState::statement_too_complex;
+  if (error.bypasses_handlers ||
+      (is_in_stored_expression_ && lacks_resources && error.routine != "exec_stmt_raise")) {
     return false;
   }
   // No routine can outlast a cancellation, a timeout or a shutdown.

@@ -174,6 +174,8 @@ class Activation {
   void execute(const instructions::GetDiagnostic& request);
 
   RoutineRuntime* runtime_;
+  // The outermost caller computes an index entry, a generated column or a CHECK.
+  bool is_in_stored_expression_ = false;
   StatementContext* context_;
   CompiledPointer routine_;
   absl::InlinedVector<Value, 16> variables_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/context/value_log.h"
 #include "sql/planner/plan_body.h"
@@ -26,6 +27,24 @@ class LoggedValueGenerator final : public RowGenerator {
   std::shared_ptr<ValueLog> values_;
   std::size_t next_index_ = 0;
 };
+
+void append_relations(std::vector<Oid>& oids, std::vector<const Relation*> relations,
+                      bool is_writing, const Catalog& catalog) {
+  for (std::size_t index = 0; index < relations.size(); ++index) {
+    const Relation& relation = *relations[index];
+    oids.push_back(relation.oid);
+    if (!is_writing) {
+      continue;
+    }
+    std::ranges::transform(relation.constraints, std::back_inserter(oids),
+                           &Constraint::referenced_table_oid);
+    for (const Oid child_oid : relation.referencing_table_oids) {
+      if (std::ranges::count(relations, child_oid, &Relation::oid) == 0) {
+        relations.push_back(&catalog.get_relation(child_oid));
+      }
+    }
+  }
+}
 
 }  // namespace
 
@@ -75,15 +94,20 @@ void RoutineRuntime::require_write_access(bool is_volatile) const {
         "a statement that writes, locks or sets is not allowed in a non-volatile function");
   }
   if (context.catalog_edit_id != 0) {
-    throw_unsupported("writing in a function that a schema change calls");
+    throw_unsupported_in_context("writing in a function that a schema change calls");
   }
-  host->require_client();
+  reject_in_maintenance(context, "writing");
 }
 
 std::vector<Oid> RoutineRuntime::list_used_relations() const {
   std::vector<Oid> oids;
   for (const Plan* plan : running_plans) {
     append_used_relations(oids, *plan);
+  }
+  for (const auto& [oid, is_written] : SchemaSession::from_context(context).utility_relations) {
+    if (const Relation* relation = context.catalog->find_relation(oid)) {
+      append_relations(oids, {relation}, is_written, *context.catalog);
+    }
   }
   for (const Activation* level = activation; level != nullptr; level = level->get_caller()) {
     if (const TriggerCall* trigger = level->get_trigger()) {
@@ -94,21 +118,7 @@ std::vector<Oid> RoutineRuntime::list_used_relations() const {
 }
 
 void append_used_relations(std::vector<Oid>& oids, const Plan& plan) {
-  std::vector<const Relation*> relations = list_plan_relations(plan);
-  for (std::size_t index = 0; index < relations.size(); ++index) {
-    const Relation& relation = *relations[index];
-    oids.push_back(relation.oid);
-    if (!plan.is_writing) {
-      continue;
-    }
-    std::ranges::transform(relation.constraints, std::back_inserter(oids),
-                           &Constraint::referenced_table_oid);
-    for (const Oid child_oid : relation.referencing_table_oids) {
-      if (std::ranges::count(relations, child_oid, &Relation::oid) == 0) {
-        relations.push_back(&plan.body->catalog->get_relation(child_oid));
-      }
-    }
-  }
+  append_relations(oids, list_plan_relations(plan), plan.is_writing, *plan.body->catalog);
 }
 
 }  // namespace quorate::sql

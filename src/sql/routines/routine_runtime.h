@@ -24,12 +24,13 @@ class RoutineRuntime final : public RoutineRunner {
   [[nodiscard]] int count_running_triggers() const override;
   void check_domain_value(const Value& value, Oid domain_oid) override;
   void validate_routine(Routine& routine) override;
+  [[nodiscard]] SessionImage capture_session() const override { return host->capture_session(); }
 
   // That of the innermost trigger.
   [[nodiscard]] std::unique_ptr<RowGenerator> read_transition_table(bool is_new) const;
   // Throws 0A000 unless a routine may now run a statement that changes something.
   void require_write_access(bool is_volatile) const;
-  // The relations of the running queries and triggers.
+  // The relations of the running queries, utility statements and triggers.
   [[nodiscard]] std::vector<Oid> list_used_relations() const;
 
   StatementContext& context;

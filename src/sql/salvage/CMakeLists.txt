@@ -1,1 +1,1 @@
-quorate_add_module(quorate_sql_ddl quorate_sql_routines)
+quorate_add_module(quorate_sql_session)

@@ -2,7 +2,6 @@
 
 #include <stdexcept>
 
-#include "sql/routines/routine_runtime.h"
 #include "transaction/commit_channel.h"
 
 namespace quorate::sql {
@@ -44,10 +43,6 @@ class ReadOnlyChannel final : public CommitChannel {
 OfflineDatabase::OfflineDatabase(Storage& storage)
     : storage_(storage), transaction_manager_(std::make_unique<ReadOnlyChannel>(), storage) {
   schema_service_.stop_change_supervisor();
-  schema_service_.create_routine_runner =
-      [](StatementContext& context) -> std::unique_ptr<RoutineRunner> {
-    return std::make_unique<RoutineRuntime>(context, std::make_unique<RoutineHost>(context));
-  };
   standalone_.context.transaction = &transaction_;
   standalone_.session.refresh_catalog();
 }

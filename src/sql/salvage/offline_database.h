@@ -7,6 +7,7 @@
 
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/node_schema_service.h"
+#include "sql/session/engine.h"
 #include "storage/storage.h"
 #include "transaction/transaction_manager.h"
 
@@ -33,7 +34,7 @@ class OfflineDatabase {
   Storage& storage_;
   const Epoch epoch_ = storage_.get_applied_state().position.epoch + 1;
   TransactionManager transaction_manager_;
-  NodeSchemaService schema_service_{transaction_manager_};
+  NodeSchemaService schema_service_{transaction_manager_, make_session_features()};
   Transaction transaction_ = transaction_manager_.begin();
   StandaloneContext standalone_{schema_service_, nullptr};
   std::map<std::string, std::string> mutations_by_key_;

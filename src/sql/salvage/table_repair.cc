@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/salvage/offline_database.h"
 #include "sql/salvage/row_file.h"
@@ -71,6 +72,8 @@ class TableRepair {
 
   [[nodiscard]] bool has_lost_rows() const { return !row_damage_.ranges.empty(); }
 
+  [[nodiscard]] const std::set<Oid>& get_failed_index_oids() const { return failed_index_oids_; }
+
   // Returns the table's lines of the summary.
   std::string repair_table() {
     remove_outdated_rows();
@@ -79,7 +82,16 @@ class TableRepair {
       if (has_lost_rows()) {
         remove_dangling_entries(index);
       }
-      rebuild_lost_entries(index);
+      try {
+        rebuild_lost_entries(index);
+      } catch (const SqlError& error) {
+        if (!index.has_expressions()) {
+          throw;
+        }
+        failed_index_oids_.insert(index.oid);
+        summary_ += fmt::format("  index {:?} is dropped, because its expression fails: {:?}\n",
+                                index.name, error.message);
+      }
     }
     if (has_lost_rows()) {
       write_lost_keys();
@@ -179,18 +191,20 @@ class TableRepair {
     if (!index.is_ready) {
       return;
     }
+    const MaintenanceScope maintenance(context_, table_.access.owner);
     const IndexEntryEncoder encoder(table_, index, context_);
     std::string key;
-    visit_rows(
-        *database_.take_snapshot(), {row_damage_.prefix, row_damage_.prefix_end},
-        [&](const StoredRow& stored) {
-          decoder_.decode_row(stored.key, stored.value, row_);
-          const std::string_view clustered_key = strip_storage_prefix(stored.key);
-          const EntryKind kind = encoder.encode_key(key, row_, clustered_key, *context_.evaluation);
-          if (kind != EntryKind::absent && damage.contains_key(key)) {
-            database_.write_key(key, get_entry_value(kind, clustered_key), stored.version.expiry);
-          }
-        });
+    visit_rows(*database_.take_snapshot(), {row_damage_.prefix, row_damage_.prefix_end},
+               [&](const StoredRow& stored) {
+                 decoder_.decode_row(stored.key, stored.value, row_);
+                 const std::string_view clustered_key = strip_storage_prefix(stored.key);
+                 const EntryKind kind =
+                     encoder.encode_existing_key(key, row_, clustered_key, *context_.evaluation);
+                 if (kind != EntryKind::absent && damage.contains_key(key)) {
+                   database_.write_key(key, get_entry_value(kind, clustered_key),
+                                       stored.version.expiry);
+                 }
+               });
     summary_ += fmt::format("  index {:?} is rebuilt from the rows\n", index.name);
   }
 
@@ -236,13 +250,23 @@ class TableRepair {
   const RowDecoder decoder_{table_, list_all_columns(table_)};
   Row row_ = Row(table_.columns.size());
   bool are_all_keys_known_ = false;
+  std::set<Oid> failed_index_oids_;
   std::string summary_;
 };
 
-// Returns the table's lines of the summary.
-std::string invalidate_foreign_keys(OfflineDatabase& database, Relation table,
-                                    const std::set<Oid>& incomplete_table_oids) {
+// Returns the table's lines of the summary. A failed index becomes a build, which is then
+// cancelled.
+std::string invalidate_table_elements(OfflineDatabase& database, Relation table,
+                                      const std::set<Oid>& incomplete_table_oids,
+                                      const std::set<Oid>& failed_index_oids) {
   std::string summary;
+  bool has_failed_index = false;
+  for (Index& index : table.indexes) {
+    if (failed_index_oids.contains(index.oid)) {
+      index.is_ready = false;
+      has_failed_index = true;
+    }
+  }
   for (Constraint& constraint : table.constraints) {
     if (constraint.is_validated &&
         incomplete_table_oids.contains(constraint.referenced_table_oid)) {
@@ -252,7 +276,7 @@ std::string invalidate_foreign_keys(OfflineDatabase& database, Relation table,
                       constraint.name);
     }
   }
-  if (!summary.empty()) {
+  if (!summary.empty() || has_failed_index) {
     database.write_key(make_descriptor_key(table.oid), encode(StoredDescriptor(table)));
   }
   return summary;
@@ -288,6 +312,7 @@ absl::StatusOr<std::string> repair_tables(Storage& storage, std::span<const Lost
   const Catalog& catalog = *database.get_context().catalog;
   std::map<Oid, std::string> summaries;
   std::set<Oid> incomplete_table_oids;
+  std::set<Oid> failed_index_oids;
   for (const auto& [oid, table] : catalog.get_relations()) {
     if (table->kind != RelationKind::table) {
       continue;
@@ -299,6 +324,8 @@ absl::StatusOr<std::string> repair_tables(Storage& storage, std::span<const Lost
     }
     TableRepair repair(database, *table, ranges, report_directory);
     summaries[oid] = repair.repair_table();
+    failed_index_oids.insert(repair.get_failed_index_oids().begin(),
+                             repair.get_failed_index_oids().end());
     if (repair.has_lost_rows()) {
       incomplete_table_oids.insert(oid);
     }
@@ -306,7 +333,7 @@ absl::StatusOr<std::string> repair_tables(Storage& storage, std::span<const Lost
   std::string summary;
   for (auto& [oid, lines] : summaries) {
     const Relation& table = *catalog.find_relation(oid);
-    lines += invalidate_foreign_keys(database, table, incomplete_table_oids);
+    lines += invalidate_table_elements(database, table, incomplete_table_oids, failed_index_oids);
     if (!lines.empty()) {
       summary += fmt::format("Table {:?}.{:?}:\n{}", catalog.find_schema(table.schema_oid)->name,
                              table.name, lines);

@@ -9,7 +9,6 @@
 #include "sql/session/replay/statement_replayer.h"
 #include "sql/session/routines/session_host.h"
 #include "sql/session/session_functions.h"
-#include "sql/session/statement_environment.h"
 #include "sql/system/catalog_functions.h"
 #include "transaction/transaction_manager.h"
 
@@ -27,28 +26,14 @@ const FunctionRegistry& get_function_registry() {
   return registry;
 }
 
-std::vector<Relation> list_virtual_tables(const EngineOptions& options) {
+}  // namespace
+
+SessionFeatures make_session_features(const EngineOptions& options) {
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
-  return tables;
+  return {get_function_registry(), create_routine_runner, std::move(tables)};
 }
-
-// A session of context.role_oid with the default settings.
-std::shared_ptr<void> emulate_session(Engine::State& engine, StatementContext& context) {
-  auto environment = std::make_shared<StatementEnvironment>(engine);
-  auto settings = std::make_shared<Settings>();
-  settings->session_role_oid = context.role_oid;
-  environment->use_settings(std::move(settings));
-  Transaction transaction = engine.transaction_manager.begin();
-  environment->attach_transaction(transaction);
-  environment->detach_transaction();
-  context.functions = &engine.functions;
-  context.evaluation->set_service(environment.get());
-  return environment;
-}
-
-}  // namespace
 
 Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
     : transaction_manager(manager),
@@ -56,14 +41,11 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
-      schema_service(manager, list_virtual_tables(options), &memory) {
-  schema_service.create_routine_runner = create_routine_runner;
+      schema_service(manager, make_session_features(options), &memory, options.job_attempt_store) {
   schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(
       options.get_node_index);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
-  schema_service.get_change_supervisor().set_session_emulator(
-      [this](StatementContext& context) { return emulate_session(*this, context); });
 }
 
 Engine::State::~State() {

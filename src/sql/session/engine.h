@@ -10,6 +10,7 @@
 
 #include "common/time.h"
 #include "sql/catalog/descriptors.h"
+#include "sql/catalog/job_attempts.h"
 
 namespace quorate {
 class TransactionManager;
@@ -18,6 +19,7 @@ class TransactionManager;
 namespace quorate::sql {
 
 class NodeSchemaService;
+struct SessionFeatures;
 
 struct EngineOptions {
   // Differs between the nodes of a cluster, and so do their sessions' process identifiers.
@@ -36,7 +38,10 @@ struct EngineOptions {
   std::size_t max_connection_count = 0;
   // Such as quorate.nodes; see make_virtual_table() in sql/system/virtual_table.h.
   std::vector<Relation> virtual_tables;
+  JobAttemptStore job_attempt_store;
 };
+
+[[nodiscard]] SessionFeatures make_session_features(const EngineOptions& options = {});
 
 struct EngineStatistics {
   std::uint64_t statement_count = 0;

@@ -6,6 +6,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
+#include "sql/routines/routine_runtime.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/activity_views.h"
 #include "sql/session/session_state.h"
@@ -18,8 +19,22 @@ constexpr FunctionOptions stable_options{.volatility = Volatility::stable};
 // How soon pg_sleep notices a cancellation.
 constexpr Duration sleep_step = std::chrono::milliseconds(20);
 
-StatementEnvironment& get_environment(const FunctionCall& call) {
-  return call.context.get_service<StatementEnvironment>();
+const StatementContext& get_context(const FunctionCall& call) {
+  return call.context.get_service<SchemaSession>().get_context();
+}
+
+const Settings& get_settings(const FunctionCall& call) {
+  const auto* environment = call.context.find_service<StatementEnvironment>();
+  return environment != nullptr ? environment->get_settings()
+                                : RoutineRuntime::from_context(call.context).host->get_settings();
+}
+
+Value get_role_name(const FunctionCall& call, Oid role_oid) {
+  if (const auto* environment = call.context.find_service<StatementEnvironment>()) {
+    return Value::from_string(environment->get_role_name(role_oid));
+  }
+  const Role* role = get_context(call).catalog->find_role(role_oid);
+  return Value::from_string(role != nullptr ? role->name : "");
 }
 
 SessionState& get_session(const FunctionCall& call) {
@@ -32,17 +47,15 @@ Value get_version(const FunctionCall& /*call*/) {
 }
 
 Value get_current_user(const FunctionCall& call) {
-  StatementEnvironment& environment = get_environment(call);
-  return Value::from_string(environment.get_role_name(environment.get_context().role_oid));
+  return get_role_name(call, get_context(call).role_oid);
 }
 
 Value get_session_user(const FunctionCall& call) {
-  const StatementEnvironment& environment = get_environment(call);
-  return Value::from_string(environment.get_role_name(environment.get_settings().session_role_oid));
+  return get_role_name(call, get_settings(call).session_role_oid);
 }
 
 std::vector<Value> list_search_path(const FunctionCall& call, bool includes_implicit_schema) {
-  const StatementContext& context = get_environment(call).get_context();
+  const StatementContext& context = get_context(call);
   std::vector<std::string_view> names;
   if (includes_implicit_schema &&
       std::ranges::find(context.search_path, "pg_catalog") == context.search_path.end()) {
@@ -72,7 +85,12 @@ Value get_current_schema(const FunctionCall& call) {
 
 Value read_setting(const FunctionCall& call, std::string_view name, bool allows_missing) {
   const std::optional<std::string_view> value =
-      find_setting_value(get_environment(call).get_settings(), convert_to_lower_case(name));
+      find_setting_value(get_settings(call), convert_to_lower_case(name));
+  // The sessions that wrote the rows may have had it.
+  if (!value && call.context.find_service<StatementEnvironment>() == nullptr &&
+      !RoutineRuntime::from_context(call.context).capture_session().has_client()) {
+    throw_unsupported_in_context(fmt::format("reading parameter {:?} without a session", name));
+  }
   if (!value && !allows_missing) {
     throw_unknown_setting(name);
   }
@@ -152,7 +170,7 @@ Value cancel_backend(const FunctionCall& call) {
 Value terminate_backend(const FunctionCall& call) {
   const std::shared_ptr<SessionRecord> target = find_signal_target(call);
   if (target) {
-    get_environment(call).get_engine().sessions.terminate_session(target->key.process_id);
+    get_session(call).environment.get_engine().sessions.terminate_session(target->key.process_id);
   }
   return Value::from_bool(target != nullptr);
 }

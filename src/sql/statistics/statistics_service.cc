@@ -5,6 +5,7 @@
 #include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
 #include "transaction/transaction_manager.h"
 
@@ -159,6 +160,7 @@ void StatisticsService::request_refresh(Oid table_oid) {
 }
 
 void StatisticsService::serve_requests() {
+  set_thread_name("statistics");
   std::unique_lock lock(mutex_);
   Oid table_oid = 0;
   while (true) {

@@ -3,7 +3,10 @@
 #include <algorithm>
 #include <random>
 
+#include "sql/catalog/schema_session.h"
+#include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -42,7 +45,7 @@ struct Sample {
   }
 };
 
-// Only an index over all rows proves that its expressions raise no error.
+// Only an index over all rows makes an error of its expressions unlikely.
 std::map<std::string, StandaloneExpression> bind_index_expressions(const Relation& table,
                                                                    StatementContext& context) {
   std::map<std::string, StandaloneExpression> expressions;
@@ -52,8 +55,11 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
         continue;
       }
       try {
-        expressions.emplace(key.expression.bytes,
-                            bind_table_expression(key.expression, context, table, std::nullopt));
+        StandaloneExpression expression =
+            bind_table_expression(key.expression, context, table, std::nullopt);
+        if (!expression.root->calls_routine) {
+          expressions.emplace(key.expression.bytes, std::move(expression));
+        }
       } catch (const SqlError& error) {
         // A table stays readable with a definition that an earlier release accepted.
         rethrow_if_interruption(error);
@@ -63,10 +69,22 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
   return expressions;
 }
 
+Value evaluate_or_null(const StandaloneExpression& expression, std::span<const Value> row,
+                       EvaluationContext& context) {
+  try {
+    return expression.evaluate(row, context);
+  } catch (const SqlError& error) {
+    rethrow_if_interruption(error);
+    return {};
+  }
+}
+
 }  // namespace
 
 TableStatistics collect_statistics(const Relation& table, const SamplingEffort& effort,
                                    StatementContext& context) {
+  // Any reader samples, with its own role and in its own session.
+  const ScopedAssignment no_user_code(SchemaSession::from_context(context).allows_user_code, false);
   const auto expressions = bind_index_expressions(table, context);
   const std::size_t column_count = table.columns.size();
   const RowDecoder decoder(table, list_all_columns(table));
@@ -79,7 +97,7 @@ TableStatistics collect_statistics(const Relation& table, const SamplingEffort& 
         Row row(column_count + expressions.size());
         decoder.decode_row(key, value, row);
         for (std::size_t index = column_count; const auto& [text, expression] : expressions) {
-          row[index++] = expression.evaluate(row, *context.evaluation);
+          row[index++] = evaluate_or_null(expression, row, *context.evaluation);
         }
         sample.add_row(std::move(row));
       });

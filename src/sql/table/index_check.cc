@@ -1,5 +1,6 @@
 #include "sql/table/index_check.h"
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_parts.h"
@@ -22,6 +23,7 @@ Cursor open_cursor(StatementContext& context, KeyRange keys, FieldSet fields) {
 // Returns, for each of `indexes`, the checksum of the entries that the rows in `keys` should have.
 std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relation& table,
                                          std::span<const Index* const> indexes, KeyRange keys) {
+  const MaintenanceScope maintenance(context, table.access.owner);
   std::vector<IndexEntryEncoder> encoders;
   std::vector<ColumnIndex> columns;
   for (const Index* index : indexes) {
@@ -39,7 +41,7 @@ std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relati
     const WallTime expiry = cursor.get_expiry();
     for (std::size_t index = 0; index < encoders.size(); ++index) {
       const EntryKind kind =
-          encoders[index].encode_key(key, row, clustered_key, *context.evaluation);
+          encoders[index].encode_existing_key(key, row, clustered_key, *context.evaluation);
       if (kind != EntryKind::absent) {
         add_entry(checksums[index], key, get_entry_value(kind, clustered_key), expiry);
       }
@@ -57,19 +59,8 @@ DataChecksum summarize_entries(StatementContext& context, KeyRange keys) {
   return checksum;
 }
 
-}  // namespace
-
-std::vector<std::string> check_indexes(const Relation& table, StatementContext& context,
-                                       std::size_t thread_count) {
-  std::vector<const Index*> indexes;
-  for (const Index& index : std::span(table.indexes).subspan(1)) {
-    if (index.is_ready) {
-      indexes.push_back(&index);
-    }
-  }
-  if (indexes.empty()) {
-    return {};
-  }
+void compare_indexes(const Relation& table, std::span<const Index* const> indexes,
+                     StatementContext& context, std::size_t thread_count, IndexReport& report) {
   // Adds up what `summarize` returns for the parts of `index`.
   const auto sum_parts = [&](const Index& index, const auto& summarize) {
     const KeyInterval keys = get_index_keys(index);
@@ -90,23 +81,49 @@ std::vector<std::string> check_indexes(const Relation& table, StatementContext& 
         });
     return totals;
   };
-  const std::vector<DataChecksum> expected =
-      sum_parts(table.get_clustered_index(), [&](StatementContext& part_context, KeyRange keys) {
-        return summarize_rows(part_context, table, indexes, keys);
-      });
-  std::vector<std::string> problems;
+  std::vector<DataChecksum> expected;
+  try {
+    expected =
+        sum_parts(table.get_clustered_index(), [&](StatementContext& part_context, KeyRange keys) {
+          return summarize_rows(part_context, table, indexes, keys);
+        });
+  } catch (const SqlError& error) {
+    if (indexes.size() == 1) {
+      report.failures.push_back(fmt::format(R"(index "{}" of table "{}" was not checked: {:?})",
+                                            indexes[0]->name, table.name, error.message));
+      return;
+    }
+    for (const Index* const& index : indexes) {
+      compare_indexes(table, {&index, 1}, context, thread_count, report);
+    }
+    return;
+  }
   for (std::size_t index = 0; index < indexes.size(); ++index) {
     const DataChecksum found =
         sum_parts(*indexes[index], [](StatementContext& part_context, KeyRange keys) {
           return std::vector{summarize_entries(part_context, keys)};
         })[0];
     if (found != expected[index]) {
-      problems.push_back(fmt::format(
+      report.differences.push_back(fmt::format(
           R"(index "{}" differs from the rows of table "{}": expected {} entries, found {})",
           indexes[index]->name, table.name, expected[index].row_count, found.row_count));
     }
   }
-  return problems;
+}
+
+}  // namespace
+
+void check_indexes(const Relation& table, StatementContext& context, std::size_t thread_count,
+                   IndexReport& report) {
+  std::vector<const Index*> indexes;
+  for (const Index& index : std::span(table.indexes).subspan(1)) {
+    if (index.is_ready) {
+      indexes.push_back(&index);
+    }
+  }
+  if (!indexes.empty()) {
+    compare_indexes(table, indexes, context, thread_count, report);
+  }
 }
 
 }  // namespace quorate::sql

@@ -11,6 +11,7 @@
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/comparison.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -88,6 +89,21 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
   }
   key.append(clustered_key);
   return EntryKind::non_unique;
+}
+
+EntryKind IndexEntryEncoder::encode_existing_key(std::string& key, std::span<const Value> row,
+                                                 std::string_view clustered_key,
+                                                 EvaluationContext& context) const {
+  // The constraints apply at first, because a function may handle their errors.
+  try {
+    return encode_key(key, row, clustered_key, context);
+  } catch (const SqlError& error) {
+    if (error.data_type_name.empty()) {
+      throw;
+    }
+  }
+  const ScopedAssignment unchecked(context.get_service<SchemaSession>().checks_domains, false);
+  return encode_key(key, row, clustered_key, context);
 }
 
 std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {

@@ -39,6 +39,9 @@ class IndexEntryEncoder {
   // Assigns the entry's key to `key`, unless the entry is absent.
   EntryKind encode_key(std::string& key, std::span<const Value> row, std::string_view clustered_key,
                        EvaluationContext& context) const;
+  // The same for a stored row, which may violate a constraint that a domain has gained since.
+  EntryKind encode_existing_key(std::string& key, std::span<const Value> row,
+                                std::string_view clustered_key, EvaluationContext& context) const;
   [[nodiscard]] std::vector<TimeZone> list_constant_zones() const;
   // False if both rows certainly have the same entry, given the same clustered key.
   [[nodiscard]] bool is_affected(std::span<const Value> old_row,

@@ -34,8 +34,8 @@ EntryKind InheritedIndex::compute_entry(std::string_view row_key, std::string_vi
                                         std::string& entry_key) {
   decoder_.decode_row(row_key, row_value, row_);
   try {
-    return encoder_.encode_key(entry_key, row_, strip_storage_prefix(row_key),
-                               *context_.evaluation);
+    return encoder_.encode_existing_key(entry_key, row_, strip_storage_prefix(row_key),
+                                        *context_.evaluation);
   } catch (const SqlError& error) {
     if (!format_sqlstate(error.sqlstate).starts_with("22")) {
       throw;

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "common/random.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/violations.h"
 #include "transaction/locks/transaction_locks.h"
@@ -86,6 +87,13 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
   conversion.evaluation.transaction_time = rewrite->statement_time;
   conversion.evaluation.statement_time = rewrite->statement_time;
   conversion.evaluation.settings.extra_float_digits = rewrite->extra_float_digits;
+  // VACUUM FULL and a first ttl_column change no value, and an old row may fail a check by now.
+  if (const ResolvedPtr source =
+          load_expression(rewrite->expression, table, rewrite->column.type, context);
+      source->kind == ResolvedKind::column && source->index == rewrite->position &&
+      source->type == rewrite->column.type && table.rewritten_checks.empty()) {
+    return;
+  }
   for (const Constraint& constraint : table_.constraints) {
     if (constraint.kind == ConstraintKind::check && constraint.is_validated &&
         std::ranges::count(constraint.columns, rewrite->position) != 0) {
@@ -140,8 +148,8 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   }
   std::string entry_key;
   for (const IndexEntryEncoder& index : secondary_indexes_) {
-    if (index.encode_key(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation) !=
-        EntryKind::absent) {
+    if (index.encode_existing_key(entry_key, copy, strip_storage_prefix(row_key),
+                                  *context.evaluation) != EntryKind::absent) {
       context.transaction->remove(entry_key);
     }
   }

@@ -301,7 +301,8 @@ void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
 
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
-  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
+  const EntryKind kind =
+      index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
   if (kind == EntryKind::absent) {
     return;
   }

@@ -9,6 +9,7 @@
 #include "common/random.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
@@ -180,6 +181,7 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
 }
 
 void require_writable(const StatementContext& context, std::string_view function_name) {
+  reject_in_maintenance(context, function_name);
   if (context.is_read_only) {
     throw_sql_error(SqlState::read_only_sql_transaction,
                     "cannot execute {}() in a read-only transaction", function_name);

@@ -10,8 +10,8 @@
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/numeric.h"
 #include "sql/types/sql_error.h"
-#include "sql/types/text.h"
 #include "sql/types/stack_check.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {

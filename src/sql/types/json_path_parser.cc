@@ -8,8 +8,8 @@
 #include "sql/types/numeric.h"
 #include "sql/types/regex_parser.h"
 #include "sql/types/scoped_assignment.h"
-#include "sql/types/text.h"
 #include "sql/types/stack_check.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {

@@ -7,8 +7,8 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/types/sql_error.h"
-#include "sql/types/text.h"
 #include "sql/types/stack_check.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -172,7 +172,7 @@ class RegexParser {
   }
 
   RegexNode parse_alternation(int depth) {
-  check_stack_space();
+    check_stack_space();
     if (depth > max_nesting_depth) {
       throw_invalid_regex(fmt::format("parentheses are nested over {} deep", max_nesting_depth));
     }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/inherited_index.h"
@@ -182,7 +183,7 @@ void commit_deadline_step(StatementContext& context, std::string_view key, Commi
     // A copy or a pending index would miss the corrections.
     throw ConflictError(make_descriptor_key(table->oid), {}, {});
   }
-  context.role_oid = table->access.owner;
+  const MaintenanceScope maintenance(context, table->access.owner);
   if (advance_verification(context, *table, history, progress)) {
     transaction.put(key, encode(progress));
     transaction.commit();

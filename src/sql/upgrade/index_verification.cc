@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/inherited_index.h"
@@ -60,6 +61,7 @@ bool advance_verification(StatementContext& context, const Relation& table, cons
                           IndexProgress& progress) {
   Transaction& transaction = *context.transaction;
   transaction.certify_key(make_descriptor_key(table.oid));
+  const MaintenanceScope maintenance(context, table.access.owner);
   const IndexEntryEncoder encoder(table, index, context);
   InheritedIndex rows(table, encoder, context);
   if (progress.has_visited_entries) {
@@ -100,7 +102,6 @@ void commit_index_step(StatementContext& context, std::string_view key) {
       if (!index.has_expressions() || make_unverified_index_key(index.storage_id) != key) {
         continue;
       }
-      context.role_oid = table->access.owner;
       if (advance_verification(context, *table, index, progress)) {
         transaction.put(key, encode(progress));
       } else if (progress.duplicate_count > 0) {

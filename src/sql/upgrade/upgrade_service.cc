@@ -4,11 +4,13 @@
 #include <mutex>
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include "runtime/fiber.h"
 #include "runtime/thread_name.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/job_attempts.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/upgrade/deadline_verification.h"
@@ -54,6 +56,22 @@ std::vector<std::string> list_unverified_keys(Transaction& transaction) {
     }
   }
   return keys;
+}
+
+void run_unless_suspended(const std::string& job_name, const StatementContext& context,
+                          absl::FunctionRef<void()> step) {
+  JobAttempts& attempts = SchemaSession::from_context(context).get_service().get_job_attempts();
+  if (!attempts.try_run_attempt(job_name, step)) {
+    throw std::runtime_error(fmt::format("job {} is suspended", job_name));
+  }
+}
+
+ConversionProgress run_catalog_step(const std::string& job_name,
+                                    ConversionProgress (&commit_step)(StatementContext&),
+                                    StatementContext& context) {
+  ConversionProgress progress{};
+  run_unless_suspended(job_name, context, [&] { progress = commit_step(context); });
+  return progress;
 }
 
 }  // namespace
@@ -135,7 +153,8 @@ bool UpgradeService::convert_definitions(const std::stop_token& stop_token) {
   standalone.context.transaction = &transaction;
   standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
-  const ConversionProgress progress = commit_conversion_step(standalone.context);
+  const ConversionProgress progress =
+      run_catalog_step("convert-definitions", commit_conversion_step, standalone.context);
   if (progress == ConversionProgress::complete) {
     are_definitions_converted_ = true;
     spdlog::info("no definition is left to convert after an upgrade");
@@ -155,7 +174,8 @@ bool UpgradeService::activate_rules(const std::stop_token& stop_token) {
   standalone.context.transaction = &transaction;
   standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
-  const ConversionProgress progress = commit_activation_step(standalone.context);
+  const ConversionProgress progress =
+      run_catalog_step("activate-rules", commit_activation_step, standalone.context);
   if (progress == ConversionProgress::complete) {
     are_rules_active_ = true;
     spdlog::info("every index follows the rules of cluster version 5");
@@ -175,11 +195,13 @@ bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_
   standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
   const std::string& key = keys[failure_count % keys.size()];
-  if (key.starts_with(unverified_index_prefix)) {
-    commit_index_step(standalone.context, key);
-  } else {
-    commit_deadline_step(standalone.context, key, history);
-  }
+  run_unless_suspended("verify-inherited-" + absl::BytesToHexString(key), standalone.context, [&] {
+    if (key.starts_with(unverified_index_prefix)) {
+      commit_index_step(standalone.context, key);
+    } else {
+      commit_deadline_step(standalone.context, key, history);
+    }
+  });
   return true;
 }
 

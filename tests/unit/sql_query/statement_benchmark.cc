@@ -7,6 +7,7 @@
 #include "sql/executor/execution.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "sql/session/engine.h"
 #include "test_database.h"
 #include "transaction/statement_frame.h"
 
@@ -58,7 +59,7 @@ struct Environment {
                            .evaluation = &evaluation,
                            .role_oid = administrator_role_oid,
                            .search_path = search_path};
-  NodeSchemaService schema_service{database.get_transaction_manager()};
+  NodeSchemaService schema_service{database.get_transaction_manager(), make_session_features()};
   SchemaSession schema_session{schema_service, context};
 };
 

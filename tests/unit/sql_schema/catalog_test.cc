@@ -146,7 +146,8 @@ class CatalogCacheTest : public testing::Test {
 
   pgwire::TestDatabase node;
   TestClient client{node.engine};
-  NodeSchemaService remote_service{node.database.get_transaction_manager()};
+  NodeSchemaService remote_service{node.database.get_transaction_manager(),
+                                   make_session_features()};
 };
 
 TEST_F(CatalogCacheTest, AppliesRecentChangesAndSharesTheRest) {

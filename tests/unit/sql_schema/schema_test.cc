@@ -107,7 +107,9 @@ class SchemaTest : public testing::Test {
   }
 
   std::vector<std::string> check_indexes() {
-    return node.engine.get_schema_service().check_all_indexes();
+    const IndexReport report = node.engine.get_schema_service().check_all_indexes();
+    EXPECT_THAT(report.failures, IsEmpty());
+    return report.differences;
   }
 
   pgwire::TestDatabase node;
@@ -155,7 +157,8 @@ TEST_F(SchemaTest, RolledBackCatalogLeavesNoTraceInTheNext) {
   // Each gives the OID of the later index, and some its name too, to another object.
   for (const char* aborted_change :
        {"CREATE TABLE public.c ()", "CREATE TABLE public.i ()", "CREATE INDEX i ON public.b (v)"}) {
-    NodeSchemaService remote_service(node.database.get_transaction_manager());
+    NodeSchemaService remote_service(node.database.get_transaction_manager(),
+                                     make_session_features());
     ManualSession(remote_service).run_statement(aborted_change);
     run_sql(client, "CREATE INDEX i ON a (v)");
     for (int count = 0; count < 100; ++count) {

@@ -11,6 +11,8 @@
 #include "sql/parser/nodes.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/session/cursor_commands.h"
+#include "sql/session/routines/maintenance_host.h"
+#include "sql/session/routines/settings_host.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statement_runner.h"
@@ -20,20 +22,20 @@
 namespace quorate::sql {
 namespace {
 
-class SessionHost final : public RoutineHost {
+class SessionHost final : public SettingsHost {
  public:
   explicit SessionHost(SessionState& session)
-      : RoutineHost(session.environment.get_context()), session_(session) {}
+      : SettingsHost(session.environment.get_context()), session_(session) {}
 
-  void require_client() const override {}
+  void begin_outermost_call() override {}
 
-  [[nodiscard]] bool has_own_settings(const Routine& routine) const override {
-    if (routine.has_standard_body && !routine.is_security_definer && routine.settings.size() == 1) {
-      const auto& [name, value] = *routine.settings.begin();
-      return find_setting_value(session_.environment.get_settings(), name) != value;
-    }
-    return routine.is_security_definer || !routine.settings.empty() ||
-           has_fixed_search_path(routine);
+  [[nodiscard]] SessionImage capture_session() const override {
+    return {session_.environment.share_settings(),
+            {context_.search_path.begin(), context_.search_path.end()}};
+  }
+
+  [[nodiscard]] const Settings& get_settings() const override {
+    return session_.environment.get_settings();
   }
 
   void run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) override {
@@ -43,22 +45,9 @@ class SessionHost final : public RoutineHost {
     TransactionSettings& settings = session_.transaction.get_settings();
     const TransactionSettings::Checkpoint before = settings.create_checkpoint();
     absl::Cleanup restore_settings = [&] { settings.restore_checkpoint(before); };
-    // In an index or a constraint, the clauses override the defaults rather than the session.
-    bool& uses_defaults = context_.evaluation->uses_default_settings;
-    settings.change_settings(/*is_local=*/true, [&](Settings& changed) {
-      if (uses_defaults) {
-        changed.value_settings = {};
-      }
-      if (has_fixed_search_path(routine)) {
-        assign_setting(changed, "search_path",
-                       quote_identifier(context_.catalog->get_schema(routine.schema_oid).name) +
-                           ", public, pg_temp");
-      }
-      for (const auto& [name, value] : routine.settings) {
-        assign_setting(changed, convert_to_lower_case(name), value);
-      }
-    });
-    const ScopedAssignment override_defaults(uses_defaults, false);
+    settings.change_settings(/*is_local=*/true,
+                             [&](Settings& changed) { apply_routine_settings(changed, routine); });
+    const ScopedAssignment override_defaults(context_.evaluation->uses_default_settings, false);
     const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
     const ScopedAssignment is_read_only(
         context_.is_read_only, context_.is_read_only || session_.transaction.is_read_only());
@@ -82,11 +71,6 @@ class SessionHost final : public RoutineHost {
   }
 
   void update_search_path() override { session_.environment.update_search_path(); }
-
-  [[nodiscard]] bool is_setting_off(std::string_view name) const override {
-    const auto value = find_setting_value(session_.environment.get_settings(), name);
-    return value == "off" || value == "false";
-  }
 
   void send_notice(NoticeLevel level, const SqlError& notice) override {
     constexpr std::array severities = {"DEBUG", "LOG", "INFO", "NOTICE", "WARNING"};
@@ -165,12 +149,6 @@ class SessionHost final : public RoutineHost {
   }
 
  private:
-  // What an index stores must not depend on the writer. Work without a client uses the same path.
-  [[nodiscard]] bool has_fixed_search_path(const Routine& routine) const {
-    return context_.evaluation->uses_default_settings &&
-           routine.volatility == Volatility::immutable;
-  }
-
   std::uint64_t run_utility(const Command& command, std::vector<Oid> used_oids) {
     if (command.parsed.node->node_case == PG_QUERY__NODE__NODE_COPY_STMT) {
       throw_unsupported("COPY within a routine");
@@ -194,10 +172,6 @@ class SessionHost final : public RoutineHost {
     session_.portals.visit_portals([&](const Portal& portal) {
       if (portal.has_failed && portal.execution) {
         append_used_relations(used_oids, *portal.statement->plan);
-      } else if (portal.has_failed && portal.statement->kind == StatementKind::utility) {
-        for (const auto& entry : old_catalog.get_relations()) {
-          used_oids.push_back(entry.first);
-        }
       }
     });
     const Catalog& catalog = session_.environment.get_catalog();
@@ -223,7 +197,7 @@ std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) 
   auto* session = context.evaluation->find_service<SessionState>();
   return std::make_unique<RoutineRuntime>(context, session != nullptr
                                                        ? std::make_unique<SessionHost>(*session)
-                                                       : std::make_unique<RoutineHost>(context));
+                                                       : create_maintenance_host(context));
 }
 
 }  // namespace quorate::sql

@@ -1,0 +1,95 @@
+#include "sql/catalog/maintenance_scope.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <absl/cleanup/cleanup.h>
+
+namespace quorate::sql {
+namespace {
+
+// Nobody can cancel work without a client. Its routines may take this long per call on average,
+constexpr std::chrono::milliseconds max_mean_call_duration{100};
+// and exceed that by this much in total.
+constexpr std::chrono::seconds max_excess_duration{10};
+// A longer interval between two checks is a pause of the process.
+constexpr std::chrono::seconds max_charged_interval{1};
+
+}  // namespace
+
+MaintenanceScope::MaintenanceScope(StatementContext& context, Oid owner_oid)
+    : context_(context),
+      session_(SchemaSession::from_context(context)),
+      outer_runner_(session_.get_routine_runner()),
+      image_(outer_runner_.capture_session()),
+      outer_routine_depth_(context.routine_depth),
+      role_oid_(owner_oid),
+      defining_role_oid_(owner_oid),
+      search_path_(image_.search_path) {
+  const EvaluationContext& outer = *context.evaluation;
+  EvaluationContext& evaluation = restricted_evaluation_;
+  evaluation.settings = outer.settings;
+  evaluation.transaction_time = outer.transaction_time;
+  evaluation.statement_time = outer.statement_time;
+  evaluation.catalog = outer.catalog;
+  evaluation.check_interrupts = [this, &outer] {
+    if (outer.check_interrupts) {
+      outer.check_interrupts();
+    }
+    charge_routine_time();
+  };
+  evaluation.check_memory = [this, &outer](std::size_t upcoming_size) {
+    if (outer.check_memory) {
+      outer.check_memory(upcoming_size);
+    }
+    charge_routine_time();
+  };
+  evaluation.set_service(&session_);
+  evaluation.set_service(this);
+  exchange_state();
+}
+
+void MaintenanceScope::run_outside(absl::FunctionRef<void()> body) {
+  exchange_state();
+  const absl::Cleanup restrict_again = [this] { exchange_state(); };
+  body();
+}
+
+void MaintenanceScope::exchange_state() {
+  std::swap(context_.evaluation, evaluation_);
+  std::swap(context_.role_oid, role_oid_);
+  std::swap(context_.defining_role_oid, defining_role_oid_);
+  std::swap(context_.search_path, search_path_);
+  session_.exchange_routine_runner(runner_);
+  context_.resolution_epoch = 0;
+}
+
+void MaintenanceScope::begin_routine_call() {
+  if (image_.has_client()) {
+    return;
+  }
+  charge_time_ = SystemClock().get_monotonic_time();
+  excess_duration_ -= std::min<MonotonicTime::duration>(excess_duration_, max_mean_call_duration);
+}
+
+void MaintenanceScope::charge_routine_time() {
+  if (image_.has_client() || context_.routine_depth == outer_routine_depth_) {
+    return;
+  }
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  excess_duration_ += std::min<MonotonicTime::duration>(
+      current_time - std::exchange(charge_time_, current_time), max_charged_interval);
+  if (excess_duration_ > max_excess_duration) {
+    throw_sql_error(SqlState::query_canceled,
+                    "a function in work without a client took {} s more than {} ms per call",
+                    max_excess_duration.count(), max_mean_call_duration.count());
+  }
+}
+
+void reject_in_maintenance(const StatementContext& context, std::string_view action) {
+  if (context.evaluation->find_service<MaintenanceScope>() != nullptr) {
+    throw_unsupported_in_context(fmt::format("{} in a function that maintenance calls", action));
+  }
+}
+
+}  // namespace quorate::sql

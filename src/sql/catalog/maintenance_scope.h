@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+
+#include <absl/functional/function_ref.h>
+
+#include "sql/catalog/schema_session.h"
+
+namespace quorate::sql {
+
+// The restricted mode in which maintenance evaluates the stored expressions of a table or domain.
+// They are their owner's code, so while the scope exists, `context` has that role, and an
+// EvaluationContext and a RoutineRunner that cannot reach the session. A routine can then only
+// read, and no handler catches a refusal. See journal/maintenance-scope.md.
+class MaintenanceScope {
+ public:
+  MaintenanceScope(StatementContext& context, Oid owner_oid);
+  MaintenanceScope(const MaintenanceScope&) = delete;
+  MaintenanceScope& operator=(const MaintenanceScope&) = delete;
+  ~MaintenanceScope() { exchange_state(); }
+
+  // Runs `body`, which evaluates an expression of the statement itself, in the statement's state.
+  void run_outside(absl::FunctionRef<void()> body);
+  // Call it before each call of a routine that no routine makes.
+  void begin_routine_call();
+
+  [[nodiscard]] const SessionImage& get_session_image() const { return image_; }
+  // The runner of the statement, for notices.
+  [[nodiscard]] RoutineRunner& get_outer_runner() const { return outer_runner_; }
+
+ private:
+  void exchange_state();
+  // Throws 57014 once the routines have exceeded their time.
+  void charge_routine_time();
+
+  StatementContext& context_;
+  SchemaSession& session_;
+  RoutineRunner& outer_runner_;
+  const SessionImage image_;
+  EvaluationContext restricted_evaluation_;
+  const std::uint32_t outer_routine_depth_;
+  MonotonicTime charge_time_ = SystemClock().get_monotonic_time();
+  MonotonicTime::duration excess_duration_{};
+  // The state that is not in effect.
+  EvaluationContext* evaluation_ = &restricted_evaluation_;
+  std::unique_ptr<RoutineRunner> runner_;
+  Oid role_oid_;
+  Oid defining_role_oid_;
+  std::span<const std::string> search_path_;
+};
+
+// Throws 0A000, which no handler catches, if `context` is in a MaintenanceScope.
+void reject_in_maintenance(const StatementContext& context, std::string_view action);
+
+}  // namespace quorate::sql
