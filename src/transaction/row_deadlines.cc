@@ -46,16 +46,31 @@ RowVersion RowDeadlines::observe_deadline(std::string_view key, RowVersion versi
   if (!version.is_present() || is_own_write) {
     return version;
   }
+  version.expiry = apply_ttl_changes(key, version.expiry);
+  return version;
+}
+
+WallTime RowDeadlines::apply_ttl_changes(std::string_view key, WallTime deadline) const {
   for (const UncommittedTtlChange& uncommitted : ttl_changes_) {
     if (key.starts_with(uncommitted.prefix)) {
-      version.expiry = uncommitted.change.convert_deadline(version.expiry);
+      deadline = uncommitted.change.convert_deadline(deadline);
     }
   }
-  return version;
+  return deadline;
 }
 
 void RowDeadlines::certify_deadline(WallTime deadline) {
   certify_expiry(*transaction_.snapshot, deadline, &transaction_.reads, /*is_own_write=*/true);
+}
+
+void RowDeadlines::adopt_rows(std::string_view prefix, WallTime earliest_deadline,
+                              bool requires_live_rows) {
+  adopted_deadlines_.emplace_back(prefix, earliest_deadline);
+  if (requires_live_rows) {
+    // A write expiry would lapse, because no buffered write has that deadline.
+    certify_expiry(*transaction_.snapshot, earliest_deadline, &transaction_.reads,
+                   /*is_own_write=*/false);
+  }
 }
 
 void RowDeadlines::defer_expiry() {
@@ -90,6 +105,12 @@ void RowDeadlines::change_ttl(std::string_view prefix, const TtlChange& change) 
                                               static_cast<std::uint32_t>(ttl_changes_.size())),
                           encode_ttl_change(change, is_continuation)});
   ttl_changes_.push_back({std::string(prefix), change, transaction_.writes.get_position()});
+  for (const auto& [adopted_prefix, deadline] : adopted_deadlines_) {
+    if (change.requires_live_writes && adopted_prefix == prefix) {
+      certify_expiry(*transaction_.snapshot, apply_ttl_changes(prefix, deadline),
+                     &transaction_.reads, /*is_own_write=*/false);
+    }
+  }
 }
 
 void RowDeadlines::repeat_ttl_changes(std::string_view source_prefix, std::string_view prefix) {

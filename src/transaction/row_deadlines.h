@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "storage/expiry_history.h"
@@ -29,6 +30,10 @@ class RowDeadlines {
   void defer_expiry();
   // The commit conflicts unless it precedes `deadline`, or no written row has that deadline.
   void certify_deadline(WallTime deadline);
+  // Other transactions have committed rows under `prefix` for this one, whose commit reveals them.
+  // They count as its own writes for the certification of `earliest_deadline`, now if
+  // `requires_live_rows`, and after each change_ttl().
+  void adopt_rows(std::string_view prefix, WallTime earliest_deadline, bool requires_live_rows);
 
   // The rest is for this module.
 
@@ -50,8 +55,13 @@ class RowDeadlines {
     WritePosition position;
   };
 
+  // `deadline` is that of a committed row.
+  [[nodiscard]] WallTime apply_ttl_changes(std::string_view key, WallTime deadline) const;
+
   Transaction::State& transaction_;
   std::vector<UncommittedTtlChange> ttl_changes_;
+  // The arguments of adopt_rows().
+  std::vector<std::pair<std::string, WallTime>> adopted_deadlines_;
   std::optional<WritePosition> deferral_position_;
 };
 

@@ -76,8 +76,19 @@ BulkLoader::BulkLoader(const WritePlan& plan, const CopyRowParser& parser,
       inserter_(*context.transaction),
       encoder_(plan, parser, context),
       tasks_(get_background_thread_count()) {
+  // Workers read the labels from a catalog that certifies nothing.
+  const auto certify_enum_labels = [&](Type type) {
+    if (const Type scalar_type = get_scalar_type(type); is_enum_type(scalar_type)) {
+      std::ignore = context.catalog->find_enum(scalar_type.oid);
+    }
+  };
+  for (const Column& column : plan.table->columns) {
+    certify_enum_labels(column.type);
+  }
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
     uses_workers_ &= expression.volatility != Volatility::volatile_call;
+    visit_expression(*expression.root,
+                     [&](const Expression& part) { certify_enum_labels(part.type); });
   });
   // Certifies the earliest deadline that the workers can compute.
   if (const std::optional<RowExpiry>& expiry = plan.table->expiry; expiry && !expiry->column) {

@@ -8,6 +8,7 @@
 #include "sql/ddl/catalog_editor.h"
 #include "sql/table/table_lock.h"
 #include "transaction/limits.h"
+#include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
 namespace {
@@ -170,6 +171,11 @@ void LoadStorage::start_batch(std::vector<RowSegment> segments) {
 void LoadStorage::commit_batch(const std::vector<RowSegment>& segments) try {
   Transaction batch = transaction_manager_.begin({.starts_with_write = true, .client = &lane_});
   require_reservation(batch, first_storage_id_);
+  for (const RowSegment& segment : segments) {
+    for (std::size_t index = 0; table_.expiry && index < segment.get_count(); ++index) {
+      earliest_deadline_ = std::min(earliest_deadline_, segment.get_put(index).expiry);
+    }
+  }
   duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
   if (!duplicate_) {
     batch.commit();
@@ -185,6 +191,11 @@ std::optional<DuplicateKey> LoadStorage::wait_for_batch() {
   return duplicate_;
 }
 
+StorageId LoadStorage::get_new_storage_id(const Index& index) const {
+  return first_storage_id_ +
+         (std::ranges::find(old_storage_ids_, index.storage_id) - old_storage_ids_.begin());
+}
+
 void LoadStorage::attach_to_table() {
   Transaction& transaction = *context_.transaction;
   // Otherwise any schema change between this one and the commit would undo the whole load.
@@ -194,6 +205,10 @@ void LoadStorage::attach_to_table() {
   refresh_snapshot(transaction);
   require_reservation(transaction, first_storage_id_);
   transaction.remove(make_reservation_key(first_storage_id_));
+  // A row whose ttl_column is overdue is legal input.
+  transaction.get_deadlines().adopt_rows(
+      make_storage_prefix(get_new_storage_id(table_.get_clustered_index())), earliest_deadline_,
+      /*requires_live_rows=*/table_.expiry && !table_.expiry->column);
   SchemaSession::from_context(context_).refresh_catalog();
   transaction.record_effect(Effect::schema_change);
   CatalogEditor editor(context_);
@@ -202,12 +217,15 @@ void LoadStorage::attach_to_table() {
   }
   editor.edit_relation(table_.oid, [&](Relation& edited) {
     for (Index& index : edited.indexes) {
-      index.storage_id =
-          first_storage_id_ +
-          (std::ranges::find(old_storage_ids_, index.storage_id) - old_storage_ids_.begin());
+      index.storage_id = get_new_storage_id(index);
     }
   });
   editor.finish();
+}
+
+bool has_attached_load(Transaction& transaction) {
+  return transaction.has_written_in(
+      {reservation_key_prefix, get_prefix_end(reservation_key_prefix)});
 }
 
 void drop_abandoned_loads(TransactionManager& transaction_manager) {

@@ -45,6 +45,7 @@ class LoadStorage {
 
   void require_empty_table() const;
   void reserve_storage();
+  [[nodiscard]] StorageId get_new_storage_id(const Index& index) const;
   [[nodiscard]] std::vector<RowSegment> read_written_rows() const;
   void commit_batch(const std::vector<RowSegment>& segments);
 
@@ -56,8 +57,13 @@ class LoadStorage {
   StorageId first_storage_id_;
   BulkInsertOptions insert_options_;
   std::optional<DuplicateKey> duplicate_;
+  // Of the rows of all batches.
+  WallTime earliest_deadline_ = no_expiry;
   BatchLane lane_;
 };
+
+// Whether `transaction` has called attach_to_table(), and so holds the lock of the catalog header.
+[[nodiscard]] bool has_attached_load(Transaction& transaction);
 
 // Discards the storage of every load whose transaction has ended without attaching it.
 void drop_abandoned_loads(TransactionManager& transaction_manager);

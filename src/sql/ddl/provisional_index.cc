@@ -5,12 +5,15 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "common/assert.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/load_storage.h"
 #include "sql/ddl/online_change.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
+#include "transaction/transaction_client.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -27,8 +30,9 @@ bool try_lock_index(Transaction& transaction, Oid index_oid) {
 
 // A transaction beside the client's, with the committed catalog.
 struct SeparateTransaction : StandaloneContext {
-  explicit SeparateTransaction(SchemaService& service)
-      : StandaloneContext(service, {}), transaction(service.get_transaction_manager().begin()) {
+  SeparateTransaction(SchemaService& service, const TransactionOptions& options)
+      : StandaloneContext(service, {}),
+        transaction(service.get_transaction_manager().begin(options)) {
     context.transaction = &transaction;
     session.refresh_catalog();
   }
@@ -36,10 +40,25 @@ struct SeparateTransaction : StandaloneContext {
   Transaction transaction;
 };
 
+// Nothing cancels a removal, and no deadlock detection sees it. The supervisor repeats one that has
+// timed out.
+struct RemovalClient final : TransactionClient {
+  [[nodiscard]] bool is_interrupted() const override { return false; }
+  [[noreturn]] void throw_interruption() override {
+    QUORATE_UNREACHABLE("a removal has no interrupts");
+  }
+  [[nodiscard]] Duration get_lock_timeout() const override {
+    return std::chrono::milliseconds(500);
+  }
+};
+
 // Returns the entry of the commit, or zero if `table` differs from its committed form in a way that
 // matters to an index.
 SequenceNumber commit_provisional_index(DdlContext& ddl, const Relation& table, Index index) {
-  SeparateTransaction separate(SchemaSession::from_context(ddl.context).get_service());
+  SeparateTransaction separate(
+      SchemaSession::from_context(ddl.context).get_service(),
+      {.client = ddl.context.transaction->get_client(),
+       .session_locks = &ddl.context.transaction->get_locks().get_session()});
   const Relation* committed = separate.context.catalog->find_relation(table.oid);
   const std::string header_key = make_descriptor_key(catalog_header_oid);
   const auto encode_row_format = [](const Relation& relation) {
@@ -72,7 +91,9 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   };
   // An expression could name a type that only this block has.
   // A rollback to a savepoint would restore a catalog that lacks the provisional index.
+  // After a load, the committed catalog is one that only this block may change.
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
+         !has_attached_load(transaction) &&
          (!index.has_expressions() || transaction.get_catalog_version()) &&
          table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
          measure_table(ddl.context, table, min_table_size) > min_table_size;
@@ -123,8 +144,9 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
 }
 
 void drop_abandoned_index(SchemaService& service, Oid table_oid, Oid index_oid) {
+  RemovalClient client;
   while (true) {
-    SeparateTransaction separate(service);
+    SeparateTransaction separate(service, {.client = &client});
     const Relation* table = separate.context.catalog->find_relation(table_oid);
     if (table == nullptr || !table->has_provisional_index(index_oid) ||
         !try_lock_index(separate.transaction, index_oid)) {
