@@ -96,6 +96,8 @@ absl::Status MemoryRegion::map_copy(const std::filesystem::path& directory, std:
   if (fdatasync(descriptor) != 0) {
     return make_error();
   }
+  checksums_.record_blocks(0, bytes);
+  spilled_size_.store(used_size, std::memory_order_release);
   const std::scoped_lock lock(population_mutex_);
   populated_size_ = size_;
   // A failed MAP_FIXED may have removed the old mapping, so it cannot be reported and survived.
@@ -103,6 +105,11 @@ absl::Status MemoryRegion::map_copy(const std::filesystem::path& directory, std:
   QUORATE_ASSERT(mapping == data_, "cannot map used_size={} bytes: {}", used_size,
                  std::strerror(errno));
   return absl::OkStatus();
+}
+
+bool MemoryRegion::is_file_intact(std::size_t offset, std::size_t size) const {
+  const std::string_view file(data_, spilled_size_.load(std::memory_order_acquire));
+  return file.empty() || (offset < file.size() && checksums_.is_range_intact(file, offset, size));
 }
 
 }  // namespace quorate

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <filesystem>
 #include <mutex>
 
 #include <absl/status/status.h>
 
+#include "storage/block_checksums.h"
 #include "storage/write_pacer.h"
 
 namespace quorate {
@@ -44,9 +46,22 @@ class MemoryRegion {
   absl::Status map_copy(const std::filesystem::path& directory, std::string_view bytes,
                         WritePacer* pacer = nullptr);
 
+  [[nodiscard]] bool is_spilled() const {
+    return spilled_size_.load(std::memory_order_acquire) > 0;
+  }
+  // Whether the file returns the bytes that were written to [offset, offset + size), by default to
+  // all of it. True without a file.
+  [[nodiscard]] bool is_file_intact(std::size_t offset = 0,
+                                    std::size_t size = max_checked_size) const;
+
  private:
+  static constexpr std::size_t max_checked_size = SIZE_MAX / 2;
+
   char* data_;
   std::size_t size_;
+  // Publishes checksums_.
+  std::atomic<std::size_t> spilled_size_ = 0;
+  BlockChecksums checksums_;
   std::mutex population_mutex_;
   std::size_t populated_size_ = 0;
 };

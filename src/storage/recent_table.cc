@@ -8,6 +8,7 @@
 #include <array>
 #include <cstddef>
 #include <thread>
+#include <type_traits>
 
 #include "common/assert.h"
 #include "common/prefetch.h"
@@ -114,7 +115,23 @@ struct RecentTable::LeafPosition {
 
 template <typename T>
 T& RecentTable::resolve(Offset offset) const {
-  return *reinterpret_cast<T*>(region_.get_data() + std::size_t{offset} * offset_unit);
+  const std::size_t byte_offset = std::size_t{offset} * offset_unit;
+  T& object = *reinterpret_cast<T*>(region_.get_data() + byte_offset);
+  // Offset zero names no object, but is that of a word of the filter.
+  if (region_.is_spilled() && (offset != 0 || std::is_integral_v<T>)) [[unlikely]] {
+    // The caller may cast a Node to an InnerNode.
+    require_intact_bytes(byte_offset, std::is_same_v<T, Node> ? sizeof(InnerNode) : sizeof(T));
+    if constexpr (std::is_same_v<T, Entry>) {
+      require_intact_bytes(byte_offset, sizeof(Entry) + object.key_size + object.value_size);
+    }
+  }
+  return object;
+}
+
+// As for the SIGBUS of an unreadable page, the process ends. No restart needs the file.
+void RecentTable::require_intact_bytes(std::size_t byte_offset, std::size_t size) const {
+  QUORATE_ASSERT(region_.is_file_intact(byte_offset, size),
+                 "the temporary file of an old snapshot is damaged at byte_offset={}", byte_offset);
 }
 
 // Copies one leaf's entries at a time. Later insertions into it are outside the interval.

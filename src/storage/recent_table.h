@@ -83,6 +83,7 @@ class RecentTable {
 
   template <typename T>
   [[nodiscard]] T& resolve(Offset offset) const;
+  void require_intact_bytes(std::size_t byte_offset, std::size_t size) const;
   [[nodiscard]] std::uint64_t& get_filter_word(KeyHash hash) const;
   Offset allocate(std::size_t size, std::size_t alignment);
   Offset allocate_node(std::uint32_t height);

@@ -250,18 +250,22 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
     }
   };
   run_background_tasks(partitions.size(), lane_count, merge_partition, options.check_interrupts);
-  std::erase(duplicates, std::nullopt);
-  if (!duplicates.empty()) {
-    return std::ranges::min(duplicates);
-  }
   std::vector<RowSegment> merged;
   for (std::optional<RowSegment>& partition : partitions) {
     if (partition) {
       merged.push_back(*std::move(partition));
     }
   }
+  // Each file is checked after its last use. The commit checks those that the writes keep.
+  verify_segment_files(segments);
+  std::erase(duplicates, std::nullopt);
+  if (!duplicates.empty()) {
+    verify_segment_files(merged);
+    return std::ranges::min(duplicates);
+  }
   if (state_.is_read_committed()) {
     put_each_row(merged, options);
+    verify_segment_files(merged);
     return std::nullopt;
   }
   state_.adds_rows = true;

@@ -1,5 +1,6 @@
 #include "sql/context/spill_file.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <cstdlib>
 #include <system_error>
@@ -18,6 +19,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
+constexpr std::size_t block_size = BlockChecksums::default_block_size;
 
 [[noreturn]] void throw_file_error(std::string_view operation, int error_number) {
   throw_sql_error(error_number == ENOSPC ? SqlState::disk_full : SqlState::io_error,
@@ -26,6 +28,10 @@ constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
 }
 
 }  // namespace
+
+void throw_damaged_spill_file() {
+  throw_sql_error(SqlState::io_error, "a temporary file is damaged: checksum mismatch");
+}
 
 SpillFile::SpillFile(const StatementContext& context) {
   std::string path = fmt::format("{}/spill-XXXXXX", context.temporary_directory);
@@ -82,9 +88,12 @@ void SpillFile::write_bytes(std::uint64_t offset, std::string_view bytes) const 
 
 void SpillFile::flush() {
   require_space(get_size());
-  write_bytes(flushed_size_, write_buffer_);
-  flushed_size_ += write_buffer_.size();
-  write_buffer_.clear();
+  const std::string_view blocks(write_buffer_.data(),
+                                write_buffer_.size() / block_size * block_size);
+  checksums_.record_blocks(flushed_size_, blocks);
+  write_bytes(flushed_size_, blocks);
+  flushed_size_ += blocks.size();
+  write_buffer_.erase(0, blocks.size());
 }
 
 bool SpillFile::is_overwritten_in_place() const {
@@ -110,25 +119,40 @@ void* SpillFile::map_bytes(std::size_t size) const {
   return address;
 }
 
-void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output) {
-  if (offset >= flushed_size_) {
-    output.append(write_buffer_, offset - flushed_size_, size);
-    return;
+void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output) const {
+  const std::size_t flushed_part_size =
+      offset < flushed_size_ ? std::min<std::uint64_t>(size, flushed_size_ - offset) : 0;
+  if (flushed_part_size > 0) {
+    // Growing twice would double the memory of a large value.
+    output.reserve(output.size() + size + 2 * block_size);
+    read_flushed_bytes(offset, flushed_part_size, output);
   }
-  if (offset + size > flushed_size_) {
-    flush();
+  if (size > flushed_part_size) {
+    output.append(write_buffer_, offset + flushed_part_size - flushed_size_,
+                  size - flushed_part_size);
   }
-  output.resize(output.size() + size);
-  while (size > 0) {
-    const ssize_t read_size =
-        pread(descriptor_, output.data() + output.size() - size, size, static_cast<off_t>(offset));
+}
+
+void SpillFile::read_flushed_bytes(std::uint64_t offset, std::size_t size,
+                                   std::string& output) const {
+  const std::size_t skipped_size = offset % block_size;
+  const std::uint64_t block_offset = offset - skipped_size;
+  const std::size_t total_size = (skipped_size + size + block_size - 1) / block_size * block_size;
+  const std::size_t start = output.size();
+  output.resize(start + total_size);
+  for (std::size_t done_size = 0; done_size < total_size;) {
+    const ssize_t read_size = pread(descriptor_, &output[start + done_size], total_size - done_size,
+                                    static_cast<off_t>(block_offset + done_size));
     if (read_size > 0) {
-      offset += read_size;
-      size -= read_size;
+      done_size += read_size;
     } else if (read_size == 0 || errno != EINTR) {
       throw_file_error("read", read_size == 0 ? EIO : errno);
     }
   }
+  if (!checksums_.are_blocks_intact(block_offset, std::string_view(output).substr(start))) {
+    throw_damaged_spill_file();
+  }
+  output.erase(start, skipped_size).resize(start + size);
 }
 
 }  // namespace quorate::sql

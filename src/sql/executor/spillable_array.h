@@ -32,26 +32,40 @@ class SpillableBuffer {
     std::swap(data_, other.data_);
     std::swap(byte_count_, other.byte_count_);
     std::swap(is_mapped_, other.is_mapped_);
+    std::swap(checksums_, other.checksums_);
     std::swap(read_only_file_, other.read_only_file_);
   }
   // Throws SqlError.
   void write_bytes(std::size_t offset, const void* source, std::size_t size) {
-    if (read_only_file_ != nullptr) [[unlikely]] {
-      read_only_file_->write_bytes(offset, {static_cast<const char*>(source), size});
+    if (is_mapped_) [[unlikely]] {
+      write_mapped_bytes(offset, {static_cast<const char*>(source), size});
     } else {
       std::memcpy(static_cast<char*>(data_) + offset, source, size);
     }
   }
   // Releases a charged buffer, and fills a smaller one with zeros.
   void clear_bytes();
-  [[nodiscard]] const void* get_data() const { return data_; }
+  // Returns the address of [offset, offset + size). Throws SqlError if a file has damaged it.
+  [[nodiscard]] const void* read_bytes(std::size_t offset, std::size_t size) const {
+    if (is_mapped_) [[unlikely]] {
+      verify_mapped_bytes(offset, size);
+    }
+    return static_cast<const char*>(data_) + offset;
+  }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
+  void verify_mapped_bytes(std::size_t offset, std::size_t size) const;
+  void write_mapped_bytes(std::size_t offset, std::string_view bytes);
+  [[nodiscard]] std::string_view get_bytes() const {
+    return {static_cast<const char*>(data_), byte_count_};
+  }
+
   PlanInstance* instance_;
   void* data_ = nullptr;
   std::size_t byte_count_ = 0;
   bool is_mapped_ = false;
+  BlockChecksums checksums_;
   // Null unless data_ is a read-only mapping of it.
   std::unique_ptr<SpillFile> read_only_file_;
 };
@@ -63,8 +77,9 @@ class SpillableArray {
  public:
   explicit SpillableArray(PlanInstance& instance) : buffer_(instance) {}
 
-  [[nodiscard]] const Element& operator[](std::size_t index) const {
-    return static_cast<const Element*>(buffer_.get_data())[index];
+  [[nodiscard]] Element operator[](std::size_t index) const {
+    return *static_cast<const Element*>(
+        buffer_.read_bytes(index * sizeof(Element), sizeof(Element)));
   }
   void set_element(std::size_t index, Element element) {
     buffer_.write_bytes(index * sizeof(Element), &element, sizeof(Element));

@@ -38,6 +38,7 @@ std::string StagedCommit::encode_fragment_discard() const {
 }
 
 WriteSet StagedCommit::make_write_set(SequenceNumber valid_sequence_number) const {
+  workspace_.writes.verify_files();
   const WallTime earliest_expiry =
       std::min(options_.expiry, workspace_.reads.get_earliest_expiry());
   WriteSet write_set{begin_read_set({valid_sequence_number, earliest_expiry}),

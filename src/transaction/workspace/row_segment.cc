@@ -5,6 +5,7 @@
 #include <ranges>
 #include <utility>
 
+#include <absl/container/flat_hash_set.h>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "runtime/thread_allocations.h"
@@ -44,9 +45,10 @@ RowSegment spill_segment(SegmentMemory& memory, const std::filesystem::path& dir
   auto region = std::make_shared<MemoryRegion>(bytes.size(), /*uses_huge_pages=*/false);
   throw_if_spill_failed(region->map_copy(directory, bytes));
   const char* data = region->get_data();
-  return {std::move(region),
+  return {region,
           data,
-          {reinterpret_cast<const Entry*>(data + entries_offset), memory.entries.size()}};
+          {reinterpret_cast<const Entry*>(data + entries_offset), memory.entries.size()},
+          region.get()};
 }
 
 }  // namespace
@@ -57,6 +59,16 @@ std::size_t RowSegment::find_lower_bound(std::string_view key) const {
                                 return is_key_less(get_key(&entry - entries_.data()), key);
                               }) -
          entries_.begin();
+}
+
+void verify_segment_files(std::span<const RowSegment> segments) {
+  // Slices of one segment share its file.
+  absl::flat_hash_set<const MemoryRegion*> verified_regions{nullptr};
+  for (const RowSegment& segment : segments) {
+    if (verified_regions.insert(segment.find_spilled_region()).second) {
+      verify_spilled_region(*segment.find_spilled_region());
+    }
+  }
 }
 
 void RowSegmentBuilder::add_put(std::string_view key, std::string_view value, WallTime expiry,

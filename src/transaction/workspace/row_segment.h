@@ -13,6 +13,7 @@
 
 namespace quorate {
 
+class MemoryRegion;
 struct WriteMemoryPool;
 
 // Encoded puts in ascending order of key and row number. Immutable, cheap to copy and thread-safe.
@@ -23,10 +24,15 @@ class RowSegment {
     std::uint32_t row_number;
   };
 
-  // The last of `entries` only holds the end of the bytes.
-  RowSegment(std::shared_ptr<const void> owner, const char* bytes, std::span<const Entry> entries)
-      : owner_(std::move(owner)), bytes_(bytes), entries_(entries) {}
+  // The last of `entries` only holds the end of the bytes. `spilled_region` is `owner`, or null.
+  RowSegment(std::shared_ptr<const void> owner, const char* bytes, std::span<const Entry> entries,
+             const MemoryRegion* spilled_region = nullptr)
+      : owner_(std::move(owner)),
+        bytes_(bytes),
+        entries_(entries),
+        spilled_region_(spilled_region) {}
 
+  [[nodiscard]] const MemoryRegion* find_spilled_region() const { return spilled_region_; }
   [[nodiscard]] std::size_t get_count() const { return entries_.size() - 1; }
   [[nodiscard]] std::size_t get_encoded_size() const {
     return entries_.back().offset - entries_.front().offset;
@@ -50,14 +56,18 @@ class RowSegment {
   // The index of the first put whose key is not less than `key`.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
   [[nodiscard]] RowSegment get_slice(std::size_t begin, std::size_t end) const {
-    return {owner_, bytes_, entries_.subspan(begin, end - begin + 1)};
+    return {owner_, bytes_, entries_.subspan(begin, end - begin + 1), spilled_region_};
   }
 
  private:
   std::shared_ptr<const void> owner_;
   const char* bytes_;
   std::span<const Entry> entries_;
+  const MemoryRegion* spilled_region_;
 };
+
+// Throws StorageReadError if the temporary file of a segment is damaged.
+void verify_segment_files(std::span<const RowSegment> segments);
 
 // Collects puts in any order.
 class RowSegmentBuilder {

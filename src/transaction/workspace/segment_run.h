@@ -22,6 +22,7 @@ class SegmentRun final : public WriteRun {
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const override;
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                           KeyHash hash) const override;
+  void verify_files() const override { verify_segment_files(segments_); }
 
  private:
   static constexpr std::size_t group_entry_count = 1024;

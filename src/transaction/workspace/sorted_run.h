@@ -34,6 +34,7 @@ class SortedRun final : public WriteRun {
   // An absent key usually takes one access to the files.
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                           KeyHash hash) const override;
+  void verify_files() const override { arena_.verify_files(); }
 
  private:
   static constexpr std::size_t segment_entry_count = std::size_t{1} << 16U;

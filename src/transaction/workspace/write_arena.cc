@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/fiber.h"
 #include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
 
@@ -19,6 +20,13 @@ void throw_if_spill_failed(const absl::Status& status) {
   if (!status.ok()) {
     throw StorageReadError(std::string(status.message()));
   }
+}
+
+void verify_spilled_region(const MemoryRegion& region) {
+  if (!region.is_file_intact()) {
+    throw StorageReadError("a temporary file with the transaction's writes is damaged");
+  }
+  yield_if_time_slice_expired();
 }
 
 // Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
@@ -68,6 +76,12 @@ void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
 void WriteArena::spill_all_regions(const std::filesystem::path& directory) {
   while (spilled_region_count_ < regions_.size()) {
     spill_next_region(directory);
+  }
+}
+
+void WriteArena::verify_files() const {
+  for (std::size_t index = 0; index < spilled_region_count_; ++index) {
+    verify_spilled_region(*regions_[index].memory);
   }
 }
 

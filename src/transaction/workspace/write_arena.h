@@ -14,6 +14,8 @@ namespace quorate {
 
 // Throws TransactionError.
 void throw_if_spill_failed(const absl::Status& status);
+// Reads the region's whole file, if it has one. Throws StorageReadError if that is damaged.
+void verify_spilled_region(const MemoryRegion& region);
 
 // Monotonic memory for one transaction. Beyond the first megabytes it consists of regions that can
 // be moved to files, and that are released off the calling thread. Not thread-safe.
@@ -34,6 +36,8 @@ class WriteArena final : public std::pmr::memory_resource {
   void spill_full_regions(const std::filesystem::path& directory);
   // The same for every region. Nothing may be allocated afterwards.
   void spill_all_regions(const std::filesystem::path& directory);
+  // See verify_spilled_region().
+  void verify_files() const;
 
  private:
   struct Region {

@@ -263,6 +263,7 @@ std::string WriteBuffer::encode_mutations() const {
     yield_if_time_slice_expired();
   }
   visit_discards([&](const Mutation& discard) { append_mutation(mutations, discard); });
+  verify_files();
   return mutations;
 }
 

@@ -82,6 +82,12 @@ class WriteBuffer {
   // Blocks. Moves all but max_tree_size bytes and a few megabytes to files in `directory`. That
   // invalidates readers of get_index(), but no write and no result of scan().
   void spill_to_files(const std::filesystem::path& directory, std::size_t max_tree_size);
+  // Reads all those files, and throws StorageReadError if one is damaged. A commit calls it after
+  // it has read the writes, and before it can take effect.
+  void verify_files() const {
+    arena_.verify_files();
+    index_.verify_files();
+  }
 
  private:
   void count_write(const BufferedWrite& write, int sign);

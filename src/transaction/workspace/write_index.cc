@@ -211,11 +211,19 @@ void WriteIndex::spill_tree(const std::filesystem::path& directory, std::uint32_
   }
   Reader reader(*this, {}, ScanDirection::forward, first_merged_index);
   auto run = std::make_unique<const SortedRun>([&] { return reader.read_any_entry(); }, directory);
+  // The new run's checksums would vouch for whatever the old ones returned.
+  verify_files(first_merged_index);
   runs_.resize(first_merged_index + 1);
   runs_.back() = std::move(run);
   create_tree();
   spilled_write_count_ = write_count;
   ++spill_count_;
+}
+
+void WriteIndex::verify_files(std::size_t first_run_index) const {
+  for (std::size_t run_index = first_run_index; run_index < runs_.size(); ++run_index) {
+    runs_[run_index]->verify_files();
+  }
 }
 
 void WriteIndex::add_run(std::unique_ptr<const WriteRun> run, std::uint32_t write_count) {

@@ -123,6 +123,8 @@ class WriteIndex {
   // Adds a run that is newer than every write so far. Precondition: only its write has followed the
   // last spill_tree(), and write_count exceeds that write's position.
   void add_run(std::unique_ptr<const WriteRun> run, std::uint32_t write_count);
+  // See WriteRun.
+  void verify_files(std::size_t first_run_index = 0) const;
   // Changes with each spill_tree().
   [[nodiscard]] std::uint64_t get_spill_count() const { return spill_count_; }
 

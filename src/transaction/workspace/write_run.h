@@ -20,6 +20,8 @@ class WriteRun {
   [[nodiscard]] virtual std::size_t find_lower_bound(std::string_view key) const = 0;
   [[nodiscard]] virtual std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                                   KeyHash hash) const = 0;
+  // Throws StorageReadError if one of its temporary files is damaged.
+  virtual void verify_files() const = 0;
 };
 
 }  // namespace quorate

@@ -4,6 +4,8 @@
 #include <random>
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 namespace quorate {
 namespace {
@@ -88,6 +90,25 @@ TEST(RecentTableTest, ShortestMutationsStayWithinTheGrowthBoundAndClearRemovesTh
   table.clear();
   EXPECT_EQ(table.get_used_size(), empty_size);
   EXPECT_EQ(table.scan({}, ScanDirection::forward, {.through = {1}})->read_next(), nullptr);
+}
+
+TEST(RecentTableDeathTest, DamagedSpillFileReturnsNoRow) {
+  RecentTable table(std::size_t{8} << 20U);
+  const std::string value(20'000, 'v');
+  insert_mutation(table, 1, {MutationKind::put, "key", value});
+  WritePacer pacer;
+  ASSERT_TRUE(table.spill_to_file(std::filesystem::temp_directory_path(), pacer).ok());
+  const RecentTable::Interval interval{{0}, {1}};
+  const StoredRow row = table.find("key", KeyHash("key"), interval).value();
+  ASSERT_EQ(row.value, value);
+
+  auto* last_byte = const_cast<char*>(&row.value.back());
+  char* page = last_byte - reinterpret_cast<std::uintptr_t>(last_byte) % getpagesize();
+  ASSERT_EQ(mprotect(page, 1, PROT_READ | PROT_WRITE), 0);
+  *last_byte = 'w';
+
+  EXPECT_DEATH(std::ignore = table.find("key", KeyHash("key"), interval), "is damaged");
+  EXPECT_DEATH(table.scan({"a", "z"}, ScanDirection::forward, interval)->read_next(), "is damaged");
 }
 
 }  // namespace
