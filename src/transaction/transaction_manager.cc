@@ -102,7 +102,10 @@ void TransactionManager::wait_for_submissions(const TransactionClient* client) {
 std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client) {
   wait_for_submissions(client);
   throw_if_interrupted(client);
-  return services_->lock_client.list_locks();
+  std::vector<QueuedLock> locks = services_->lock_client.list_locks();
+  // A request without a boot has not reached the sequencer, so it is in no queue yet.
+  std::erase_if(locks, [](const QueuedLock& lock) { return lock.request.boot == BootId{}; });
+  return locks;
 }
 
 std::vector<std::int32_t> TransactionManager::list_blocking_processes(std::int32_t process_id,

@@ -134,7 +134,7 @@ def connection_string(request, start_cluster):
             yield postgres_connection_string
 
 
-def run_schedule(connection_string, steps):
+def run_schedule(connection_string, steps, is_postgres):
     """Returns the stored rows."""
     with (
         psycopg.connect(connection_string, autocommit=True) as migrator,
@@ -146,6 +146,10 @@ def run_schedule(connection_string, steps):
 
         def start_migration():
             migration = executor.submit(migrator.execute, MIGRATION)
+            # Only in PostgreSQL does a block that has merely read a table delay its migration.
+            if not is_postgres:
+                migration.result(timeout=60)
+                return
             list_waits = "SELECT FROM pg_locks WHERE NOT granted"
             wait_until(
                 lambda: migration.done() or observer.execute(list_waits).rowcount,
@@ -160,8 +164,12 @@ def run_schedule(connection_string, steps):
         return executor.submit(migrator.execute, "TABLE parcels").result().fetchall()
 
 
-def test_binary_value_has_type_of_its_transaction(connection_string):
-    rows = {name: run_schedule(connection_string, steps) for name, (steps, _) in SCHEDULES.items()}
+def test_binary_value_has_type_of_its_transaction(connection_string, request):
+    is_postgres = request.node.callspec.params["connection_string"] == "postgres"
+    rows = {
+        name: run_schedule(connection_string, steps, is_postgres)
+        for name, (steps, _) in SCHEDULES.items()
+    }
     assert rows == {name: [(weight,)] for name, (_, weight) in SCHEDULES.items()}
 
 
