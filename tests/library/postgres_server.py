@@ -13,7 +13,9 @@ from typing import Any
 import psycopg
 from cluster import reserve_loopback_address, wait_until
 
-POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+POSTGRES_BINARY_DIRECTORY = Path(
+    os.environ.get("QUORATE_POSTGRES_DIRECTORY", "/usr/lib/postgresql/15/bin")
+)
 # PostgreSQL and PgBouncer refuse to run as root.
 UNPRIVILEGED_USER: dict[str, Any] = {"user": "nobody"} if os.geteuid() == 0 else {}
 

@@ -80,11 +80,7 @@ std::string format_index_key(const Relation& table, const IndexKey& key, Stateme
   const LoadedDefinition loaded = try_load_expression(key.expression, table, std::nullopt, context);
   const std::string text =
       format_loaded_expression(table, key.expression, loaded, context, is_pretty);
-  // A call with infix keywords has parentheses of its own.
-  return !loaded.error && (is_printed_as_call(*loaded.expression) ||
-                           loaded.expression->notation == Notation::keywords)
-             ? text
-             : fmt::format("({})", text);
+  return !loaded.error && is_printed_as_call(*loaded.expression) ? text : fmt::format("({})", text);
 }
 
 std::string format_index_definition(const Relation& table, const Index& index,

@@ -75,8 +75,7 @@ class PathEvaluator {
   }
 
   [[nodiscard]] std::string_view get_variable(std::string_view name) const {
-    const std::optional<std::string_view> value =
-        input_.variables ? find_jsonb_member(*input_.variables, name) : "null";
+    const std::optional<std::string_view> value = find_jsonb_member(input_.variables, name);
     if (!value) {
       throw_sql_error(SqlState::undefined_object, "could not find jsonpath variable \"{}\"", name);
     }
@@ -258,7 +257,7 @@ class PathEvaluator {
   // Its offset in the document followed by the variables, or a greater number if it is in neither.
   std::size_t get_object_id(const PathItem& object) {
     std::size_t offset = 0;
-    for (const std::string_view text : {input_.document, input_.variables.value_or("")}) {
+    for (const std::string_view text : {input_.document, input_.variables}) {
       if (std::less_equal()(text.data(), object.json.data()) &&
           std::less()(object.json.data(), text.data() + text.size())) {
         return offset + static_cast<std::size_t>(object.json.data() - text.data());

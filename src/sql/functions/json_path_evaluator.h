@@ -12,8 +12,8 @@ using ItemConsumer = absl::FunctionRef<bool(const PathItem&)>;
 
 struct PathInput {
   std::string_view document;
-  // An object. Without one, every variable is null.
-  std::optional<std::string_view> variables;
+  // An object.
+  std::string_view variables = "{}";
   // See compare_items().
   const TimeZone* zone = nullptr;
   // Only whether there is an item matters, so a final sign skips an operand that is no number.

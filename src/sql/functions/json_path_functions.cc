@@ -42,9 +42,9 @@ std::shared_ptr<const JsonPath> get_path_argument(const Call& call) {
 bool evaluate_call(const Call& call, const JsonPath& path, ItemConsumer consume_item,
                    bool tests_existence = false) {
   PathInput input{.document = call.get_string(0), .tests_existence = tests_existence};
-  if (!is_operator(call)) {
-    input.variables = call.get_argument_count() > 2 ? call.get_string(2) : "{}";
-    if (get_json_kind(*input.variables) != JsonKind::object) {
+  if (call.get_argument_count() > 2) {
+    input.variables = call.get_string(2);
+    if (get_json_kind(input.variables) != JsonKind::object) {
       throw_sql_error(SqlState::invalid_parameter_value, "\"vars\" argument is not an object");
     }
   }

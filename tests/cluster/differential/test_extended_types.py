@@ -1,10 +1,12 @@
 """Compares the types that cluster version 4 adds with PostgreSQL's, on random values."""
 
+import contextlib
 import os
 import re
 from collections.abc import Iterator
 from random import Random
 
+import psycopg
 import pytest
 from cluster import Cluster
 from extended_literals import EXTENDED_GENERATORS, GENERATORS
@@ -85,9 +87,25 @@ TEMPLATES = {
 }
 
 
+def correct_path_operators(connection):
+    """In PostgreSQL 15.18, @? and @@ take an undefined variable for null. In 15.20 they fail, as
+    the equivalent function calls do in both."""
+    for operator, function in [("@?", "jsonb_path_exists"), ("@@", "jsonb_path_match")]:
+        with contextlib.suppress(psycopg.errors.UndefinedObject):
+            connection.execute(f"SELECT '1'::jsonb {operator} '$x == 1'")
+            connection.execute(
+                f"""CREATE FUNCTION call_{function}(jsonb, jsonpath) RETURNS bool IMMUTABLE STRICT
+                    RETURN {function}($1, $2, silent => true);
+                    UPDATE pg_operator SET oprcode = 'call_{function}'::regproc
+                    WHERE oid = '{operator}(jsonb, jsonpath)'::regoperator"""
+            )
+
+
 @pytest.fixture(scope="module")
 def postgres() -> Iterator[str]:
     with run_postgres() as address:
+        with psycopg.connect(address, autocommit=True) as connection:
+            correct_path_operators(connection)
         yield address
 
 

@@ -30,13 +30,22 @@ def connections(start_cluster):
         yield start_cluster(node_count=1).execute_setup(SAMPLE_SCHEMA), postgres
 
 
-def list_different_texts(connections, definitions, text_query):
+def add_key_parentheses(row):
+    """PostgreSQL 15.18 omits the parentheses that 15.20 puts around a key with AT TIME ZONE."""
+    key = row[4]
+    if not key.startswith("(at AT TIME ZONE"):
+        return row
+    return (*row[:3], row[3].replace(key, f"({key})", 1), f"({key})", *row[5:])
+
+
+def list_different_texts(connections, definitions, text_query, correct_expected_row=tuple):
     differences = []
     for definition in definitions:
         rows = []
         for connection in connections:
             with connection.transaction(force_rollback=True):
                 rows.append(connection.execute(definition).execute(text_query).fetchone())
+        rows[1] = correct_expected_row(rows[1])
         differences += [f"{a}\n{b}" for a, b in zip(*rows, strict=True) if a != b][:1]
     return differences
 
@@ -56,7 +65,9 @@ def test_table_expressions_are_printed_as_in_postgres(connections):
               WHERE ({expression}) IS NULL"""
         for expression in SAMPLE_EXPRESSIONS
     ]
-    differences = list_different_texts(connections, definitions, EXPRESSION_TEXTS)
+    differences = list_different_texts(
+        connections, definitions, EXPRESSION_TEXTS, add_key_parentheses
+    )
     assert not differences, "\n\n".join(differences)
 
 

@@ -3009,6 +3009,7 @@
 {4546, "binary_upgrade_set_next_index_relfilenode", {26}, 2278, 0, "", ""},
 {4547, "binary_upgrade_set_next_toast_relfilenode", {26}, 2278, 0, "", ""},
 {4548, "binary_upgrade_set_next_pg_tablespace_oid", {26}, 2278, 0, "", ""},
+{4551, "binary_upgrade_set_next_attribute_versions", {3221}, 2278, 0, "", ""},
 {4566, "pg_event_trigger_table_rewrite_oid", {}, 26, 0, "", ""},
 {4567, "pg_event_trigger_table_rewrite_reason", {}, 23, 0, "", ""},
 {4568, "pg_event_trigger_ddl_commands", {}, 2249, 0, "", ""},
