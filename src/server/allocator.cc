@@ -67,6 +67,11 @@ void install_heap_reserve() {
       return default_hooks->alloc(default_hooks, address, size, alignment, is_zeroed, is_committed,
                                   arena_index);
     };
+    // The default hook initializes the cache of a thread that has only freed memory. That locks the
+    // arena which the caller has locked. On Linux it permits every merge too.
+    result.merge = [](extent_hooks_t*, void*, std::size_t, void*, std::size_t, bool, unsigned) {
+      return false;
+    };
     return result;
   }();
   for (unsigned index = 0; index < get_option<unsigned>("opt.narenas"); ++index) {
