@@ -10,6 +10,6 @@
 
 `set_direct_io` set `O_DIRECT` and `O_NOATIME` in one call and ignored its result, so a file of another owner silently stayed cached. They are now separate, and without direct I/O `verify` drops the file from the cache first.
 
-**Not covered.** A running node does not notice the deletion of a closed segment until it reads it.
+A node also checks the closed segments that hold entries which its table files lack. Checking all of them would stop every node on which an operator deletes old segments to free space, although nothing is lost then. A first version also read their headers. The simulator showed a node that then stopped after every start, because a start does not read those headers, and so repaired nothing.
 
 **Tests.** `tests/cluster/storage/test_deleted_directories.py`; `PosixLogTest`.

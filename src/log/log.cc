@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <set>
 
 #include <absl/container/inlined_vector.h>
@@ -173,6 +174,20 @@ class Log::Implementation {
     lock.unlock();
     QUORATE_RETURN_IF_ERROR(stable_position_file_.write_position(position));
     return is_sync_needed ? stable_position_file_.sync() : absl::OkStatus();
+  }
+
+  absl::Status check_segments_exist(SequenceNumber first_sequence_number) {
+    const std::lock_guard manifest_lock(manifest_mutex_);
+    for (const Extent& extent : std::views::reverse(manifest_.extents)) {
+      const std::string name = log_format::format_segment_name(extent.segment_id);
+      if (absl::IsNotFound(file_system_.open_file(name, OpenMode::existing).status())) {
+        return absl::DataLossError(fmt::format("\"{}\" is missing", file_system_.get_path(name)));
+      }
+      if (extent.base_position.sequence_number < first_sequence_number) {
+        break;
+      }
+    }
+    return absl::OkStatus();
   }
 
   absl::Status check_paths(std::size_t closed_segment_count) {
@@ -637,6 +652,10 @@ void Log::set_stable_position(LogPosition position) {
 absl::Status Log::sync_stable_position(LogPosition position) {
   set_stable_position(position);
   return implementation_->store_stable_position(/*is_sync_needed=*/true);
+}
+
+absl::Status Log::check_segments_exist(SequenceNumber first_sequence_number) {
+  return implementation_->check_segments_exist(first_sequence_number);
 }
 
 absl::Status Log::check_paths(std::size_t closed_segment_count) {

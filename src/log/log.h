@@ -135,6 +135,9 @@ class Log {
   // FailedPrecondition if the directory, a manifest or the active segment was deleted, moved or
   // replaced. DataLoss if a segment is missing among the next closed_segment_count, in rotation.
   absl::Status check_paths(std::size_t closed_segment_count = 0);
+  // DataLoss if a segment with entries from first_sequence_number on is missing, which open() would
+  // also report.
+  absl::Status check_segments_exist(SequenceNumber first_sequence_number);
 
   // Returns whole, checksum-verified batches from first_sequence_number on: at least one, and
   // otherwise at most max_bytes. Stops before a corrupt batch. Errors:

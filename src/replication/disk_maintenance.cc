@@ -125,6 +125,8 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   Log& log = parts_.log;
   if (request.checks_paths) {
     QUORATE_RETURN_IF_ERROR(log.check_paths());
+    // Earlier segments are only a cache, which a snapshot can replace.
+    QUORATE_RETURN_IF_ERROR(log.check_segments_exist(request.first_unflushed_sequence_number));
     QUORATE_RETURN_IF_ERROR(parts_.storage.check_path());
   }
   QUORATE_DECLARE_OR_RETURN(space, log.get_disk_space());

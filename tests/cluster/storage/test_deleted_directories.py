@@ -57,6 +57,19 @@ def test_node_stops_when_its_directory_is_moved(start_cluster, name):
     assert ERROR_TEXT in get_log_path(cluster, 0).read_text()
 
 
+def test_node_stops_when_a_closed_segment_with_unflushed_entries_is_deleted(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=8192)
+    connection = cluster.open_connection()
+    connection.execute("CREATE TABLE t (body text)")
+    log_directory = get_data_directory(cluster, 0) / "log"
+    active_segment = max(log_directory.glob("*.segment"))
+    while sum(path > active_segment for path in log_directory.glob("*.segment")) < 2:
+        connection.execute("INSERT INTO t VALUES (repeat('x', 500000))")
+    active_segment.unlink()
+    assert wait_for_state(cluster, 0, "exited")
+    assert active_segment.name in get_log_path(cluster, 0).read_text()
+
+
 @pytest.mark.parametrize("name", ["", "log", "storage"])
 def test_verify_fails_after_a_directory_is_deleted(start_cluster, name):
     cluster = start_cluster(node_count=1)

@@ -110,6 +110,8 @@ TEST_F(LogTest, ReadErrorsAreDistinct) {
   EXPECT_THAT(std::string(status.message()), HasSubstr("000000000002.segment"));
   ASSERT_TRUE(file_system.remove_file("000000000003.segment").ok());
   EXPECT_TRUE(absl::IsDataLoss(log->check_paths(3)));
+  EXPECT_TRUE(absl::IsDataLoss(log->check_segments_exist({60})));
+  EXPECT_TRUE(log->check_segments_exist({61}).ok());
   EXPECT_TRUE(absl::IsDataLoss(log->read(SequenceNumber{41}, 1).status()));
 }
 
