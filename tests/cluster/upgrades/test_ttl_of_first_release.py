@@ -207,10 +207,7 @@ def test_shorter_ttl_and_schema_change_during_verification_keep_rows(start_clust
     assert read_linearizable(cluster, 0, "SELECT min(id) FROM logins") == [(2,)]
 
 
-@pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
-def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
-    start_cluster, is_repair_complete
-):
+def start_previous_release_without_log(start_cluster):
     """A recovery discards the log, which that release needs to repair `sessions`."""
     cluster = start_release(start_cluster, 1, memory_budget_mib=256)
     create_lengthened_tables(cluster, "30 days", 50_000)
@@ -222,6 +219,28 @@ def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
     subprocess.run(command, check=True, capture_output=True)
     start_stopped_nodes(cluster, PREVIOUS_RELEASE)
     cluster.execute_setup("SELECT")
+    return cluster
+
+
+@pytest.mark.known_bug(
+    "release 0.3.0 subtracts from deadlines that are not yet verified", strict=False
+)
+def test_shorter_ttl_through_previous_release_keeps_unverified_rows(start_cluster):
+    """Passes if the verification ends first."""
+    cluster = start_previous_release_without_log(start_cluster)
+    upgrade_nodes(cluster, [0])
+
+    cluster.open_connection(1).execute("ALTER TABLE sessions SET (ttl = '90 days')")
+
+    wait_until_verified(cluster)
+    assert_row_counts(cluster, 50_000)
+
+
+@pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
+def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
+    start_cluster, is_repair_complete
+):
+    cluster = start_previous_release_without_log(start_cluster)
     if is_repair_complete:
         wait_until_verified(cluster)
 
