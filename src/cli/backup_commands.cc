@@ -15,7 +15,6 @@
 #include "cli/copy_progress.h"
 #include "cli/log_fetcher.h"
 #include "common/status_macros.h"
-#include "replication/batch_replay.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -60,12 +59,15 @@ absl::Status copy_checkpoint(const Configuration& configuration, BackupWriter& w
     const auto copied_size = static_cast<double>(writer.get_written_size() - start_offset);
     std::this_thread::sleep_until(start_time +
                                   std::chrono::duration<double>(copied_size / bytes_per_second));
-    QUORATE_DECLARE_OR_RETURN(chunk, fetcher.fetch_chunk(writer.get_stored_size()));
-    writer.append_chunk(chunk.get_view());
+    const absl::StatusOr<SharedBytes> chunk = fetcher.fetch_chunk(writer.get_stored_size());
+    if (absl::IsDataLoss(chunk.status())) {
+      writer.require_intact_checkpoint(chunk.status());
+    }
+    QUORATE_RETURN_IF_ERROR(chunk.status());
+    writer.append_chunk(chunk->get_view());
     progress.report_if_due(writer.get_written_size());
   }
-  // From this version on, no node runs a release that sends files without verifying them.
-  writer.finish_backup(decode_applied_view(manifest.state).cluster_version >= ClusterVersion::v3);
+  writer.finish_backup();
   if (const absl::Status status = fetcher.report_stored_size(total_size); !status.ok()) {
     fmt::print(stderr,
                "The backup is complete, but the node may not keep the log for its archive: {}\n",
@@ -95,8 +97,7 @@ absl::Status resume_backup(const Configuration& configuration, const std::string
   return copy_checkpoint(configuration, writer);
 }
 
-// Returns whether it has resumed an interrupted backup.
-bool write_backup(const Configuration& configuration, const std::string& node_name,
+void write_backup(const Configuration& configuration, const std::string& node_name,
                   const std::filesystem::path& directory) {
   ClusterClient client(configuration);
   BackupWriter writer(directory);
@@ -107,8 +108,7 @@ bool write_backup(const Configuration& configuration, const std::string& node_na
   if (absl::IsNotFound(status)) {
     fmt::print("Discarding the interrupted backup: {}\n", get_message(status));
   }
-  const bool is_resumed = writer.get_record() && !absl::IsNotFound(status);
-  if (!is_resumed) {
+  if (!writer.get_record() || absl::IsNotFound(status)) {
     const std::string source_name = node_name.empty() ? choose_backup_node(client) : node_name;
     writer.begin_backup(source_name, require_value(client.call_node(
                                          source_name, BeginBackupRequest{}, checkpoint_timeout)));
@@ -120,7 +120,6 @@ bool write_backup(const Configuration& configuration, const std::string& node_na
         get_message(status));
   }
   require_ok(status);
-  return is_resumed;
 }
 
 }  // namespace
@@ -131,8 +130,12 @@ std::string format_time(WallTime time) {
 
 void back_up_cluster(const Configuration& configuration, const std::string& node_name,
                      const std::filesystem::path& directory) {
+  const auto has_file = [&](const char* name) { return std::filesystem::exists(directory / name); };
+  if (!has_file(backup_format::manifest_name) || !has_file(backup_format::catch_up_name)) {
+    write_backup(configuration, node_name, directory);
+  }
   // The checkpoint of a resumed backup lacks the commits between the two commands.
-  if (write_backup(configuration, node_name, directory)) {
+  if (has_file(backup_format::catch_up_name)) {
     archive_log(configuration, directory, /*exits_when_current=*/true);
   }
 }
@@ -145,6 +148,10 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   const SequenceNumber target = exits_when_current
                                     ? submit_barrier(configuration)
                                     : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
+  std::optional<SequenceNumber> catch_up_target;
+  if (backup.needs_catch_up()) {
+    catch_up_target = exits_when_current ? target : submit_barrier(configuration);
+  }
   const std::uint64_t archive_id =
       (description.manifest.checkpoint_id & checkpoint_id_mask) |
       (hash_value(std::filesystem::canonical(directory)) & ~checkpoint_id_mask);
@@ -175,6 +182,10 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
     }
     // The next request tells the node that these entries are archived.
     backup.check_paths();
+    if (catch_up_target && last >= *catch_up_target) {
+      backup.finish_catch_up();
+      catch_up_target.reset();
+    }
     // A short answer means that the archive is current; a pause lets the next one be large.
     std::size_t byte_count = 0;
     for (const Batch& batch : batches) {

@@ -61,6 +61,15 @@ std::optional<std::string> BackupDirectory::find_log_damage() const {
   return std::nullopt;
 }
 
+bool BackupDirectory::needs_catch_up() const {
+  return std::filesystem::exists(files_->get_path(backup_format::catch_up_name));
+}
+
+void BackupDirectory::finish_catch_up() {
+  require_ok(files_->remove_file(backup_format::catch_up_name));
+  require_ok(files_->sync_directory());
+}
+
 void BackupDirectory::check_paths() {
   require_ok(manifest_file_->check_path());
   require_ok(checkpoint_file_->check_path());

@@ -31,6 +31,9 @@ class BackupDirectory {
   // Damage within a closed segment is found only by read_archive().
   // With read_write, the constructor refuses such a log.
   [[nodiscard]] std::optional<std::string> find_log_damage() const;
+  // Whether the command that resumed the backup has yet to archive the commits before its start.
+  [[nodiscard]] bool needs_catch_up() const;
+  void finish_catch_up();
   // Throws if a file was deleted, moved or replaced. Each call checks only some closed segments.
   // Precondition: read_write.
   void check_paths();

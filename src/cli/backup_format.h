@@ -17,6 +17,8 @@ namespace quorate::backup_format {
 
 inline constexpr const char* manifest_name = "manifest";
 inline constexpr const char* progress_name = "progress";
+// Empty. A resumed backup has it until its archive holds the commits since the first attempt.
+inline constexpr const char* catch_up_name = "catch-up-incomplete";
 inline constexpr const char* checkpoint_name = "checkpoint";
 inline constexpr std::size_t chunk_size = std::size_t{4} << 20U;
 

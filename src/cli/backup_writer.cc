@@ -2,10 +2,9 @@
 
 #include <algorithm>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "log/log.h"
 #include "server/errors.h"
+#include "server/small_files.h"
 #include "storage/tables/migration.h"
 #include "storage/tables/table_engine.h"
 
@@ -19,6 +18,7 @@ using backup_format::manifest_name;
 using backup_format::progress_name;
 
 constexpr Duration sync_interval = std::chrono::milliseconds(100);
+constexpr const char* verification_directory_name = "verification";
 constexpr std::uint64_t activity_report_interval = std::uint64_t{1} << 30U;
 
 bool is_writable_directory(const fs::path& path) {
@@ -33,41 +33,22 @@ bool is_writable_directory(const fs::path& path) {
   });
 }
 
-// Extracts the files to `directory`. A node of an earlier release sends them unverified.
-void verify_checkpoint(File& checkpoint, const CheckpointManifest& manifest,
-                       const std::filesystem::path& directory) {
-  const absl::Cleanup remove_directory = [&] {
-    std::error_code ignored;
-    std::filesystem::remove_all(directory, ignored);
-  };
-  const auto require_intact = [](const absl::Status& status) {
-    if (!status.ok()) {
-      throw OperationError("the node's files fail their verification; back up another node: {}",
-                           get_message(status));
-    }
-  };
-  // RocksDB reads its MANIFEST only together with all other files.
-  const bool is_rocksdb = std::ranges::count(manifest.files, "CURRENT", &CheckpointFile::name) > 0;
-  std::uint64_t start_offset = 0;
-  for (const CheckpointFile& entry : manifest.files) {
-    const std::filesystem::path name = std::filesystem::path(entry.name).filename();
-    // The temporary FileSystem unlocks the directory, which the verification opens again.
-    const auto file = require_value(require_value(open_posix_file_system(directory))
-                                        ->open_file(name.native(), OpenMode::create_if_missing));
-    for (std::uint64_t offset = 0; offset < entry.size; offset += chunk_size) {
-      const std::size_t size = std::min<std::uint64_t>(chunk_size, entry.size - offset);
-      require_ok(
-          file->write_bytes(offset, require_value(checkpoint.read(start_offset + offset, size))));
-    }
-    require_intact(verify_checkpoint_file(directory / name));
-    if (!is_rocksdb) {
-      std::filesystem::remove(directory / name);
-    }
-    start_offset += entry.size;
+void extract_file(File& checkpoint, std::uint64_t start_offset, std::uint64_t size,
+                  const fs::path& path) {
+  // The temporary FileSystem unlocks the directory, which the verification opens again.
+  const auto file =
+      require_value(require_value(open_posix_file_system(path.parent_path()))
+                        ->open_file(path.filename().native(), OpenMode::create_if_missing));
+  for (std::uint64_t offset = 0; offset < size; offset += chunk_size) {
+    const std::size_t read_size = std::min<std::uint64_t>(chunk_size, size - offset);
+    require_ok(file->write_bytes(offset,
+                                 require_value(checkpoint.read(start_offset + offset, read_size))));
   }
-  if (is_rocksdb) {
-    require_intact(tables::validate_rocksdb_directory(directory, {}).status());
-  }
+}
+
+// RocksDB reads its MANIFEST only together with all other files.
+bool is_rocksdb_checkpoint(const CheckpointManifest& manifest) {
+  return std::ranges::count(manifest.files, "CURRENT", &CheckpointFile::name) > 0;
 }
 
 }  // namespace
@@ -93,6 +74,7 @@ void BackupWriter::begin_backup(const std::string& node_name, BackupDescription 
 
 bool BackupWriter::resume_backup(absl::FunctionRef<void()> report_activity) {
   const backup_format::Record& record = record_.value();
+  write_file_atomically(*files_, backup_format::catch_up_name, "");
   open_checkpoint(record.stored_size);
   checksum_ = backup_format::read_prefix(*checkpoint_file_, record.stored_size,
                                          [&](std::uint64_t offset, std::string_view) {
@@ -100,19 +82,60 @@ bool BackupWriter::resume_backup(absl::FunctionRef<void()> report_activity) {
                                              report_activity();
                                            }
                                          });
-  return checksum_.get_value() == record.checksum;
+  if (checksum_.get_value() != record.checksum) {
+    return false;
+  }
+  while (verify_next_file()) {
+    report_activity();
+  }
+  return true;
 }
 
 void BackupWriter::open_checkpoint(std::uint64_t size) {
   checkpoint_file_ = require_value(files_->open_file(checkpoint_name, OpenMode::create_if_missing));
   require_ok(checkpoint_file_->resize(size));
   stored_size_ = written_size_ = size;
+  verified_file_count_ = verified_size_ = 0;
+  fs::remove_all(path_ / verification_directory_name);
+}
+
+bool BackupWriter::verify_next_file() {
+  const CheckpointManifest& manifest = record_.value().description.manifest;
+  if (verified_file_count_ == manifest.files.size() ||
+      verified_size_ + manifest.files[verified_file_count_].size > written_size_) {
+    return false;
+  }
+  const CheckpointFile& entry = manifest.files[verified_file_count_++];
+  const fs::path path = path_ / verification_directory_name / fs::path(entry.name).filename();
+  extract_file(*checkpoint_file_, std::exchange(verified_size_, verified_size_ + entry.size),
+               entry.size, path);
+  require_intact_checkpoint(verify_checkpoint_file(path));
+  if (!is_rocksdb_checkpoint(manifest)) {
+    fs::remove(path);
+  }
+  return true;
+}
+
+void BackupWriter::require_intact_checkpoint(const absl::Status& status) {
+  if (status.ok()) {
+    return;
+  }
+  // A resumed backup would keep the damaged bytes.
+  wait_for_sync();
+  for (const char* name : {verification_directory_name, "log", checkpoint_name,
+                           backup_format::catch_up_name, progress_name}) {
+    fs::remove_all(path_ / name);
+  }
+  throw OperationError("the node's files fail their verification; back up another node: {}",
+                       get_message(status));
 }
 
 void BackupWriter::append_chunk(std::string_view chunk) {
   require_ok(checkpoint_file_->write_bytes(written_size_, chunk));
   checksum_.add_bytes(chunk);
   written_size_ += chunk.size();
+  while (verify_next_file()) {
+  }
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   if (current_time < next_sync_time_ ||
       (sync_.valid() && sync_.wait_for(Duration::zero()) != std::future_status::ready)) {
@@ -137,16 +160,17 @@ void BackupWriter::wait_for_sync() {
   }
 }
 
-void BackupWriter::finish_backup(bool is_verified_by_source) {
+void BackupWriter::finish_backup() {
   wait_for_sync();
   require_ok(checkpoint_file_->sync());
   const BackupDescription& description = record_.value().description;
-  // An interrupted attempt may have left these.
-  fs::remove_all(path_ / "verification");
-  fs::remove_all(path_ / "log");
-  if (!is_verified_by_source) {
-    verify_checkpoint(*checkpoint_file_, description.manifest, path_ / "verification");
+  if (is_rocksdb_checkpoint(description.manifest)) {
+    require_intact_checkpoint(
+        tables::validate_rocksdb_directory(path_ / verification_directory_name, {}).status());
   }
+  fs::remove_all(path_ / verification_directory_name);
+  // An interrupted attempt may have left it.
+  fs::remove_all(path_ / "log");
 
   const auto log_files = require_value(open_posix_file_system(path_ / "log"));
   const auto log = require_value(Log::open(*log_files, {.preallocation_size = 0}));

@@ -40,8 +40,14 @@ absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_
           return client.call_node(node_name_, request, chunk_timeout);
         }));
   }
+  const std::uint64_t offset = requested_offset_ - chunks_.size() * chunk_size;
   absl::StatusOr<SharedBytes> chunk = chunks_.front().get();
   chunks_.pop_front();
+  if (const std::uint64_t expected_size = std::min(chunk_size, total_size_ - offset);
+      chunk.ok() && chunk->size() != expected_size) {
+    return absl::DataLossError(fmt::format("the node sent {} bytes at offset={}, expected {}",
+                                           chunk->size(), offset, expected_size));
+  }
   return chunk;
 }
 

@@ -1,8 +1,12 @@
+#include <algorithm>
+#include <array>
 #include <csignal>
 
 #include <CLI/CLI.hpp>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
@@ -269,10 +273,22 @@ class CommandLine {
   Arguments arguments_;
 };
 
+// A data file that took the number of a closed standard descriptor would receive the output.
+bool open_closed_standard_descriptors() {
+  return std::ranges::all_of(
+      std::array{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}, [](int descriptor) {
+        return fcntl(descriptor, F_GETFD) >= 0 || open("/dev/null", O_RDWR) == descriptor;
+      });
+}
+
 }  // namespace
 }  // namespace quorate
 
 int main(int argument_count, char** argument_values) {
+  if (!quorate::open_closed_standard_descriptors()) {
+    std::perror("quorate: cannot open /dev/null");
+    return EXIT_FAILURE;
+  }
   std::signal(SIGPIPE, SIG_IGN);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
   quorate::set_default_thread_stack_size();

@@ -11,6 +11,7 @@
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
 #include "cli/copy_progress.h"
+#include "common/codec.h"
 #include "common/random.h"
 #include "replication/entry.h"
 #include "replication/offline_recovery.h"
@@ -32,6 +33,21 @@ struct ReplayLimit {
   [[nodiscard]] bool excludes_batch(const Batch& batch) const {
     return batch.get_header().first_sequence_number > sequence_number ||
            batch.get_header().timestamp > time;
+  }
+};
+
+// What the repetition of an interrupted forced recovery cannot tell from the changed stores.
+struct RecoveryRecord {
+  // The canonical argument of --log, and the position to which it led.
+  std::string log_path;
+  LogPosition position;
+  // The canonical argument of the first --salvage.
+  std::string report_directory;
+  // Of every salvage so far, each with the name of its file.
+  std::string salvage_summaries;
+
+  void serialize(auto& archive) {
+    archive(log_path, position, report_directory, salvage_summaries);
   }
 };
 
@@ -58,6 +74,12 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
       damage && !target.sequence_number && !target.time) {
     throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
                          *damage, last);
+  }
+  if (backup.needs_catch_up() && !target.sequence_number && !target.time) {
+    throw OperationError(
+        "the backup was interrupted, and lacks commits from before its last attempt; run `quorate "
+        "backup` again, or restore what it has with --sequence-number={}",
+        last);
   }
   if (limit.sequence_number < first || limit.sequence_number > last) {
     throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
@@ -143,13 +165,29 @@ void require_no_primary_component(Configuration configuration, const View& old_v
   require_no_primary_component(configuration, old_view.cluster_id);
 }
 
-void publish_salvage_report(FileSystem& files, const std::string& summary) {
+// A repetition keeps the report of the interrupted command, and writes its own inside it.
+std::unique_ptr<FileSystem> open_report_directory(std::filesystem::path directory,
+                                                  const RecoveryRecord& record) {
+  if (std::filesystem::weakly_canonical(directory) == record.report_directory) {
+    while (std::filesystem::exists(directory) && !std::filesystem::is_empty(directory)) {
+      directory /= "repetition";
+    }
+  }
+  auto files = require_value(open_posix_file_system(directory));
+  if (!std::filesystem::is_empty(directory)) {
+    throw OperationError("--salvage={} is not empty", directory.string());
+  }
+  return files;
+}
+
+// Returns the text for the operator.
+std::string publish_salvage_report(FileSystem& files, const std::string& summary) {
   for (const DirectoryEntry& entry : require_value(files.list_files())) {
     require_ok(sync_path(files.get_path(entry.name)));
   }
   write_file_atomically(files, "summary.txt", summary);
-  fmt::print("{}This summary is in {}, beside the files that it names.\n\n", summary,
-             files.get_path("summary.txt"));
+  return fmt::format("{}This summary is in {}, beside the files that it names.\n\n", summary,
+                     files.get_path("summary.txt"));
 }
 
 }  // namespace
@@ -239,11 +277,10 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   const NodeResources resources = compute_offline_resources(configuration, node);
   std::unique_ptr<FileSystem> report_files;
   std::vector<LostRange> lost_ranges;
+  const std::string encoded_record = data_directory.read_recovery_record();
+  auto record = encoded_record.empty() ? RecoveryRecord{} : decode<RecoveryRecord>(encoded_record);
   if (!report_directory.empty()) {
-    report_files = require_value(open_posix_file_system(report_directory));
-    if (!std::filesystem::is_empty(report_directory)) {
-      throw OperationError("--salvage={} is not empty", report_directory.string());
-    }
+    report_files = open_report_directory(report_directory, record);
     lost_ranges = data_directory.begin_salvage();
   }
   RecoverableState state = data_directory.inspect_stores(resources);
@@ -252,19 +289,34 @@ void force_recovery(const Configuration& configuration, const std::string& node_
       fmt::print("A quarantined log may hold later commits; --log={} recovers them.\n",
                  path.string());
     }
-  } else {
+  } else if (const std::string path = std::filesystem::weakly_canonical(log_path);
+             // Past that position, the storage has the log's entries and the new cluster's first.
+             path != record.log_path || state.applied_position <= record.position) {
     state = data_directory.add_recovery_log(log_path, state);
+    record.log_path = path;
+    record.position = state.position;
   }
   const LogPosition position = state.position;
   if (!position.sequence_number) {
     throw OperationError("data_directory={} holds no data", node.data_directory.string());
   }
   require_no_primary_component(configuration, state.view);
+  if (!record.salvage_summaries.empty()) {
+    fmt::print("The interrupted recovery reported:\n{}", record.salvage_summaries);
+  }
   if (report_files) {
     Storage& storage = data_directory.replay_salvaged_storage(resources, state);
-    const std::string summary =
-        require_value(sql::repair_tables(storage, lost_ranges, report_directory));
-    publish_salvage_report(*report_files, summary);
+    // The interrupted command may have replaced the storage by its repaired copy.
+    if (record.salvage_summaries.empty() || !lost_ranges.empty()) {
+      const std::string summary = publish_salvage_report(
+          *report_files,
+          require_value(sql::repair_tables(storage, lost_ranges, report_files->get_path(""))));
+      fmt::print("{}", summary);
+      record.salvage_summaries += summary;
+    }
+    if (record.report_directory.empty()) {
+      record.report_directory = std::filesystem::canonical(report_directory);
+    }
   }
   if (!state.damage.empty()) {
     fmt::print("The log is damaged, and will move to quarantine: {}\n", state.damage);
@@ -293,6 +345,7 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   if (!confirmation) {
     require_no_primary_component(configuration, state.view);
   }
+  data_directory.set_recovery_record(encode(record));
   if (report_files) {
     data_directory.finish_salvage(resources, state);
   } else {

@@ -31,6 +31,25 @@ bool is_of_segment(const std::optional<SectorTrailer>& trailer, std::uint64_t se
   return trailer && trailer->segment_id == static_cast<std::uint32_t>(segment_id);
 }
 
+// Ends before the first unreadable sector, and fails only if that is at `offset`.
+absl::StatusOr<std::string> read_sectors(File& file, std::uint64_t offset, std::size_t size) {
+  absl::StatusOr<std::string> bytes = file.read(offset, size);
+  if (!absl::IsDataLoss(bytes.status())) {
+    return bytes;
+  }
+  std::string readable_bytes;
+  for (std::size_t start = 0; start < size && readable_bytes.size() == start;
+       start += sector_size) {
+    const absl::StatusOr<std::string> sector = file.read(offset + start, sector_size);
+    if (sector.ok()) {
+      readable_bytes += *sector;
+    } else if (start == 0 || !absl::IsDataLoss(sector.status())) {
+      return sector.status();
+    }
+  }
+  return readable_bytes;
+}
+
 }  // namespace
 
 void write_sector_trailer(std::span<char, sector_size> sector, std::uint64_t offset,
@@ -59,8 +78,8 @@ absl::StatusOr<std::string> read_payload(File& file, std::uint64_t segment_id,
                                          std::uint64_t payload_offset, std::size_t max_size) {
   std::size_t skipped_size = payload_offset % sector_payload_size;
   const std::uint64_t start_offset = to_file_offset(payload_offset - skipped_size);
-  QUORATE_DECLARE_OR_RETURN(bytes,
-                            file.read(start_offset, compute_frame_size(skipped_size + max_size)));
+  QUORATE_DECLARE_OR_RETURN(
+      bytes, read_sectors(file, start_offset, compute_frame_size(skipped_size + max_size)));
   std::size_t size = 0;
   for (std::size_t offset = 0; is_of_segment(
            read_sector_trailer(std::string_view(bytes).substr(offset), start_offset + offset),
@@ -83,12 +102,18 @@ absl::StatusOr<SegmentTail> find_segment_tail(File& file, std::uint64_t segment_
         absl::DataLossError(fmt::format("\"{}\" has {} at offset {}", path, problem, offset))};
   };
   std::string chunk;
+  std::uint64_t chunk_offset = 0;
   for (std::uint64_t offset = 0;; offset += sector_size) {
-    if (offset % scan_chunk_size == 0) {
-      QUORATE_DECLARE_OR_RETURN(bytes, file.read(offset, scan_chunk_size));
-      chunk = std::move(bytes);
+    if (offset == chunk_offset + chunk.size()) {
+      absl::StatusOr<std::string> bytes = read_sectors(file, offset, scan_chunk_size);
+      if (absl::IsDataLoss(bytes.status())) {
+        return SegmentTail{tail.synced_offset, first_old_offset.value_or(offset), bytes.status()};
+      }
+      QUORATE_RETURN_IF_ERROR(bytes.status());
+      chunk = *std::move(bytes);
+      chunk_offset = offset;
     }
-    const std::string_view bytes = std::string_view(chunk).substr(offset % scan_chunk_size);
+    const std::string_view bytes = std::string_view(chunk).substr(offset - chunk_offset);
     const std::optional<SectorTrailer> trailer = read_sector_trailer(bytes, offset);
     const bool is_end_of_file = bytes.size() < sector_size;
     if (!trailer && !first_old_offset) {

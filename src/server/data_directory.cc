@@ -297,8 +297,9 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
     storage = open_disk_storage(options);
   }
   storage_ = require_value(std::move(storage));
-  // Opening has converted the storage, which an earlier release would take for damage.
-  if (needs_conversion()) {
+  // Opening has converted the storage, which an earlier release would take for damage. A salvage
+  // opens a copy, which the operator may still decline.
+  if (needs_conversion() && storage_path_.filename() != salvage_directory_name) {
     write_identity(*root_files_);
   }
 }
@@ -390,7 +391,17 @@ bool DataDirectory::has_flag(DirectoryFlag flag) const {
 }
 
 void DataDirectory::set_flag(DirectoryFlag flag) {
-  write_file_atomically(*root_files_, get_flag_file_name(flag), "");
+  write_file_atomically(*root_files_, get_flag_file_name(flag),
+                        flag == DirectoryFlag::recovery_incomplete ? recovery_record_ : "");
+}
+
+std::string DataDirectory::read_recovery_record() const {
+  if (!has_flag(DirectoryFlag::recovery_incomplete)) {
+    return "";
+  }
+  const auto file = require_value(root_files_->open_file(
+      get_flag_file_name(DirectoryFlag::recovery_incomplete), OpenMode::existing));
+  return require_value(file->read(0, require_value(file->get_size())));
 }
 
 void DataDirectory::clear_flag(DirectoryFlag flag) {

@@ -16,7 +16,7 @@
 
 namespace quorate {
 
-// Empty files whose presence survives a crash.
+// Files whose presence survives a crash.
 enum class DirectoryFlag : std::uint8_t {
   // A restore or forced recovery has begun and not finished.
   recovery_incomplete,
@@ -85,6 +85,11 @@ class DataDirectory {
   void set_flag(DirectoryFlag flag);
   void clear_flag(DirectoryFlag flag);
 
+  // The contents of the flag recovery_incomplete, or empty.
+  [[nodiscard]] std::string read_recovery_record() const;
+  // Sets the contents that replay_stores() and finish_salvage() give that flag.
+  void set_recovery_record(std::string record) { recovery_record_ = std::move(record); }
+
  private:
   [[nodiscard]] std::string format_identity(int format) const;
   void write_identity(FileSystem& files) const;
@@ -113,6 +118,7 @@ class DataDirectory {
   std::unique_ptr<Log> recovery_log_;
   std::unique_ptr<Storage> storage_;
   // Found by inspect_stores(): an interrupted flush wrote rows that the damaged log has lost.
+  std::string recovery_record_;
   bool has_unrecoverable_flush_ = false;
 };
 
