@@ -178,6 +178,11 @@ class AccessPathPlanner {
           (!request_.row_limit || estimate_seek_count(match.scan) > max_merged_range_count)) {
         match.scan.merges_ranges = match.scan.is_backward = match.is_ordered = false;
       }
+      // Such a scan would fetch every row, and call the functions to check its entry.
+      if (!is_keyed(match.scan) && (request_.ordering.empty() || !match.is_ordered) &&
+          std::ranges::any_of(index.keys, &Expression::calls_routine)) {
+        matches.pop_back();
+      }
     }
     // With very many keys, reading the table once is cheaper than a seek for each.
     if (find_set_subquery(matches[0].scan) != nullptr) {

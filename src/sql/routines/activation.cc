@@ -171,7 +171,9 @@ void Activation::run_with_handlers() {
     } catch (const LockError& error) {
       handle_error(convert_error(error));
     } catch (const TransactionLimitError& error) {
-      handle_error(convert_error(error));
+      SqlError converted = convert_error(error);
+      converted.bypasses_handlers = is_in_stored_expression_;
+      handle_error(std::move(converted));
     }
   }
 }

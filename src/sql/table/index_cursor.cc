@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "sql/table/index_entry.h"
+#include "sql/catalog/maintenance_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -219,8 +220,15 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
     return false;
   }
   layout_->decoder_.decode_value(row_value, row);
+  // The query need not name the index's functions, so they must not get another reader's role.
+  StatementContext& statement = context.get_service<SchemaSession>().get_context();
+  std::optional<MaintenanceScope> maintenance;
+  if (const Oid owner_oid = layout_->get_table().access.owner;
+      statement.role_oid != owner_oid || statement.assuming_role_oid != 0) {
+    maintenance.emplace(statement, owner_oid);
+  }
   std::string key;
-  return encoder.encode_key(key, row, strip_storage_prefix(row_key_), context) !=
+  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), *statement.evaluation) !=
              EntryKind::absent &&
          key == entry_key_;
 }

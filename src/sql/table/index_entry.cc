@@ -13,6 +13,7 @@
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
+#include "sql/catalog/maintenance_scope.h"
 
 namespace quorate::sql {
 
@@ -102,8 +103,12 @@ EntryKind IndexEntryEncoder::encode_existing_key(std::string& key, std::span<con
       throw;
     }
   }
-  const ScopedAssignment unchecked(context.get_service<SchemaSession>().checks_domains, false);
-  return encode_key(key, row, clustered_key, context);
+  SchemaSession& session = context.get_service<SchemaSession>();
+  StatementContext& statement = session.get_context();
+  // No function may store a value while the constraints are off.
+  const MaintenanceScope maintenance(statement, statement.role_oid);
+  const ScopedAssignment unchecked(session.checks_domains, false);
+  return encode_key(key, row, clustered_key, *statement.evaluation);
 }
 
 std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {

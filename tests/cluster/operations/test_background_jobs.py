@@ -39,14 +39,17 @@ def get_unfinished_count(node, job_prefix):
 
 
 def kill_node_during_each_attempt(node, job_prefix):
-    for count in range(1, MAX_UNFINISHED_COUNT + 1):
+    """A kill that misses its attempt does not count."""
+    count = 0
+    while count < MAX_UNFINISHED_COUNT:
         wait_until(
-            lambda count=count: get_unfinished_count(node, job_prefix) == count,
-            f"attempt {count} of {job_prefix} runs",
+            lambda count=count: get_unfinished_count(node, job_prefix) > count,
+            f"attempt {count + 1} of {job_prefix} runs",
         )
         node.kill_process()
+        count = get_unfinished_count(node, job_prefix)
         node.cluster.start_nodes()
-    assert f"during it: job={job_prefix}" in node.read_log()
+    wait_until(lambda: f"during it: job={job_prefix}" in node.read_log(), "the job is suspended")
 
 
 def test_removal_of_temporary_schema_stops_after_it_ended_node(create_cluster):

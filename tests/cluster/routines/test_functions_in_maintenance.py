@@ -190,12 +190,31 @@ def test_rows_stay_usable_after_new_domain_constraint(node, connection, index):
             ALTER DOMAIN code ADD CHECK (length(VALUE) > 2) NOT VALID"""
     )
     assert fetch_value(connection, "SELECT count(*) FROM item WHERE padding <> ''") == 3
+    assert fetch_value(connection, "SELECT count(*) FROM item") == 3
     node.cluster.verify_data()
     connection.execute(
         "DELETE FROM item WHERE id = 1; UPDATE item SET padding = 'new' WHERE id = 2"
     )
     assert try_execute(connection, "INSERT INTO item VALUES (4, 'y')").sqlstate == "23514"
     node.cluster.verify_data()
+
+
+def test_key_of_old_row_stores_no_unchecked_value(connection):
+    connection.execute(
+        """CREATE DOMAIN code AS text;
+           CREATE TABLE history (name code);
+           CREATE FUNCTION add_history(text) RETURNS code LANGUAGE sql
+             AS 'INSERT INTO history VALUES ($1) RETURNING name';
+           CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN add_history($1); END';
+           CREATE TABLE item (name text);
+           CREATE INDEX ON item (get_key(name));
+           INSERT INTO item VALUES ('x');
+           DELETE FROM history;
+           ALTER DOMAIN code ADD CHECK (length(VALUE) > 2)"""
+    )
+    assert try_execute(connection, "DELETE FROM item").sqlstate == "0A000"
+    assert fetch_value(connection, "SELECT count(*) FROM history") == 0
 
 
 def test_workers_of_query_and_copy_find_function_by_name(connection):

@@ -60,6 +60,40 @@ def test_sampling_runs_no_function(node, statement):
         admin.execute(statement.format(f"{owner}.item"))
 
 
+@pytest.mark.parametrize(
+    "key",
+    [
+        "get_key(size)",
+        "(size::checked)",
+        "(size = ANY ('{1}'::checked[]))",
+        "(size + ('(1)'::pair).first)",
+        "(size + get_key(1))",
+    ],
+)
+def test_scan_runs_no_function_as_reader(node, key):
+    owner, connection = create_owner(node)
+    with connection:
+        create_items(connection, 2000)
+        connection.execute(
+            f"""CREATE FUNCTION get_key(number int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+                BEGIN
+                  IF current_user = 'admin' THEN RAISE WARNING 'called as admin'; END IF;
+                  RETURN number;
+                END $$;
+                CREATE DOMAIN checked AS int CHECK (get_key(VALUE) > 0);
+                CREATE TYPE pair AS (first checked)"""
+        )
+        outcome = try_execute(connection, f"CREATE INDEX ON item (size, {key})")
+        assert outcome.sqlstate in ("00000", "42P17"), outcome.message
+    warnings = []
+    with node.open_connection() as admin:
+        admin.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        assert fetch_value(admin, f"SELECT count(*) FROM {owner}.item") == 2000
+        assert fetch_value(admin, f"SELECT id FROM {owner}.item WHERE size = 3") == 3
+        assert fetch_value(admin, f"SELECT min(size) FROM {owner}.item") == 1
+    assert warnings == []
+
+
 def test_reader_needs_no_privilege_on_indexed_function(node):
     owner = create_indexed_table(node, "NULL", 20)
     reader, connection = create_owner(node)
@@ -67,7 +101,8 @@ def test_reader_needs_no_privilege_on_indexed_function(node):
         f"""GRANT USAGE ON SCHEMA {owner} TO {reader}; GRANT SELECT ON {owner}.item TO {reader};
             REVOKE EXECUTE ON FUNCTION {owner}.get_key FROM PUBLIC"""
     )
-    assert fetch_value(connection, f"SELECT count(*) FROM {owner}.item WHERE size > 0") == 20
+    assert len(connection.execute(f"TABLE {owner}.item").fetchall()) == 20
+    assert fetch_value(connection, f"SELECT count(*) FROM {owner}.item") == 20
 
 
 @pytest.mark.parametrize("is_in_block", [False, True], ids=["autocommit", "block"])
