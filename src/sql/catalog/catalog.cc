@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "common/assert.h"
 #include "common/codec.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/routine.h"
@@ -11,6 +10,12 @@
 
 namespace quorate::sql {
 namespace {
+
+// A bug, which users' code can provoke by dropping an object during a statement. The catalog is
+// intact, so only the statement fails, with XX000 and a line in the log.
+[[noreturn]] void throw_missing_descriptor(std::string_view kind, Oid oid) {
+  throw std::logic_error(fmt::format("the catalog has no {} with oid={}", kind, oid));
+}
 
 // Each calls `visit` with every name of the descriptor, and the OID that it resolves to.
 void visit_names(const Schema& schema, const auto& visit) {
@@ -205,7 +210,9 @@ const Schema& Catalog::resolve_schema(std::string_view name, SearchPath search_p
 
 const Schema& Catalog::get_schema(Oid oid) const {
   const Schema* schema = find_schema(oid);
-  QUORATE_ASSERT(schema != nullptr, "the catalog has no schema with oid={}", oid);
+  if (schema == nullptr) {
+    throw_missing_descriptor("schema", oid);
+  }
   return *schema;
 }
 
@@ -231,7 +238,9 @@ const Relation& Catalog::resolve_relation(QualifiedName name, SearchPath search_
 
 const Relation& Catalog::get_relation(Oid oid) const {
   const Relation* relation = find_relation(oid);
-  QUORATE_ASSERT(relation != nullptr, "the catalog has no relation with oid={}", oid);
+  if (relation == nullptr) {
+    throw_missing_descriptor("relation", oid);
+  }
   return *relation;
 }
 

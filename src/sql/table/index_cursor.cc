@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
-#include "sql/table/index_entry.h"
 #include "sql/catalog/maintenance_scope.h"
+#include "sql/table/index_entry.h"
 
 namespace quorate::sql {
 namespace {
@@ -228,8 +228,8 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
     maintenance.emplace(statement, owner_oid);
   }
   std::string key;
-  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), *statement.evaluation) !=
-             EntryKind::absent &&
+  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_),
+                                     *statement.evaluation) != EntryKind::absent &&
          key == entry_key_;
 }
 

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/expression/expression.h"
@@ -13,7 +14,6 @@
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
-#include "sql/catalog/maintenance_scope.h"
 
 namespace quorate::sql {
 
