@@ -1,6 +1,7 @@
 #include "sql/catalog/catalog.h"
 
 #include <set>
+#include <stdexcept>
 
 #include "common/codec.h"
 #include "sql/catalog/domain.h"

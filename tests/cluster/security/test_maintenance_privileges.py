@@ -75,7 +75,7 @@ def test_scan_runs_no_function_as_reader(node, key):
     with connection:
         create_items(connection, 2000)
         connection.execute(
-            f"""CREATE FUNCTION get_key(number int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+            """CREATE FUNCTION get_key(number int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
                 BEGIN
                   IF current_user = 'admin' THEN RAISE WARNING 'called as admin'; END IF;
                   RETURN number;
