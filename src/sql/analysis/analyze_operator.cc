@@ -220,7 +220,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_null_if(const PgQuery__AExpr& operation)
   ResolvedExpression result = *coercer_.make_predicate(
       ResolvedKind::null_if, "=",
       {analyze_expression(*operation.lexpr), analyze_expression(*operation.rexpr)});
-  result.type = result.arguments[0]->type;
+  // The domain of the argument may forbid NULL.
+  result.type = result.arguments[0]->type.get_base_type();
   return make_resolved(std::move(result));
 }
 

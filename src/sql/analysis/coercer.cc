@@ -220,9 +220,7 @@ ResolvedPtr Coercer::coerce(const ResolvedPtr& expression, Type type, CastContex
 
 ResolvedPtr Coercer::coerce_exactly(const ResolvedPtr& expression, Type type) {
   ResolvedPtr result = coerce(expression, type, CastContext::explicit_cast);
-  return result->type == type && result->type.domain_oid == type.domain_oid
-             ? result
-             : make_cast(result, type, /*is_explicit=*/true);
+  return result->type == type ? result : make_cast(result, type, /*is_explicit=*/true);
 }
 
 Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast) {
@@ -250,8 +248,9 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   if (literal->value.is_null()) {
     return make_resolved_constant({}, type);
   }
-  if (is_composite_type(get_scalar_type(type))) {
-    // A stored constant would not follow the changes of its type.
+  // Its fields may depend on the session, and their domains may call users' functions.
+  const bool has_fields = is_composite_or_its_array(type);
+  if (has_fields && options_.literal_context == nullptr) {
     return make_resolved(ResolvedKind::cast, type, {literal});
   }
   Value value = parse_literal(*literal, cast);
@@ -259,7 +258,7 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
     if (literal->value.get_string().find('.') != std::string_view::npos) {
       record_used_schemas(value, type);
     }
-  } else if (depends_on_session(literal->value, cast, value, *context_.evaluation)) {
+  } else if (has_fields || depends_on_session(literal->value, cast, value, *context_.evaluation)) {
     if (options_.literal_context == nullptr) {
       result_.has_session_literals = true;
       return make_resolved(ResolvedKind::cast, type, {literal});

@@ -284,7 +284,8 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
       shape->push_back({column.name, column.type});
       row.arguments.push_back(column.make_reference());
     }
-    row.record_shape = std::move(shape);
+    // Nor do they rename those of a function's composite type.
+    row.record_shape = is_composite_type(row.type) ? find_shape(row) : std::move(shape);
   }
   return make_resolved(std::move(row));
 }

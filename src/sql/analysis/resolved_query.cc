@@ -2,6 +2,24 @@
 
 namespace quorate::sql {
 
+std::vector<RecordField> FunctionSource::list_columns() const {
+  std::vector<RecordField> columns;
+  for (const ResolvedPtr& call : calls) {
+    if (call->kind == ResolvedKind::record_columns || call->kind == ResolvedKind::set_call) {
+      const std::vector<RecordField>& fields = call->kind == ResolvedKind::set_call
+                                                   ? call->call->function.output_columns
+                                                   : *call->record_shape;
+      columns.insert(columns.end(), fields.begin(), fields.end());
+    } else {
+      columns.push_back({.type = call->type});
+    }
+  }
+  if (has_ordinality) {
+    columns.push_back({.type = types::int8});
+  }
+  return columns;
+}
+
 std::string JsonRecordSource::get_function_name() const {
   return fmt::format("{}_to_record{}", format_type(document->type), is_set ? "set" : "");
 }

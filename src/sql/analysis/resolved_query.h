@@ -63,6 +63,8 @@ struct FunctionSource {
   ResolvedList calls;
   bool has_ordinality = false;
 
+  // Those of the item, without its aliases.
+  [[nodiscard]] std::vector<RecordField> list_columns() const;
   void serialize(auto& archive) { archive(calls, has_ordinality); }
 };
 

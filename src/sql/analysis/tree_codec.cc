@@ -185,8 +185,8 @@ class TreeWriter : public RangeRelations {
 
 class TreeReader : public RangeRelations {
  public:
-  TreeReader(std::string_view bytes, const StatementContext& context)
-      : decoder_(bytes), context_(context) {}
+  TreeReader(std::string_view bytes, const StatementContext& context, TreeEditor* editor)
+      : decoder_(bytes), context_(context), editor_(editor) {}
 
   template <typename T>
   std::shared_ptr<const T> read_root() {
@@ -239,6 +239,15 @@ class TreeReader : public RangeRelations {
     decoder_(node.kind);
     transfer_node_fields(*this, node);
     read_field(node.arguments);
+    if (editor_ != nullptr) {
+      editor_->edit_expression(node);
+    }
+  }
+  void read_field(FromItem& item) {
+    item.serialize(*this);
+    if (editor_ != nullptr) {
+      editor_->edit_item(item);
+    }
   }
   void read_field(Value& value) {
     std::string_view bytes;
@@ -300,6 +309,7 @@ class TreeReader : public RangeRelations {
 
   Decoder decoder_;
   const StatementContext& context_;
+  TreeEditor* editor_;
 };
 
 }  // namespace
@@ -313,12 +323,14 @@ void append_encoded_tree(std::string& output, const ResolvedQuery& root, const C
   TreeWriter(output, catalog)(root);
 }
 
-ResolvedPtr decode_expression_tree(std::string_view bytes, const StatementContext& context) {
-  return TreeReader(bytes, context).read_root<ResolvedExpression>();
+ResolvedPtr decode_expression_tree(std::string_view bytes, const StatementContext& context,
+                                   TreeEditor* editor) {
+  return TreeReader(bytes, context, editor).read_root<ResolvedExpression>();
 }
 
-QueryPtr decode_query_tree(std::string_view bytes, const StatementContext& context) {
-  return TreeReader(bytes, context).read_root<ResolvedQuery>();
+QueryPtr decode_query_tree(std::string_view bytes, const StatementContext& context,
+                           TreeEditor* editor) {
+  return TreeReader(bytes, context, editor).read_root<ResolvedQuery>();
 }
 
 std::string encode_canonical_tree(const ResolvedExpression& root) {

@@ -15,11 +15,22 @@ void append_encoded_tree(std::string& output, const ResolvedExpression& root,
                          const Catalog& catalog);
 void append_encoded_tree(std::string& output, const ResolvedQuery& root, const Catalog& catalog);
 
+// Changes a tree while it is decoded. It receives each part after the parts of that, and an item
+// before the expressions that read it.
+class TreeEditor {
+ public:
+  virtual ~TreeEditor() = default;
+  virtual void edit_expression(ResolvedExpression& node) = 0;
+  virtual void edit_item(FromItem& item) = 0;
+};
+
 // `bytes` must come from the catalog: the types within a tree are not checked. Both throw SqlError
 // if `context` lacks a function or a column of a system table that the tree uses.
 [[nodiscard]] ResolvedPtr decode_expression_tree(std::string_view bytes,
-                                                 const StatementContext& context);
-[[nodiscard]] QueryPtr decode_query_tree(std::string_view bytes, const StatementContext& context);
+                                                 const StatementContext& context,
+                                                 TreeEditor* editor = nullptr);
+[[nodiscard]] QueryPtr decode_query_tree(std::string_view bytes, const StatementContext& context,
+                                         TreeEditor* editor = nullptr);
 
 // Equal for trees that differ only in notation, aliases and the numbering of their own ranges.
 [[nodiscard]] std::string encode_canonical_tree(const ResolvedExpression& root);

@@ -99,10 +99,11 @@ bool Relation::has_provisional_index(Oid index_oid) const {
 
 RecordShape Relation::make_row_shape() const {
   auto shape = std::make_shared<std::vector<RecordField>>();
-  for (const Column& column : columns) {
+  for (ColumnIndex index = 0; const Column& column : columns) {
     if (column.is_visible()) {
-      shape->push_back({column.name, column.type});
+      shape->push_back({column.name, column.type, oid, index});
     }
+    ++index;
   }
   return shape;
 }

@@ -8,9 +8,9 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
-#include "sql/definitions/dependency_graph.h"
 #include "sql/table/column_defaults.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"
@@ -72,7 +72,7 @@ bool preserves_stored_values(Type source, Type target) {
   if (is_text(source) && is_text(target)) {
     return target.typmod < 0 || (source.typmod >= 0 && source.typmod <= target.typmod);
   }
-  return source == target || (source.is(target) && target.typmod < 0);
+  return source.is(target) && (target.typmod < 0 || target.typmod == source.typmod);
 }
 
 ResolvedPtr analyze_conversion(DdlContext& ddl, const Relation& table, ColumnIndex index, Type type,
@@ -99,7 +99,7 @@ ResolvedPtr analyze_conversion(DdlContext& ddl, const Relation& table, ColumnInd
 bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
                        std::span<const ColumnIndex> columns) {
   // Returns null if the definition stays as it is.
-  const auto adapt_definition = [&](StoredDefinition& definition, std::optional<Type> old_type,
+  const auto adapt_expression = [&](StoredDefinition& definition, std::optional<Type> old_type,
                                     std::optional<Type> type) -> ResolvedPtr {
     const ResolvedPtr original =
         definition.empty() ? nullptr
@@ -115,7 +115,7 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
   };
   bool is_indexed = false;
   const auto adapt_index_definition = [&](StoredDefinition& definition, std::optional<Type> type) {
-    ResolvedPtr adapted = adapt_definition(definition, type, type);
+    ResolvedPtr adapted = adapt_expression(definition, type, type);
     if (adapted != nullptr && !is_immutable(*adapted, table, ddl.context)) {
       throw_sql_error(SqlState::invalid_object_definition,
                       "functions in index expression must be marked IMMUTABLE");
@@ -125,10 +125,10 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
   };
   for (const ColumnIndex index : columns) {
     Column& column = table.columns[index];
-    adapt_definition(column.default_expression, old_table.columns[index].type, column.type);
+    adapt_expression(column.default_expression, old_table.columns[index].type, column.type);
   }
   for (Constraint& constraint : table.constraints) {
-    adapt_definition(constraint.check_expression, types::boolean, types::boolean);
+    adapt_expression(constraint.check_expression, types::boolean, types::boolean);
   }
   for (Index& index : table.indexes) {
     for (IndexKey& key : index.keys) {
@@ -236,24 +236,7 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
                               Type type) {
-  for (const DefinitionSite& site :
-       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
-    // The statement may have dropped the dependent.
-    if (site.kind == DefinitionSite::Kind::view &&
-        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
-    if (site.kind >= DefinitionSite::Kind::trigger) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a trigger, a routine or a domain");
-    }
-    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
-        table.columns[site.element].generation == ColumnGeneration::stored) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a generated column");
-    }
-  }
+  require_no_typed_dependent(ddl.editor, table, index);
   if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
       !type.is(types::timestamptz)) {
     throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
@@ -298,7 +281,7 @@ void alter_column_types(DdlContext& ddl, const Relation& original_table,
   }
   for (const ColumnIndex index : indexes) {
     if (const Column& column = new_table.columns[index]; column.is_identity()) {
-      alter_sequence_options(ddl, get_identity_sequence_oid(column), {}, column.type);
+      alter_sequence_options(ddl, get_identity_sequence_oid(column, ddl.catalog), {}, column.type);
       ddl.allows_online_change = false;
     }
   }
@@ -393,7 +376,8 @@ void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__Alter
                        "is not an identity column");
   }
   const NodeList options = get_list_items(*command.def);
-  alter_sequence_options(ddl, get_identity_sequence_oid(table.columns[index]), options);
+  alter_sequence_options(ddl, get_identity_sequence_oid(table.columns[index], ddl.catalog),
+                         options);
   for (const Node* option : options) {
     if (std::string_view(option->def_elem->defname) == "generated") {
       ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
@@ -416,7 +400,8 @@ void drop_generation(DdlContext& ddl, const Relation& table,
                     is_identity ? "an identity" : "a stored generated"));
     return;
   }
-  const Oid sequence_oid = is_identity ? get_identity_sequence_oid(table.columns[index]) : 0;
+  const Oid sequence_oid =
+      is_identity ? get_identity_sequence_oid(table.columns[index], ddl.catalog) : 0;
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     edited.columns[index].generation = ColumnGeneration::none;
     edited.columns[index].default_expression = {};

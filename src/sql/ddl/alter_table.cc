@@ -153,6 +153,14 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
 
 }  // namespace
 
+std::multimap<int, const Command*> order_commands(const PgQuery__AlterTableStmt& statement) {
+  std::multimap<int, const Command*> commands;
+  for (const Node* node : QUORATE_NODES(statement, cmds)) {
+    commands.emplace(get_execution_phase(node->alter_table_cmd), node->alter_table_cmd);
+  }
+  return commands;
+}
+
 void drop_named_column(DdlContext& ddl, const Relation& table, const Command& command) {
   if (const std::optional<ColumnIndex> column = table.find_column(command.name)) {
     ObjectDropper(ddl, command.behavior).drop_column(table.oid, *column);
@@ -167,10 +175,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TYPE) {
     return alter_composite_type(ddl, statement);
   }
-  std::multimap<int, const Command*> commands;
-  for (const Node* node : QUORATE_NODES(statement, cmds)) {
-    commands.emplace(get_execution_phase(node->alter_table_cmd), node->alter_table_cmd);
-  }
+  const std::multimap<int, const Command*> commands = order_commands(statement);
   const std::string object_name = get_object_type_name(statement.objtype);
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
     throw_unsupported_command(*commands.begin()->second, object_name);

@@ -6,6 +6,7 @@
 #include "sql/catalog/catalog_cache.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
@@ -147,6 +148,13 @@ CatalogEditor::CatalogEditor(StatementContext& context)
   context.resolution_epoch = 0;
 }
 
+const DependencyGraph& CatalogEditor::get_dependency_graph() {
+  if (dependency_graph_ == nullptr) {
+    dependency_graph_ = std::make_shared<DependencyGraph>(old_catalog_, context_);
+  }
+  return *dependency_graph_;
+}
+
 Oid CatalogEditor::allocate_oid() {
   if (catalog_->get_descriptor_count() >= max_descriptor_count) {
     throw_sql_error(SqlState::program_limit_exceeded,
@@ -186,10 +194,14 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
   }
+  std::vector<StoredDescriptor> dependents = adapt_dependents(*this, descriptor);
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
                     std::get_if<Relation>(&descriptor));
 
   add_descriptor(*catalog_, std::move(descriptor));
+  for (StoredDescriptor& dependent : dependents) {
+    put_descriptor(std::move(dependent));
+  }
 }
 
 void CatalogEditor::remove_descriptor(Oid oid) {

@@ -10,6 +10,8 @@
 
 namespace quorate::sql {
 
+class DependencyGraph;
+
 // Changes the catalog within context.transaction. Each change is visible in context.catalog at
 // once. A replaced or removed descriptor stays valid as long as the editor.
 class CatalogEditor {
@@ -25,12 +27,15 @@ class CatalogEditor {
   // As it was when the editor was created.
   [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
   [[nodiscard]] const std::set<Oid>& get_changed_oids() const { return changed_oids_; }
+  // Of the old catalog.
+  [[nodiscard]] const DependencyGraph& get_dependency_graph();
 
   // Returns an even OID and reserves the next one too, as types require.
   [[nodiscard]] Oid allocate_oid();
   [[nodiscard]] StorageId allocate_storage_id();
 
   // Both reclaim, at commit, the indexes and sequence counters that are no longer referenced.
+  // Putting a relation with other columns also adapts the definitions that use its row type.
   void put_descriptor(StoredDescriptor descriptor);
   void remove_descriptor(Oid oid);
 
@@ -59,6 +64,7 @@ class CatalogEditor {
   std::vector<std::shared_ptr<const void>> retired_descriptors_;
   std::set<Oid> changed_oids_;
   bool has_changed_rules_ = false;
+  std::shared_ptr<const DependencyGraph> dependency_graph_;
 };
 
 }  // namespace quorate::sql

@@ -2,9 +2,13 @@
 
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
+#include "sql/ddl/existing_rows.h"
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/table/row_mirror.h"
+#include "sql/types/row_conformer.h"
 
 // Composite types, and the rules that they share with the row types of tables and views.
 
@@ -14,6 +18,17 @@ namespace {
 void append_attribute(DdlContext& ddl, Relation& type, const PgQuery__ColumnDef& definition) {
   append_column(type,
                 {.name = definition.colname, .type = resolve_column_type(definition, ddl.context)});
+}
+
+void rebuild_index(DdlContext& ddl, Oid index_oid) {
+  ddl.check_limits();
+  const Relation& old_table = *ddl.catalog.find_table_of_index(index_oid);
+  ddl.get_client().require_unused_relation(old_table, "REINDEX");
+  const Relation& table = ddl.editor.edit_relation(old_table.oid, [&](Relation& edited) {
+    std::ranges::find(edited.indexes, index_oid, &Index::oid)->storage_id =
+        ddl.editor.allocate_storage_id();
+  });
+  std::ignore = process_existing_rows(ddl.context, table, index_oid, {});
 }
 
 }  // namespace
@@ -54,9 +69,9 @@ void create_composite_type(DdlContext& ddl, const PgQuery__CompositeTypeStmt& st
 void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   const Relation& named = *ddl.find_owned_relation(get_name(*statement.relation), false);
   require_relation_kind(named, RelationKind::composite_type);
-  for (const Node* node : QUORATE_NODES(statement, cmds)) {
+  for (const auto& entry : order_commands(statement)) {
     ddl.check_limits();
-    const PgQuery__AlterTableCmd& command = *node->alter_table_cmd;
+    const PgQuery__AlterTableCmd& command = *entry.second;
     Relation type = ddl.catalog.get_relation(named.oid);
     if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn) {
       drop_named_column(ddl, type, command);
@@ -74,30 +89,24 @@ void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statem
 }
 
 void check_row_type_changes(DdlContext& ddl) {
+  std::set<Oid> index_oids;
   for (const Oid oid : ddl.editor.get_changed_oids()) {
     const Relation* before = ddl.editor.get_old_catalog().find_relation(oid);
     const Relation* after = ddl.catalog.find_relation(oid);
-    if (before == nullptr || after == nullptr ||
-        (!after->column_rewrite && *before->make_row_shape() == *after->make_row_shape())) {
+    if (before == nullptr || after == nullptr) {
       continue;
     }
-    for (const Relation* user : ddl.list_user_relations()) {
-      for (const Column& column : user->columns) {
-        if (!is_composite_type(get_scalar_type(column.type)) ||
-            (user->kind != RelationKind::table && user != after) ||
-            !contains_type(ddl.catalog, column.type, oid)) {
-          continue;
-        }
-        if (user == after) {
-          throw_sql_error(SqlState::invalid_table_definition,
-                          "composite type {} cannot be made a member of itself", after->name);
-        }
-        // A stored value has the names and types of its fields.
-        throw_sql_error(SqlState::feature_not_supported,
-                        R"(cannot alter {} "{}" because column "{}.{}" uses its row type)",
-                        after->get_kind_name(), after->name, user->name, column.name);
-      }
+    const bool starts_rewrite = after->column_rewrite && !before->column_rewrite;
+    const RecordShape new_shape =
+        starts_rewrite ? make_rewritten_table(*after).make_row_shape() : after->make_row_shape();
+    if (!are_shapes_identical(*before->make_row_shape(), *new_shape)) {
+      require_unstored_row_type(ddl.editor, *after);
+      std::ranges::copy(list_row_type_indexes(ddl.editor, *after),
+                        std::inserter(index_oids, index_oids.end()));
     }
+  }
+  for (const Oid index_oid : index_oids) {
+    rebuild_index(ddl, index_oid);
   }
 }
 

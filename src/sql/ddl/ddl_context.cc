@@ -10,7 +10,6 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/schema_objects.h"
-#include "sql/definitions/dependency_graph.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
@@ -133,8 +132,6 @@ DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& clien
       client_(client) {
   require_assumed_role(context);
 }
-
-DdlContext::~DdlContext() = default;
 
 void DdlContext::check_limits() {
   context.check_interrupts();
@@ -341,10 +338,7 @@ std::vector<const Relation*> DdlContext::list_user_relations() const {
 }
 
 const DependencyGraph& DdlContext::get_dependency_graph() {
-  if (dependency_graph_ == nullptr) {
-    dependency_graph_ = std::make_unique<DependencyGraph>(editor.get_old_catalog(), context);
-  }
-  return *dependency_graph_;
+  return editor.get_dependency_graph();
 }
 
 std::vector<const Relation*> DdlContext::list_owned_sequences(

@@ -12,8 +12,6 @@
 
 namespace quorate::sql {
 
-class DependencyGraph;
-
 // Both throw 0A000 for a name in another database.
 [[nodiscard]] QualifiedName get_name(const PgQuery__RangeVar& range);
 [[nodiscard]] QualifiedName get_name(NodeList name_parts);
@@ -43,7 +41,6 @@ class DdlContext {
              std::string_view statement_source_text, bool is_only_statement);
   DdlContext(const DdlContext&) = delete;
   DdlContext& operator=(const DdlContext&) = delete;
-  ~DdlContext();
 
   StatementContext& context;
   CatalogEditor editor;
@@ -95,7 +92,6 @@ class DdlContext {
 
  private:
   UtilityClient& client_;
-  std::unique_ptr<DependencyGraph> dependency_graph_;
 };
 
 }  // namespace quorate::sql

@@ -3,6 +3,7 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/definition_changes.h"
+#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/stored_definition.h"
@@ -76,17 +77,28 @@ Constraint& add_check(DdlContext& ddl, Domain& domain, const PgQuery__Constraint
 void validate_stored_values(DdlContext& ddl, const Domain& domain, SqlState sqlstate,
                             absl::FunctionRef<bool(const Value&)> is_valid) {
   for (const Relation* table : ddl.list_user_relations()) {
-    for (ColumnIndex index = 0; table->kind == RelationKind::table && index < table->columns.size();
-         ++index) {
-      const Column& column = table->columns[index];
-      if (!contains_type(ddl.catalog, column.type, domain.oid)) {
-        continue;
-      }
-      if (!column.type.is(domain.base_type) || table->column_rewrite) {
+    const auto uses_domain = [&](const Column& column) {
+      const bool is_used = contains_type(ddl.catalog, column.type, domain.oid);
+      if (is_used && (!column.type.is(domain.base_type) || table->column_rewrite)) {
         throw_sql_error(SqlState::feature_not_supported,
                         R"(cannot alter type "{}" because column "{}.{}" uses it)", domain.name,
                         table->name, column.name);
       }
+      return is_used;
+    };
+    if (table->column_rewrite) {
+      uses_domain(table->column_rewrite->column);
+    }
+    for (ColumnIndex index = 0; table->kind == RelationKind::table && index < table->columns.size();
+         ++index) {
+      const Column& column = table->columns[index];
+      if (!uses_domain(column)) {
+        continue;
+      }
+      // A writer that copies a value of the domain does not read the domain's descriptor. A new
+      // version of the table's makes it finish first, or fail.
+      ddl.editor.put_descriptor(*table);
+      lock_nonempty_table(ddl.context, *table);
       const ScanLayout layout(*table, table->get_clustered_index());
       IndexCursor cursor(layout);
       cursor.seek(*ddl.context.transaction, {}, ScanDirection::forward,

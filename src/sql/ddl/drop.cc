@@ -4,7 +4,9 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/schema_session.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
@@ -148,6 +150,7 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
 void ObjectDropper::remove_relation(Oid relation_oid) {
   const Relation* relation = &ddl_.catalog.get_relation(relation_oid);
   ddl_.get_client().require_unused_relation(*relation, "DROP TABLE");
+  SchemaSession::from_context(ddl_.context).run_deferred_checks(relation_oid);
   const std::string description = describe_relation(*relation);
   dropped_descriptions_.emplace(relation_oid, description);
   for (const Index& index : relation->indexes) {
@@ -174,10 +177,28 @@ void ObjectDropper::drop_dependent_definitions() {
     for (const auto& [oid, description] : std::exchange(dropped_descriptions_, {})) {
       ddl_.context.check_interrupts();
       for (const DefinitionSite& site : ddl_.get_dependency_graph().find_dependents({oid})) {
-        drop_definition(site, description);
+        if (!keeps_former_domain(site, oid)) {
+          drop_definition(site, description);
+        }
       }
     }
   }
+  rewrite_tables_without_key();
+}
+
+// Whether a default mentions the object only as the former domain of its column, which release
+// 0.4.0 did not remove.
+bool ObjectDropper::keeps_former_domain(const DefinitionSite& site, Oid oid) {
+  const Catalog& catalog = ddl_.editor.get_old_catalog();
+  if (site.kind != DefinitionSite::Kind::column || catalog.find_domain(oid) == nullptr) {
+    return false;
+  }
+  const ScopedAssignment old_catalog(ddl_.context.catalog, &catalog);
+  const Relation& table = catalog.get_relation(site.relation_oid);
+  return !std::ranges::binary_search(
+      collect_references(*load_default_value(table.columns[site.element], table, ddl_.context),
+                         table),
+      ObjectReference{oid});
 }
 
 // Does nothing if an earlier cascade has dropped the definition.
@@ -263,13 +284,26 @@ void ObjectDropper::drop_index(Oid table_oid, Oid index_oid) {
   drop_incoming_foreign_keys(table_oid, index_oid, "index " + name);
   const Relation& table = ddl_.catalog.get_relation(table_oid);
   dropped_descriptions_.emplace(index_oid, "index " + name);
-  Relation new_table = table;
-  erase_index(new_table, index_oid);
-  if (table.get_clustered_index().oid == index_oid) {
-    add_row_id(new_table);
-    rewrite_table(ddl_.editor, ddl_.context, table, std::move(new_table));
-  } else {
-    ddl_.editor.put_descriptor(std::move(new_table));
+  ddl_.editor.edit_relation(table_oid, [&](Relation& edited) {
+    erase_index(edited, index_oid);
+    if (Index rows = table.get_clustered_index(); rows.oid == index_oid) {
+      rows.oid = 0;
+      rows.name.clear();
+      edited.indexes.insert(edited.indexes.begin(), std::move(rows));
+      tables_without_key_.push_back(&table);
+    }
+  });
+}
+
+// The rewrite evaluates the table's expressions, so it must follow the last cascade.
+void ObjectDropper::rewrite_tables_without_key() {
+  for (const Relation* old_table : std::exchange(tables_without_key_, {})) {
+    if (const Relation* table = ddl_.catalog.find_relation(old_table->oid)) {
+      Relation new_table = *table;
+      new_table.indexes.erase(new_table.indexes.begin());
+      add_row_id(new_table);
+      rewrite_table(ddl_.editor, ddl_.context, *old_table, std::move(new_table));
+    }
   }
 }
 
@@ -300,45 +334,28 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   if (table.expiry && table.expiry->column == column) {
     throw_required_by(description, "option ttl_column of table " + table.name);
   }
-  std::set<Oid> index_oids;
-  for (const DefinitionSite& site :
-       ddl_.get_dependency_graph().find_dependents({table_oid, column})) {
-    if (site.kind == DefinitionSite::Kind::index) {
-      index_oids.insert(site.element);
-    } else if (site.kind == DefinitionSite::Kind::view ||
-               site.kind >= DefinitionSite::Kind::trigger ||
-               site.kind == DefinitionSite::Kind::column) {
+  // A definition that reads the whole row continues with the remaining columns.
+  std::set<Oid> element_oids;
+  for (const DefinitionSite& site : list_column_users(ddl_.editor, table, column)) {
+    if (site.relation_oid == table_oid && (site.kind == DefinitionSite::Kind::index ||
+                                           site.kind == DefinitionSite::Kind::constraint)) {
+      element_oids.insert(site.element);
+    } else if (site.relation_oid != table_oid ||
+               (site.kind != DefinitionSite::Kind::column_rewrite &&
+                (site.kind != DefinitionSite::Kind::column || site.element != column))) {
       drop_definition(site, description);
     }
   }
-  const auto needs_column = [&](const StoredDefinition& definition, std::optional<Type> type) {
-    if (definition.empty()) {
-      return false;
-    }
-    const LoadedDefinition loaded = try_load_expression(definition, table, type, ddl_.context);
-    return loaded.error || names_column(*loaded.expression, table, column);
-  };
-  for (const Index& index : table.indexes) {
-    const auto is_key_affected = [&](const IndexKey& key) {
-      return key.column == column || needs_column(key.expression, std::nullopt);
-    };
-    if (index_oids.contains(index.oid) && !needs_column(index.predicate, types::boolean) &&
-        std::ranges::none_of(index.keys, is_key_affected)) {
-      throw_unsupported(
-          fmt::format("dropping a column while index \"{}\" reads the whole row", index.name));
-    }
-  }
   for (const Constraint& constraint : table.constraints) {
-    // A check of the whole row continues with the remaining columns.
-    if (!constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0 &&
-        (constraint.kind != ConstraintKind::check ||
-         needs_column(constraint.check_expression, types::boolean))) {
+    if (constraint.kind == ConstraintKind::check
+            ? element_oids.contains(constraint.oid)
+            : !constraint.has_own_index() && std::ranges::count(constraint.columns, column) != 0) {
       remove_constraint(table_oid, constraint.oid);
     }
   }
   for (const Index& index : table.indexes) {
     if (ddl_.catalog.find_table_of_index(index.oid) != nullptr &&
-        (index_oids.contains(index.oid) ||
+        (element_oids.contains(index.oid) ||
          std::ranges::count(index.keys, column, &IndexKey::column) != 0)) {
       drop_index(table_oid, index.oid);
     }

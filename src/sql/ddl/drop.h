@@ -41,6 +41,8 @@ class ObjectDropper {
   void remove_column(Oid table_oid, ColumnIndex column);
   // Drops the views and expressions that require an object of dropped_descriptions_.
   void drop_dependent_definitions();
+  [[nodiscard]] bool keeps_former_domain(const DefinitionSite& site, Oid oid);
+  void rewrite_tables_without_key();
   void drop_definition(const DefinitionSite& site, std::string_view description);
   // For a site outside relations.
   void drop_dependent_object(const DefinitionSite& site, std::string_view description);
@@ -55,6 +57,8 @@ class ObjectDropper {
   // The relations that the statement names or is in the middle of dropping.
   std::set<Oid> target_oids_;
   std::map<Oid, std::string> dropped_descriptions_;
+  // Each as it was before its clustered primary key was dropped.
+  std::vector<const Relation*> tables_without_key_;
   // By relation, as of the first one that was dropped.
   std::optional<std::map<Oid, std::vector<Oid>>> owned_sequence_oids_;
 };

@@ -26,13 +26,6 @@ constexpr std::size_t max_online_step_size = std::size_t{2} << 20U;
 
 using RowVisitor = absl::FunctionRef<void(Row& row, const Cursor& cursor)>;
 
-// Otherwise any write to the table before the commit would abort the change.
-void lock_nonempty_table(StatementContext& context, const Relation& table) {
-  if (measure_table(context, table, 0) > 0) {
-    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
-  }
-}
-
 std::optional<std::string> scan_rows(StatementContext& context, const Relation& table,
                                      std::span<const ColumnIndex> needed_columns,
                                      const ScanStep& step, RowVisitor visitor) {
@@ -331,6 +324,12 @@ std::size_t measure_table(StatementContext& context, const Relation& table, std:
     byte_count += cursor.get_key().size() + cursor.get_value().size();
   }
   return byte_count;
+}
+
+void lock_nonempty_table(StatementContext& context, const Relation& table) {
+  if (measure_table(context, table, 0) > 0) {
+    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
+  }
 }
 
 bool have_common_column(std::span<const ColumnIndex> left, std::span<const ColumnIndex> right) {

@@ -46,6 +46,9 @@ void mark_complete(Relation& table, Oid pending_oid);
 [[nodiscard]] std::size_t measure_table(StatementContext& context, const Relation& table,
                                         std::size_t limit);
 
+// Call before a certified scan. Otherwise any write to the table before the commit would abort it.
+void lock_nonempty_table(StatementContext& context, const Relation& table);
+
 [[nodiscard]] bool have_common_column(std::span<const ColumnIndex> left,
                                       std::span<const ColumnIndex> right);
 

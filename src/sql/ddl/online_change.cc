@@ -11,9 +11,9 @@
 #include "sql/ddl/change_supervisor.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/scan_partitions.h"
 #include "sql/ddl/step_client.h"
-#include "sql/definitions/dependency_graph.h"
 #include "sql/expression/expression.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"
@@ -87,21 +87,25 @@ bool is_self_contained(const Constraint& constraint, const Relation& table,
              *load_expression(constraint.check_expression, table, types::boolean, context));
 }
 
-// Neither a new view nor a dropped type changes the table's descriptor, so neither was refused.
-void require_valid_rewrite(StatementContext& context, const Relation& table) {
-  const Catalog& catalog = *context.catalog;
+// Neither a new dependent nor a dropped type changes the table's descriptor, so neither was
+// refused.
+void require_valid_rewrite(CatalogEditor& editor, const Relation& table) {
   const ColumnRewrite& rewrite = *table.column_rewrite;
-  const bool keeps_type = rewrite.position < table.columns.size() &&
-                          table.columns[rewrite.position].type == rewrite.column.type;
-  if (!keeps_type &&
-      DependencyGraph(catalog, context)
-          .has_dependent({table.oid, rewrite.position}, DefinitionSite::Kind::view)) {
-    throw_sql_error(SqlState::feature_not_supported,
-                    "cannot alter type of a column used by a view or rule");
-  }
   const Type type = rewrite.column.type;
-  if (type.is_user_defined() && !catalog.find_type(type.oid)) {
-    throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", type.oid);
+  if (type.get_declared_oid() >= first_user_oid &&
+      !editor.get_catalog().find_type(type.get_declared_oid())) {
+    throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist",
+                    type.get_declared_oid());
+  }
+  if (rewrite.position < table.columns.size() && table.columns[rewrite.position].type == type) {
+    return;
+  }
+  require_no_typed_dependent(editor, table, rewrite.position);
+  require_unstored_row_type(editor, table);
+  if (!list_row_type_indexes(editor, table).empty()) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "cannot alter table \"{}\" online because a new index uses its row type",
+                    table.name);
   }
 }
 
@@ -109,7 +113,7 @@ void require_valid_rewrite(StatementContext& context, const Relation& table) {
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
   editor.edit_relation(table_oid, [&](Relation& table) {
     if (table.column_rewrite && !table.pending_expiry) {
-      require_valid_rewrite(editor.get_context(), table);
+      require_valid_rewrite(editor, table);
     }
     mark_complete(table, pending_oid);
     if (needs_reclustering(table)) {
@@ -489,7 +493,8 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
                                const Column& column, const ResolvedExpression& expression) {
   if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
       !can_mirror_column(ddl.context, table, position) || !is_self_contained(expression) ||
-      may_print_iso_interval(expression, ddl.context)) {
+      may_print_iso_interval(expression, ddl.context) ||
+      !list_row_type_indexes(ddl.editor, table).empty()) {
     return false;
   }
   start_column_rewrite(ddl, table, position, column, expression);

@@ -75,8 +75,8 @@ void apply_options(DdlContext& ddl, Relation& relation, NodeList option_nodes,
   const SequenceOptions old_sequence = sequence;
   sequence.type = options.contains("as")
                       ? resolve_type_name(*options["as"]->arg->type_name, ddl.context)
-                      : new_type.value_or(sequence.type);
-  require_valid(is_integer_type(sequence.type),
+                      : new_type.value_or(sequence.type.get_base_type());
+  require_valid(is_integer_type(sequence.type) && sequence.type.domain_oid == 0,
                 "sequence type must be smallint, integer, or bigint");
   sequence.increment = find_integer("increment").value_or(sequence.increment);
   require_valid(sequence.increment != 0, "INCREMENT must not be zero");
@@ -144,7 +144,7 @@ void create_sequence(DdlContext& ddl, const PgQuery__CreateSeqStmt& statement) {
 Oid create_column_sequence(DdlContext& ddl, const Relation& table, ColumnIndex column,
                            NodeList options) {
   const Column& owner = table.columns[column];
-  require_valid(is_integer_type(owner.type),
+  require_valid(is_integer_type(owner.type) && owner.type.domain_oid == 0,
                 "identity column type must be smallint, integer, or bigint");
   const Oid oid = ddl.editor.allocate_oid();
   Relation relation{.oid = oid,

@@ -3,6 +3,7 @@
 // One function per statement that changes the catalog.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "sql/ddl/ddl_context.h"
@@ -20,6 +21,9 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
 void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement);
 
 // alter_table.cc
+// By the phase in which they run.
+[[nodiscard]] std::multimap<int, const PgQuery__AlterTableCmd*> order_commands(
+    const PgQuery__AlterTableStmt& statement);
 void drop_named_column(DdlContext& ddl, const Relation& table,
                        const PgQuery__AlterTableCmd& command);
 void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement);
@@ -58,7 +62,8 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
 [[nodiscard]] bool contains_type(const Catalog& catalog, Type type, Oid defining_oid);
 void create_composite_type(DdlContext& ddl, const PgQuery__CompositeTypeStmt& statement);
 void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statement);
-// Throws if the statement has changed a row type that a table stores. Call it after the last edit.
+// Throws if the statement has changed a row type that a table stores, and rebuilds the indexes that
+// use a changed one. Call it after the last edit.
 void check_row_type_changes(DdlContext& ddl);
 
 // domains.cc

@@ -42,7 +42,8 @@ bool has_name(const std::vector<NamedValue>& columns, const std::string& name) {
 
 RangeNames::RangeNames(const ResolvedQuery& root, const Catalog& catalog) : catalog_(catalog) {
   walk_expressions(root, [&](const ResolvedExpression& node, std::size_t) {
-    if (node.kind == ResolvedKind::whole_row && node.relation_oid == 0) {
+    if (node.kind == ResolvedKind::whole_row && node.relation_oid == 0 &&
+        !is_composite_type(node.type)) {
       whole_row_ranges_.insert(node.range);
     }
     return true;

@@ -15,7 +15,8 @@ class ReferenceCollector final : public TreeVisitor {
  public:
   // `table` is null for a query.
   explicit ReferenceCollector(const Relation* table, bool expands_whole_row = true)
-      : expanded_table_(expands_whole_row ? table : nullptr) {
+      : expanded_table_(expands_whole_row ? table : nullptr),
+        expands_whole_row_(expands_whole_row) {
     if (table != nullptr) {
       relation_oids_[table_range] = table->oid;
     }
@@ -36,12 +37,22 @@ class ReferenceCollector final : public TreeVisitor {
     if (node.call != nullptr && node.get_overload().routine_oid != 0) {
       references_.insert({node.get_overload().routine_oid});
     }
-    if (node.kind == ResolvedKind::record_columns) {
-      for (std::size_t index = 0; is_composite_type(node.type) && index < node.index; ++index) {
-        add_column(node.type.oid, index);
+    if (const auto item = function_columns_.find(node.range);
+        item != function_columns_.end() && node.reads_range()) {
+      if (node.kind == ResolvedKind::whole_row) {
+        add_type(node.type);
+        return false;
       }
+      if (const RecordField& column = item->second.at(node.index); column.relation_oid != 0) {
+        add_column(column.relation_oid, column.column_index);
+      }
+    } else if (node.kind == ResolvedKind::record_columns) {
       for (const RecordField& field : *node.record_shape) {
-        add_type(field.type);
+        if (field.relation_oid == 0) {
+          add_type(field.type);
+        } else if (expands_whole_row_) {
+          add_column(field.relation_oid, field.column_index);
+        }
       }
     } else if (node.kind == ResolvedKind::column) {
       if (const auto relation = relation_oids_.find(node.range); relation != relation_oids_.end()) {
@@ -67,6 +78,8 @@ class ReferenceCollector final : public TreeVisitor {
     if (const auto* relation = item.find_source<RelationSource>()) {
       relation_oids_[item.range] = relation->oid;
       references_.insert({relation->oid});
+    } else if (const auto* functions = item.find_source<FunctionSource>()) {
+      function_columns_[item.range] = functions->list_columns();
     } else if (const auto* records = item.find_source<JsonRecordSource>()) {
       for (const RecordField& column : records->columns) {
         add_type(column.type);
@@ -143,7 +156,9 @@ class ReferenceCollector final : public TreeVisitor {
   }
 
   const Relation* expanded_table_;
+  bool expands_whole_row_;
   std::map<RangeId, Oid> relation_oids_;
+  std::map<RangeId, std::vector<RecordField>> function_columns_;
   // Those whose actions have not been visited yet.
   std::vector<const Modification*> modifications_;
   std::set<ObjectReference> references_;
@@ -175,6 +190,10 @@ bool names_column(const ResolvedExpression& expression, const Relation& table, C
   return std::ranges::binary_search(
       ReferenceCollector(&table, /*expands_whole_row=*/false).collect_from(expression),
       ObjectReference{table.oid, column});
+}
+
+std::vector<ObjectReference> collect_named_references(const ResolvedQuery& query) {
+  return ReferenceCollector(nullptr, /*expands_whole_row=*/false).collect_from(query);
 }
 
 }  // namespace quorate::sql

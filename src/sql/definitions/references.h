@@ -19,8 +19,8 @@ struct ObjectReference {
   void serialize(auto& archive) { archive(oid, column); }
 };
 
-// Both are in ascending order. The whole row of a relation follows the changes of its columns in a
-// query, and needs all of them in an expression of `table`.
+// Both are in ascending order. They include every column of a function's composite type in FROM,
+// and of `table` if the expression reads its whole row, because release 0.4.0 needs those.
 [[nodiscard]] std::vector<ObjectReference> collect_references(const ResolvedQuery& query);
 [[nodiscard]] std::vector<ObjectReference> collect_references(const ResolvedExpression& expression,
                                                               const Relation& table);
@@ -32,5 +32,7 @@ struct ObjectReference {
 // False if the expression reads `column` only as part of the whole row.
 [[nodiscard]] bool names_column(const ResolvedExpression& expression, const Relation& table,
                                 ColumnIndex column);
+// Without the columns that the query reads only as part of a function's row.
+[[nodiscard]] std::vector<ObjectReference> collect_named_references(const ResolvedQuery& query);
 
 }  // namespace quorate::sql

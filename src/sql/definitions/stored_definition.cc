@@ -4,6 +4,7 @@
 #include "sql/analysis/tree_codec.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/domain.h"
+#include "sql/definitions/row_type_adapter.h"
 #include "sql/definitions/version_3_text.h"
 #include "transaction/transaction.h"
 
@@ -62,6 +63,20 @@ std::string_view get_encoded_tree(const StoredDefinition& definition) {
   throw std::move(error);
 }
 
+// Release 0.4.0 kept the conversion to the former type of a column that joined or left a domain.
+ResolvedPtr correct_domain(const ResolvedPtr& root, Type type) {
+  if (root->type.domain_oid == type.domain_oid) {
+    return root;
+  }
+  ResolvedPtr value =
+      root->is_implicit_cast() && root->type.domain_oid != 0 ? root->arguments[0] : root;
+  return type.domain_oid == 0 ? value
+                              : make_resolved({.kind = ResolvedKind::cast,
+                                               .notation = Notation::implicit,
+                                               .type = type,
+                                               .arguments = {value}});
+}
+
 }  // namespace
 
 bool stores_definitions_as_text(const StatementContext& context) {
@@ -101,7 +116,10 @@ void store_view_query(Relation& view, const ResolvedQuery& query, StatementConte
 ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
                             std::optional<Type> target_type, StatementContext& context) {
   if (!definition.is_text()) {
-    return decode_expression_tree(get_encoded_tree(definition), context);
+    RowTypeAdapter adapter(context);
+    const ResolvedPtr root =
+        decode_expression_tree(get_encoded_tree(definition), context, &adapter);
+    return target_type ? correct_domain(root, *target_type) : root;
   }
   try {
     return resolve_expression_text(definition.bytes, table, target_type, context);
@@ -128,7 +146,8 @@ ResolvedPtr load_default_value(const Column& column, const Relation& table,
 
 QueryPtr load_view_query(const Relation& view, StatementContext& context) {
   if (!view.view_query.is_text()) {
-    return decode_query_tree(get_encoded_tree(view.view_query), context);
+    RowTypeAdapter adapter(context);
+    return decode_query_tree(get_encoded_tree(view.view_query), context, &adapter);
   }
   try {
     return resolve_view_text(view, context);
@@ -169,6 +188,34 @@ void replace_text_definition(Relation& relation, StoredDefinition& text,
   }
 }
 
+bool adapt_definition(StoredDefinition& definition, const Relation& table,
+                      const Relation* new_relation, StatementContext& context) {
+  const bool is_view = &definition == &table.view_query;
+  if (definition.empty() || definition.is_text() ||
+      load_definition(table, definition,
+                      {.kind = is_view ? DefinitionSite::Kind::view : DefinitionSite::Kind::column},
+                      context)
+          .error) {
+    return false;
+  }
+  RowTypeAdapter adapter(context, new_relation);
+  const auto store_if_affected = [&](const auto& tree, std::vector<ObjectReference> references) {
+    if (adapter.is_affected()) {
+      definition = encode_header({std::move(references)});
+      append_encoded_tree(definition.bytes, tree, *context.catalog);
+    }
+  };
+  if (is_view) {
+    const QueryPtr query = decode_query_tree(get_encoded_tree(definition), context, &adapter);
+    store_if_affected(*query, collect_references(*query));
+  } else {
+    const ResolvedPtr root =
+        decode_expression_tree(get_encoded_tree(definition), context, &adapter);
+    store_if_affected(*root, collect_references(*root, table));
+  }
+  return adapter.is_affected();
+}
+
 std::vector<ObjectReference> list_references(const Relation& relation,
                                              const StoredDefinition& definition,
                                              const DefinitionSite& site,
@@ -183,12 +230,16 @@ std::vector<ObjectReference> list_references(const Relation& relation,
              : list_unresolved_references(definition.bytes, relation.view_text_dependencies);
 }
 
-Oid get_identity_sequence_oid(const Column& column) {
+Oid get_identity_sequence_oid(const Column& column, const Catalog& catalog) {
   const StoredDefinition& definition = column.default_expression;
-  return (definition.is_text() ? list_unresolved_references(definition.bytes, {})
-                               : decode_header(definition).references)
-      .at(0)
-      .oid;
+  std::vector<ObjectReference> references = definition.is_text()
+                                                ? list_unresolved_references(definition.bytes, {})
+                                                : decode_header(definition).references;
+  // Release 0.4.0 let an identity column have a domain.
+  std::erase_if(references, [&](const ObjectReference& object) {
+    return references.size() > 1 && catalog.find_relation(object.oid) == nullptr;
+  });
+  return references.at(0).oid;
 }
 
 std::string get_invalid_text(const StoredDefinition& definition) {

@@ -62,6 +62,11 @@ struct LoadedDefinition {
 void replace_text_definition(Relation& relation, StoredDefinition& text,
                              const LoadedDefinition& loaded, StatementContext& context);
 
+// Applies a RowTypeAdapter to a definition of `table`, before `new_relation` is stored. Returns
+// whether it has changed. A definition that is invalid, or whose objects are being dropped, stays.
+[[nodiscard]] bool adapt_definition(StoredDefinition& definition, const Relation& table,
+                                    const Relation* new_relation, StatementContext& context);
+
 // In ascending order. For an invalid definition, those that can be told without resolving it.
 [[nodiscard]] std::vector<ObjectReference> list_references(const Relation& relation,
                                                            const StoredDefinition& definition,
@@ -69,7 +74,7 @@ void replace_text_definition(Relation& relation, StoredDefinition& text,
                                                            StatementContext& context);
 
 // The sequence whose next value is the default of an identity column.
-[[nodiscard]] Oid get_identity_sequence_oid(const Column& column);
+[[nodiscard]] Oid get_identity_sequence_oid(const Column& column, const Catalog& catalog);
 
 // The text that an earlier release stored. Precondition: loading the definition throws.
 [[nodiscard]] std::string get_invalid_text(const StoredDefinition& definition);

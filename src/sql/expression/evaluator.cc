@@ -8,6 +8,7 @@
 #include "sql/expression/execution_state.h"
 #include "sql/types/array.h"
 #include "sql/types/comparison.h"
+#include "sql/types/row_conformer.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -243,16 +244,21 @@ Value evaluate_field_selection(const Expression& selection, Frame& frame) {
   if (record.is_null()) {
     return {};
   }
-  // A routine can keep a row while it changes the row's type.
-  const std::span<const Value> fields = record.get_elements();
-  if (selection.index >= fields.size() ||
-      (!(*record.get_record_shape())[selection.index].type.is(selection.type) &&
-       !fields[selection.index].is_null() &&
-       fields[selection.index].get_kind() != get_descriptor(selection.type).value_kind)) {
-    throw_sql_error(SqlState::datatype_mismatch, "field {} of a row no longer has type {}",
-                    selection.index + 1, format_type(selection.type));
+  // A routine can change the row's type while this statement runs.
+  const std::vector<RecordField>& fields = *record.get_record_shape();
+  const RecordField& expected = selection.record_shape->front();
+  if (const auto position = find_field_position(fields, expected, selection.index)) {
+    const Value& value = record.get_elements()[*position];
+    const Type type = fields[*position].type;
+    if (type.is(expected.type) || value.is_null()) {
+      return value;
+    }
+    if (const auto cast = find_cast(type, expected.type, CastContext::implicit)) {
+      return cast->apply(value, *frame.evaluation);
+    }
   }
-  return fields[selection.index];
+  throw_sql_error(SqlState::datatype_mismatch, "field {} of a row no longer has type {}",
+                  selection.index + 1, format_type(expected.type, frame.evaluation->catalog));
 }
 
 Value evaluate_let(const Expression& expression, Frame& frame) {

@@ -94,7 +94,7 @@ struct Expression {
   ResolvedFunction function;
   Comparison comparison = Comparison::equal;
   Cast cast;
-  // Of a row_constructor.
+  // Of a row_constructor. For a field_selection, only the field that it expects.
   RecordShape record_shape;
   std::shared_ptr<Subquery> subquery;
   // Where an execution keeps the value of an invariant expression, or the hash set of any_element.

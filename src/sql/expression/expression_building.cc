@@ -75,8 +75,7 @@ ExpressionPtr ExpressionLowering::finish_expression(ExpressionKind kind, Type ty
 
 ExpressionPtr ExpressionLowering::make_conversion(const ExpressionPtr& operand, Type type,
                                                   bool is_explicit) {
-  if (operand->type == type &&
-      (type.domain_oid == 0 || type.domain_oid == operand->type.domain_oid)) {
+  if (operand->type == type) {
     return operand;
   }
   Cast cast = resolve_cast(operand->type, type, CastContext::explicit_cast);
@@ -146,14 +145,17 @@ ExpressionPtr ExpressionLowering::make_relation_row(
 }
 
 ExpressionPtr ExpressionLowering::select_field(const ExpressionPtr& record, std::size_t position,
-                                               Type type) {
+                                               Type type, Oid relation_oid,
+                                               ColumnIndex column_index) {
   if (record->kind == ExpressionKind::row_constructor) {
     return relabel_expression(record->arguments[position], type);
   }
   return finish_expression({.kind = ExpressionKind::field_selection,
                             .type = type,
                             .arguments = {record},
-                            .index = static_cast<std::uint32_t>(position)});
+                            .index = static_cast<std::uint32_t>(position),
+                            .record_shape = std::make_shared<std::vector<RecordField>>(
+                                1, RecordField{{}, type, relation_oid, column_index})});
 }
 
 ExpressionPtr ExpressionLowering::make_negation(ExpressionPtr condition) {

@@ -279,7 +279,8 @@ ExpressionPtr ExpressionLowering::lower_field_selection(const ResolvedExpression
     const std::span columns(context_.catalog->get_relation(selection.relation_oid).columns);
     position = std::ranges::count_if(columns.first(selection.index), &Column::is_visible);
   }
-  return select_field(lower_expression(*selection.arguments[0]), position, selection.type);
+  return select_field(lower_expression(*selection.arguments[0]), position, selection.type,
+                      selection.relation_oid, static_cast<ColumnIndex>(selection.index));
 }
 
 ExpressionPtr ExpressionLowering::lower_subscript(const ResolvedExpression& subscript) {

@@ -54,7 +54,12 @@ class ExpressionLowering {
   ExpressionPtr make_row(ExpressionList fields, RecordShape shape);
   ExpressionPtr make_relation_row(const Relation& relation,
                                   absl::FunctionRef<ExpressionPtr(ColumnIndex)> get_column);
-  ExpressionPtr select_field(const ExpressionPtr& record, std::size_t position, Type type);
+  // The last two parameters are those of a RecordField.
+  ExpressionPtr select_field(const ExpressionPtr& record, std::size_t position, Type type,
+                             Oid relation_oid = 0, ColumnIndex column_index = 0);
+  // Evaluates `value` once, however often the result of `make_body` uses its argument.
+  ExpressionPtr make_let(const ExpressionPtr& value,
+                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
   ExpressionPtr make_negation(ExpressionPtr condition);
   ExpressionPtr make_junction(ExpressionKind kind, ExpressionList conditions);
 
@@ -73,9 +78,6 @@ class ExpressionLowering {
   ExpressionPtr lower_field_selection(const ResolvedExpression& selection);
   ExpressionPtr lower_subscript(const ResolvedExpression& subscript);
   ExpressionPtr widen_compared_value(const ExpressionPtr& value, Type type);
-  // Evaluates `value` once, however often the result of `make_body` uses its argument.
-  ExpressionPtr make_let(const ExpressionPtr& value,
-                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
 };
 
 }  // namespace quorate::sql

@@ -151,15 +151,33 @@ ModifyAction QueryLowering::lower_update_action(const ResolvedAction& action,
   return result;
 }
 
+ExpressionPtr QueryLowering::replace_field(const ExpressionPtr& row,
+                                           std::span<const std::size_t> path,
+                                           const ExpressionPtr& value) {
+  if (path.empty()) {
+    return value;
+  }
+  const RecordShape shape = resolve_record_shape(row->type, *context_.evaluation);
+  // `row` contains the values of the earlier assignments, which must be evaluated once.
+  return make_let(row, [&](const ExpressionPtr& old_row) {
+    ExpressionList fields;
+    for (const RecordField& field : *shape) {
+      fields.push_back(select_field(old_row, fields.size(), field.type));
+    }
+    fields[path[0]] = replace_field(fields[path[0]], path.subspan(1), value);
+    return make_conversion(make_row(std::move(fields), shape), row->type);
+  });
+}
+
 void QueryLowering::lower_assignment(const ColumnAssignment& assignment, const ModifyTarget& target,
                                      ExpressionList& values) {
   const Relation& table = *target.node.table;
   const ColumnIndex index = target.get_table_column(assignment.column);
   const Column& column = table.columns[index];
   ExpressionPtr value = assignment.value != nullptr ? lower_expression(*assignment.value) : nullptr;
-  // DEFAULT means that of the view's column, which has none.
+  // DEFAULT means that of the view's column, which has at most that of its domain.
   if (value == nullptr && target.old_row.relation != &table) {
-    value = make_constant({}, column.type);
+    value = lower_default_value(*target.old_row.relation, assignment.column);
   }
   if (value != nullptr && (column.generation == ColumnGeneration::stored ||
                            column.generation == ColumnGeneration::identity_always)) {
@@ -169,29 +187,14 @@ void QueryLowering::lower_assignment(const ColumnAssignment& assignment, const M
   }
   if (assignment.position != nullptr || !assignment.field_path.empty()) {
     const Type type = is_domain_type(column.type) ? column.type.get_base_type() : column.type;
-    ExpressionList containers = {values[index] != nullptr
-                                     ? values[index]
-                                     : make_slot_reference(target.node.old_row_slot + index, type)};
-    if (assignment.position != nullptr) {
-      value = finish_expression(ExpressionKind::element_update, type,
-                                {containers[0], lower_expression(*assignment.position), value});
-    }
-    std::vector<RecordShape> shapes;
-    for (const std::size_t position : assignment.field_path) {
-      shapes.push_back(resolve_record_shape(containers.back()->type, *context_.evaluation));
-      containers.push_back(
-          select_field(containers.back(), position, (*shapes.back())[position].type));
-    }
-    for (std::size_t level = shapes.size(); level-- > 0;) {
-      ExpressionList fields;
-      for (const RecordField& field : *shapes[level]) {
-        fields.push_back(fields.size() == assignment.field_path[level]
-                             ? value
-                             : select_field(containers[level], fields.size(), field.type));
-      }
-      value = make_conversion(make_row(std::move(fields), shapes[level]), containers[level]->type);
-    }
-    values[index] = value;
+    const ExpressionPtr container =
+        values[index] != nullptr ? values[index]
+                                 : make_slot_reference(target.node.old_row_slot + index, type);
+    values[index] =
+        assignment.position != nullptr
+            ? finish_expression(ExpressionKind::element_update, type,
+                                {container, lower_expression(*assignment.position), value})
+            : replace_field(container, assignment.field_path, value);
     return;
   }
   if (values[index] != nullptr) {

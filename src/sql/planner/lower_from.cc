@@ -4,6 +4,7 @@
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/query_lowering.h"
+#include "sql/types/row_conformer.h"
 
 namespace quorate::sql {
 namespace {
@@ -22,22 +23,23 @@ bool is_simple_query(const ResolvedQuery& query) {
          });
 }
 
-// Gives a function's row the fields that FROM expects. A stored query keeps those of its creation,
-// which stay the first ones of the row type.
+// Gives a function's row the fields that FROM expects.
 Value conform_record(const FunctionCall& call) {
   const std::vector<RecordField>& expected = call.function.output_columns;
   const std::vector<RecordField>& actual = *call[0].get_record_shape();
-  if (actual == expected) {
+  if (are_shapes_identical(actual, expected)) {
     return call[0];
   }
-  const bool has_all_fields = is_composite_type(call.function.result_type)
-                                  ? actual.size() >= expected.size()
-                                  : actual.size() == expected.size();
+  if (is_composite_type(call.function.result_type)) {
+    return RowConformer(call.context)
+        .conform_row(call[0], std::make_shared<std::vector<RecordField>>(expected));
+  }
   std::vector<Value> fields;
-  for (const auto& [name, type] : expected) {
-    const auto cast = has_all_fields
-                          ? find_cast(actual[fields.size()].type, type, CastContext::assignment)
-                          : std::nullopt;
+  for (const RecordField& field : expected) {
+    const auto cast =
+        actual.size() == expected.size()
+            ? find_cast(actual[fields.size()].type, field.type, CastContext::assignment)
+            : std::nullopt;
     if (!cast) {
       throw SqlError(SqlState::datatype_mismatch,
                      "function return row and query-specified return row do not match");
@@ -202,7 +204,7 @@ void QueryLowering::convert_view_columns(ExpressionList& columns, const Relation
   columns.resize(view.columns.size());
   for (std::size_t index = 0; index < columns.size(); ++index) {
     const Type type = view.columns[index].type;
-    if (columns[index]->type != type) {
+    if (columns[index]->type.get_base_type() != type.get_base_type()) {
       std::ignore = resolve_cast(columns[index]->type, type, CastContext::implicit);
       columns[index] = make_conversion(columns[index], type);
     }
@@ -306,8 +308,9 @@ LoweredQuery QueryLowering::lower_json_records(const JsonRecordSource& source) {
   LoweredQuery query{make_node(
       FilterNode{{make_json_object_check(make_builtin_call(prefix + "_typeof", {object}))}},
       {make_node(SetFunctionNode{.calls = {std::move(objects)}}, {make_node(SingleRowNode{})})})};
-  for (const auto& [name, type] : source.columns) {
-    const ExpressionPtr key = make_constant(Value::from_string(name), types::text);
+  for (const RecordField& column : source.columns) {
+    const Type type = column.type;
+    const ExpressionPtr key = make_constant(Value::from_string(column.name), types::text);
     ExpressionPtr value = make_builtin_call("->>", {object, key});
     if (type.is(types::json) || type.is(types::jsonb)) {
       // JSON null becomes NULL, and a string keeps its quotes.
@@ -315,6 +318,19 @@ LoweredQuery QueryLowering::lower_json_records(const JsonRecordSource& source) {
           finish_expression(ExpressionKind::case_when, json_type,
                             {make_expression(ExpressionKind::is_null, types::boolean, {value}),
                              make_constant({}, json_type), make_builtin_call("->", {object, key})});
+    }
+    if (is_composite_type(type)) {
+      // A member that is a string holds the text form of the row.
+      const ExpressionPtr member = make_builtin_call("->", {object, key});
+      const ExpressionPtr is_object =
+          make_builtin_call("=", {make_builtin_call(prefix + "_typeof", {member}),
+                                  make_constant(Value::from_string("object"), types::text)});
+      value =
+          finish_expression(ExpressionKind::case_when, type.get_base_type(),
+                            {is_object,
+                             make_builtin_call(prefix + "_populate_record",
+                                               {make_constant({}, type.get_base_type()), member}),
+                             make_conversion(value, type.get_base_type())});
     }
     if (type.is(types::interval)) {
       // As in a literal, the modifier decides the unit of a bare number.

@@ -47,8 +47,8 @@ bool get_boolean_option(const PgQuery__DefElem& option) {
 
 void describe_procedure_call(Plan& plan, std::shared_ptr<const ProcedureCall> procedure) {
   Plan result{.returns_rows = true};
-  for (const auto& [name, type] : procedure->function.output_columns) {
-    result.columns.push_back({name, type});
+  for (const RecordField& column : procedure->function.output_columns) {
+    result.columns.push_back({column.name, column.type});
   }
   plan.returns_rows = false;
   plan.procedure = std::move(procedure);

@@ -180,6 +180,9 @@ class QueryLowering final : public ExpressionLowering {
   ModifyAction make_insert_action(const Relation& table, const std::vector<ColumnIndex>& columns,
                                   const ExpressionList& values);
   ModifyAction lower_update_action(const ResolvedAction& action, const ModifyTarget& target);
+  // `path` has the position of a field for each level of `row`.
+  ExpressionPtr replace_field(const ExpressionPtr& row, std::span<const std::size_t> path,
+                              const ExpressionPtr& value);
   void lower_assignment(const ColumnAssignment& assignment, const ModifyTarget& target,
                         ExpressionList& values);
   std::vector<const Index*> infer_arbiters(const ConflictClause& clause,

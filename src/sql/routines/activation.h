@@ -74,6 +74,8 @@ class Activation {
                  ActiveHandler>
         state;
     bool has_iterated = false;
+    // Of a loop over a query, as of its start.
+    std::shared_ptr<const Catalog> catalog;
   };
   // A statement that is ready to run.
   struct BoundStatement {
@@ -101,9 +103,14 @@ class Activation {
   void execute(const instructions::EndTransaction& ending);
 
   // run_assignment.cc
+  [[nodiscard]] PreparedPointer prepare_fragment(FragmentIndex fragment, bool allows_expression);
   [[nodiscard]] PreparedPointer prepare_expression(FragmentIndex fragment) {
-    return routine_->prepare_fragment(fragment, variables_, /*allows_expression=*/true, *context_);
+    return prepare_fragment(fragment, /*allows_expression=*/true);
   }
+  // Returns whether a variable may hold a row from before a schema change.
+  [[nodiscard]] bool detect_outdated_variables();
+  // Call it before the variable's value is read.
+  void conform_if_outdated(VariableIndex variable);
   [[nodiscard]] Value evaluate_prepared(const PreparedPointer& prepared);
   [[nodiscard]] TypedValue evaluate_fragment(FragmentIndex fragment);
   [[nodiscard]] Value evaluate_as(const PreparedPointer& prepared, Type type);
@@ -149,6 +156,9 @@ class Activation {
 
   // run_loop.cc
   [[nodiscard]] bool assign_next(Scope& loop, const TargetList& targets);
+  void assign_loop_row(const Scope& loop, const TargetList& targets, RowView row);
+  // Throws 24000 if a running loop reads the cursor, or any cursor if `name` is nullopt.
+  void require_unpinned_cursor(std::optional<std::string_view> name) const;
   // Makes the loops independent of the transaction.
   void store_loop_rows();
   void execute(const instructions::StartIntegerLoop& loop);
@@ -179,6 +189,9 @@ class Activation {
   StatementContext* context_;
   CompiledPointer routine_;
   absl::InlinedVector<Value, 16> variables_;
+  // As of the last call of detect_outdated_variables().
+  std::uint64_t catalog_version_ = get_catalog_version(*context_);
+  std::vector<VariableIndex> outdated_variables_;
   std::vector<Scope> scopes_;
   // Of the running instruction, and of the next one.
   Address address_ = 0;

@@ -3,13 +3,10 @@
 #include <algorithm>
 
 namespace quorate::sql {
-namespace {
 
 std::uint64_t get_catalog_version(const StatementContext& context) {
   return context.catalog->get_version() ^ context.catalog_edit_id;
 }
-
-}  // namespace
 
 ResolutionStamp::ResolutionStamp(const StatementContext& context)
     : role_oid_(context.role_oid),

@@ -9,6 +9,9 @@
 
 namespace quorate::sql {
 
+// It also differs after each edit of an unfinished schema change.
+[[nodiscard]] std::uint64_t get_catalog_version(const StatementContext& context);
+
 // The catalog, search path and role for which a cached result has resolved its names.
 class ResolutionStamp {
  public:

@@ -3,11 +3,46 @@
 #include "sql/expression/evaluator.h"
 #include "sql/routines/activation.h"
 #include "sql/types/array.h"
+#include "sql/types/row_conformer.h"
 #include "sql/types/user_types.h"
 
 // Expressions, and the assignment of their values.
 
 namespace quorate::sql {
+
+bool Activation::detect_outdated_variables() {
+  if (const std::uint64_t version = get_catalog_version(*context_); version != catalog_version_)
+      [[unlikely]] {
+    catalog_version_ = version;
+    outdated_variables_.clear();
+    for (VariableIndex variable = 0; variable < variables_.size(); ++variable) {
+      if (!variables_[variable].is_null() &&
+          is_row_type(get_scalar_type(routine_->variable_types[variable]))) {
+        outdated_variables_.push_back(variable);
+      }
+    }
+  }
+  return !outdated_variables_.empty();
+}
+
+void Activation::conform_if_outdated(VariableIndex variable) {
+  if (detect_outdated_variables() && std::ranges::binary_search(outdated_variables_, variable)) {
+    variables_[variable] = conform_variable(
+        variables_[variable], routine_->variable_types[variable], *context_->evaluation);
+    std::erase(outdated_variables_, variable);
+  }
+}
+
+PreparedPointer Activation::prepare_fragment(FragmentIndex fragment, bool allows_expression) {
+  if (detect_outdated_variables()) [[unlikely]] {
+    for (const VariableUse& use : routine_->program.fragments[fragment].uses) {
+      for (const VariableUse::Match& match : use.matches) {
+        conform_if_outdated(match.variable);
+      }
+    }
+  }
+  return routine_->prepare_fragment(fragment, variables_, allows_expression, *context_);
+}
 
 Value Activation::evaluate_prepared(const PreparedPointer& prepared) {
   const Expression* expression = prepared->expression.get();
@@ -31,14 +66,16 @@ TypedValue Activation::evaluate_fragment(FragmentIndex fragment) {
 Value Activation::evaluate_as(const PreparedPointer& prepared, Type type) {
   Value value = evaluate_prepared(prepared);
   const Type source_type = prepared->columns->front().type;
-  if (source_type == type && type.domain_oid == 0) [[likely]] {
+  // A row that was read from a table does not identify its columns until it is conformed.
+  if (source_type == type && !is_composite_or_its_array(type)) [[likely]] {
     return value;
   }
   std::optional<Cast>& cast = prepared->cast;
-  if (type.domain_oid == 0 && !is_row_type(type) && (!cast || cast->target_type != type)) {
+  if (!is_composite_or_its_array(type) && !is_row_type(type) &&
+      (!cast || cast->target_type != type)) {
     cast = find_cast(source_type, type, CastContext::assignment);
   }
-  if (cast && cast->target_type == type && type.domain_oid == 0) {
+  if (cast && cast->target_type == type) {
     return cast->is_identity() ? value : Cast(*cast).apply(value, *context_->evaluation);
   }
   return convert_value(value, source_type, type, *context_->evaluation);
@@ -95,6 +132,7 @@ void Activation::assign_value(const Target& target, const TypedValue& source) {
                                                             "array subscript in assignment")
                                         : Value());
   }
+  conform_if_outdated(target.variable);
   Value& container = variables_[target.variable];
   if (container.is_null() && type.is(types::record)) {
     throw_sql_error(SqlState::object_not_in_prerequisite_state, "record \"{}\" is not assigned yet",
@@ -167,7 +205,7 @@ void Activation::assign_row(const TargetList& targets, RowView row) {
     } else {
       record = row.values.empty()
                    ? Value::from_record(std::vector<Value>(row.shape->size()), row.shape)
-                   : row.make_record();
+                   : RowConformer(evaluation).conform_value(row.make_record(), type);
     }
     return store_variable(targets[0].variable, std::move(record));
   }

@@ -1,6 +1,7 @@
 #include "sql/context/value_log.h"
 #include "sql/routines/activation.h"
 #include "sql/types/array.h"
+#include "sql/types/row_conformer.h"
 
 // FOR and FOREACH.
 
@@ -50,17 +51,53 @@ void Activation::execute(const instructions::StartArrayLoop& loop) {
 
 void Activation::execute(const instructions::StartQueryLoop& loop) {
   visit_row_source(loop.query, [this](const BoundStatement& statement) {
-    scopes_.push_back({QueryLoop{std::make_shared<RunningQuery>(*runtime_, statement.prepared,
-                                                                statement.parameters, is_volatile_),
-                                 statement.prepared->columns}});
+    scopes_.push_back(
+        {.state = QueryLoop{std::make_shared<RunningQuery>(*runtime_, statement.prepared,
+                                                           statement.parameters, is_volatile_),
+                            statement.prepared->columns},
+         .catalog = context_->catalog->make_shared_copy()});
   });
+}
+
+// The columns of the query match the fields that the types had at the start of the loop.
+void Activation::assign_loop_row(const Scope& loop, const TargetList& targets, RowView row) {
+  if (loop.catalog == nullptr || loop.catalog->get_version() == context_->catalog->get_version() ||
+      row.values.empty()) {
+    return assign_row(targets, row);
+  }
+  const auto find_shape = [&](Oid type_oid) {
+    const Relation* relation = loop.catalog->find_relation(type_oid);
+    return relation != nullptr ? relation->make_row_shape() : nullptr;
+  };
+  const EvaluationContext& evaluation = *context_->evaluation;
+  Value record =
+      RowConformer(evaluation, find_shape).conform_value(row.make_record(), types::record);
+  if (const Type type = routine_->variable_types[targets[0].variable];
+      targets.size() == 1 && targets[0].steps.empty() && is_composite_type(type)) {
+    if (const RecordShape shape = find_shape(type.oid)) {
+      record = convert_row(RowView::from_record(record), shape, evaluation);
+    }
+  }
+  assign_row(targets, RowView::from_record(record));
+}
+
+void Activation::require_unpinned_cursor(std::optional<std::string_view> name) const {
+  for (const Activation* level = this; level != nullptr; level = level->caller_) {
+    for (const Scope& scope : level->scopes_) {
+      if (const auto* loop = std::get_if<CursorLoop>(&scope.state);
+          loop != nullptr && name.value_or(loop->name) == loop->name) {
+        throw_sql_error(SqlState::invalid_cursor_state,
+                        "cannot close cursor \"{}\" while a FOR loop reads it", loop->name);
+      }
+    }
+  }
 }
 
 bool Activation::assign_next(Scope& loop, const TargetList& targets) {
   if (const auto* rows = std::get_if<QueryLoop>(&loop.state)) {
     const bool has_row = rows->query->advance();
     if (has_row || !loop.has_iterated) {
-      assign_row(targets, has_row ? rows->query->get_row() : RowView{{}, rows->columns});
+      assign_loop_row(loop, targets, has_row ? rows->query->get_row() : RowView{{}, rows->columns});
     }
     return has_row;
   }
@@ -81,7 +118,7 @@ bool Activation::assign_next(Scope& loop, const TargetList& targets) {
     element = {array.get_elements()[next_index++], element_type};
   }
   if (element.value.get_kind() == ValueKind::record) {
-    assign_row(targets, RowView::from_record(element.value));
+    assign_loop_row(loop, targets, RowView::from_record(element.value));
   } else if (targets.size() > 1 && !element.value.is_null()) {
     throw SqlError(SqlState::datatype_mismatch,
                    "cannot assign non-composite value to a row variable");

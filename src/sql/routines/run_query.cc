@@ -40,8 +40,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   };
   if (!query.is_dynamic) {
     return visit_fragment(routine_->program.fragments[query.fragment], variables_, [&] {
-      return routine_->prepare_fragment(query.fragment, variables_, /*allows_expression=*/false,
-                                        *context_);
+      return prepare_fragment(query.fragment, /*allows_expression=*/false);
     });
   }
   const Value text = evaluate_required(query.fragment, types::text, "query string of EXECUTE");
@@ -106,6 +105,11 @@ void Activation::run_statement(const BoundStatement& statement,
   }
   if (prepared.plan == nullptr) {
     runtime_->require_write_access(is_volatile_);
+    if (const Node& node = *statement.fragment.parsed.node;
+        node.node_case == PG_QUERY__NODE__NODE_CLOSE_PORTAL_STMT) {
+      const std::string_view name = node.close_portal_stmt->portalname;
+      require_unpinned_cursor(name.empty() ? std::nullopt : std::optional(name));
+    }
     if (CompiledPointer block = try_compile_block(*statement.fragment.parsed.node, *context_)) {
       callee_.emplace_back(*runtime_, std::move(block));
       callee_targets_.clear();
@@ -223,7 +227,9 @@ void Activation::execute(const instructions::OpenCursor& opening) {
         variable.is_null() ? std::nullopt : std::optional(variable.get_string()),
         statement.make_command(), opening.is_scrollable));
     if (opening.starts_loop) {
-      scopes_.push_back({CursorLoop{get_cursor_name(opening.cursor), statement.prepared->columns}});
+      scopes_.push_back(
+          {.state = CursorLoop{get_cursor_name(opening.cursor), statement.prepared->columns},
+           .catalog = context_->catalog->make_shared_copy()});
     }
   });
 }
@@ -254,7 +260,9 @@ void Activation::execute(const instructions::Fetch& fetch) {
 }
 
 void Activation::execute(const instructions::CloseCursor& closing) {
-  runtime_->host->close_cursor(get_cursor_name(closing.cursor));
+  const std::string name = get_cursor_name(closing.cursor);
+  require_unpinned_cursor(name);
+  runtime_->host->close_cursor(name);
 }
 
 }  // namespace quorate::sql

@@ -1,5 +1,6 @@
 #include "sql/context/value_log.h"
 #include "sql/routines/activation.h"
+#include "sql/types/row_conformer.h"
 #include "sql/types/user_types.h"
 
 // The forms of RETURN.
@@ -82,8 +83,10 @@ Value Activation::make_result(std::optional<FragmentIndex> fragment) {
                    "cannot return non-composite value from function returning composite type");
   }
   if (!value.is_null() && routine.result_shape != nullptr &&
-      !are_shapes_identical(value.get_record_shape(), routine.result_shape)) {
-    require_same_types(routine, value.get_record_shape(), "returned row", *context_->evaluation);
+      !are_shapes_identical(*value.get_record_shape(), *routine.result_shape)) {
+    if (!are_versions_of_one_type(*value.get_record_shape(), *routine.result_shape)) {
+      require_same_types(routine, value.get_record_shape(), "returned row", *context_->evaluation);
+    }
     value = convert_row(RowView::from_record(value), routine.result_shape, *context_->evaluation);
   }
   check_domain_constraints(value, routine.result_type, *context_->evaluation);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/types/row_conformer.h"
 #include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
 
@@ -9,18 +10,18 @@ namespace quorate::sql {
 
 Value convert_value(const Value& value, Type source_type, Type target_type,
                     const EvaluationContext& context) {
-  if (source_type == target_type && source_type.domain_oid == target_type.domain_oid) {
-    return value;
+  if (source_type == target_type) {
+    return RowConformer(context).conform_value(value, target_type);
   }
   Value result;
   if (value.get_kind() == ValueKind::record && is_row_type(target_type)) {
     result = is_composite_type(target_type)
                  ? convert_row(RowView::from_record(value),
                                resolve_record_shape(target_type, context), context)
-                 : value;
+                 : RowConformer(context).conform_value(value, target_type);
   } else if (!value.is_null()) {
     const std::optional<Cast> cast = find_cast(source_type, target_type, CastContext::assignment);
-    return cast ? cast->apply(value, context)
+    return cast ? cast->apply(RowConformer(context).conform_value(value, source_type), context)
                 : parse_text_value(format_value(value, source_type, context), target_type, context);
   }
   check_domain_constraints(result, target_type, context);
@@ -28,6 +29,9 @@ Value convert_value(const Value& value, Type source_type, Type target_type,
 }
 
 Value convert_row(RowView row, const RecordShape& target_shape, const EvaluationContext& context) {
+  if (are_versions_of_one_type(*row.shape, *target_shape) && !row.values.empty()) {
+    return RowConformer(context).conform_row(row.make_record(), target_shape);
+  }
   std::vector<Value> fields(target_shape->size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const Type type = (*target_shape)[index].type;
@@ -38,11 +42,22 @@ Value convert_row(RowView row, const RecordShape& target_shape, const Evaluation
   return Value::from_record(std::move(fields), target_shape);
 }
 
-bool are_shapes_identical(const RecordShape& left, const RecordShape& right) {
-  return left == right ||
-         std::ranges::equal(*left, *right, [](const RecordField& first, const RecordField& second) {
-           return first == second && first.type.domain_oid == second.type.domain_oid;
-         });
+Value conform_variable(const Value& value, Type type, const EvaluationContext& context) {
+  const RecordShape shape = is_composite_type(type) && !value.is_null()
+                                ? context.catalog->find_record_shape(type.oid)
+                                : nullptr;
+  if (shape == nullptr) {
+    return RowConformer(context).conform_value(value, type);
+  }
+  const std::vector<RecordField>& old_fields = *value.get_record_shape();
+  auto fields = std::make_shared<std::vector<RecordField>>(*shape);
+  if (are_versions_of_one_type(old_fields, *shape)) {
+    for (std::size_t index = 0; RecordField & field : *fields) {
+      const std::optional<std::size_t> position = find_field_position(old_fields, field, index++);
+      field.type = position ? old_fields[*position].type : field.type.get_base_type();
+    }
+  }
+  return RowConformer(context).conform_row(value, fields);
 }
 
 std::string describe_mismatch(std::span<const RecordField> actual,

@@ -26,12 +26,15 @@ struct RowView {
 [[nodiscard]] Value convert_value(const Value& value, Type source_type, Type target_type,
                                   const EvaluationContext& context);
 
-// Converts the fields by position. Missing ones are NULL, and further ones are ignored.
+// Converts the fields by position, or by column if `row` has another version of the same type.
+// Missing ones are NULL, and further ones are ignored.
 [[nodiscard]] Value convert_row(RowView row, const RecordShape& target_shape,
                                 const EvaluationContext& context);
 
-// Compares the domains of the fields too.
-[[nodiscard]] bool are_shapes_identical(const RecordShape& left, const RecordShape& right);
+// Gives the rows in a variable of `type` the current fields of their types. The fields of a row
+// variable keep their types, so that only a use of the whole row fails if one has no conversion.
+[[nodiscard]] Value conform_variable(const Value& value, Type type,
+                                     const EvaluationContext& context);
 
 enum class FieldMatch : std::uint8_t { same_type, assignable_type };
 

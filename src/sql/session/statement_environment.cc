@@ -23,7 +23,8 @@ bool have_same_result_types(const Plan& left, const Plan& right) {
   }
   return std::ranges::equal(left.columns, right.columns,
                             [](const ResultColumn& first, const ResultColumn& second) {
-                              return first.name == second.name && first.type == second.type;
+                              return first.name == second.name &&
+                                     first.type.get_base_type() == second.type.get_base_type();
                             });
 }
 

@@ -56,9 +56,10 @@ void scan_each_column(SystemScan& scan, const Relation& relation) {
 }
 
 void set_identity_columns(SystemScan& scan, const Column& column) {
-  const Relation* relation = column.is_identity()
-                                 ? scan.catalog.find_relation(get_identity_sequence_oid(column))
-                                 : nullptr;
+  const Relation* relation =
+      column.is_identity()
+          ? scan.catalog.find_relation(get_identity_sequence_oid(column, scan.catalog))
+          : nullptr;
   const SequenceOptions sequence = relation != nullptr ? *relation->sequence : SequenceOptions{};
   const auto set_text = [&](std::string_view name, const std::string& text) {
     scan.set_column(name, relation != nullptr ? Cell(text) : std::nullopt);

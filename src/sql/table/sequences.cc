@@ -416,7 +416,7 @@ bool is_identity_sequence(const Catalog& catalog, const Relation& sequence) {
     return false;
   }
   const Column& column = table->columns[sequence.sequence->owning_column];
-  return column.is_identity() && get_identity_sequence_oid(column) == sequence.oid;
+  return column.is_identity() && get_identity_sequence_oid(column, catalog) == sequence.oid;
 }
 
 }  // namespace quorate::sql

@@ -12,6 +12,7 @@
 #include "sql/types/listed_casts.h"
 #include "sql/types/numeric.h"
 #include "sql/types/range.h"
+#include "sql/types/row_conformer.h"
 #include "sql/types/text.h"
 #include "sql/types/type_modifiers.h"
 #include "sql/types/user_types.h"
@@ -206,6 +207,9 @@ Value cast_array_to_vector(const Value& value, const Cast& cast, const Context& 
 Value cast_record(const Value& value, const Cast& cast, const Context& context) {
   RecordShape shape = resolve_record_shape(cast.target_type, context);
   const std::vector<RecordField>& source_fields = *value.get_record_shape();
+  if (are_versions_of_one_type(source_fields, *shape)) {
+    return RowConformer(context).conform_row(value, shape);
+  }
   if (source_fields.size() != shape->size()) {
     throw SqlError(SqlState::cannot_coerce,
                    "cannot cast type record to " + format_type(cast.target_type, context.catalog))
@@ -394,9 +398,10 @@ CommonTypeChoice choose_common_type(std::span<const Type> input_types) {
   if (choice.type.is(types::unknown)) {
     choice.type = types::text;
   } else if (std::ranges::count(input_types, input_types[0]) == std::ssize(input_types)) {
-    const bool has_one_domain = std::ranges::count(input_types, input_types[0].domain_oid,
-                                                   &Type::domain_oid) == std::ssize(input_types);
-    choice.type = has_one_domain ? input_types[0] : input_types[0].get_base_type();
+    choice.type = input_types[0];
+  } else if (std::ranges::count(input_types, input_types[0].get_base_type(),
+                                &Type::get_base_type) == std::ssize(input_types)) {
+    choice.type = input_types[0].get_base_type();
   }
   return choice;
 }
@@ -429,7 +434,8 @@ std::optional<Cast> find_cast(Type source_type, Type target_type, CastContext ca
   return Cast{.source_type = source_type,
               .target_type = target_type,
               .function = conversion->function,
-              .applies_typmod = target_type.typmod >= 0 && source_type != target_type,
+              .applies_typmod = target_type.typmod >= 0 &&
+                                source_type.get_base_type() != target_type.get_base_type(),
               .is_explicit = cast_context == CastContext::explicit_cast,
               .checks_domain = checks_domain,
               // A constraint may call a user's function, which planning must not run.

@@ -41,7 +41,7 @@ struct Type {
   // value needs the catalog to classify it. Zero for other types.
   Oid descriptor_oid = 0;
   // The OID of a domain, or of an array of it. The other fields are then those of its base type, or
-  // of an array of that, so only a conversion to this type needs to know. Comparisons ignore it.
+  // of an array of that, so only a conversion to this type needs to know.
   Oid domain_oid = 0;
 
   // Compares the OID only.
@@ -60,9 +60,10 @@ struct Type {
     return {oid, new_typmod, descriptor_oid};
   }
   [[nodiscard]] constexpr Type drop_typmod() const { return replace_typmod(-1); }
-  // Compares the modifier too.
+  // Compares the modifier and the domain too.
   friend constexpr bool operator==(Type left, Type right) {
-    return left.oid == right.oid && left.typmod == right.typmod;
+    return left.oid == right.oid && left.typmod == right.typmod &&
+           left.domain_oid == right.domain_oid;
   }
 
   // Earlier releases had only enums, with even OIDs, and stored no descriptor. Any other descriptor
@@ -241,6 +242,9 @@ struct TypeDescriptor {
 [[nodiscard]] bool is_enum_type(Type type);
 [[nodiscard]] constexpr bool is_composite_type(Type type) {
   return type.descriptor_oid == composite_descriptor_oid;
+}
+[[nodiscard]] constexpr bool is_composite_or_its_array(Type type) {
+  return is_composite_type(type) || type.descriptor_oid == composite_array_descriptor_oid;
 }
 [[nodiscard]] constexpr bool is_row_type(Type type) {
   return type.is(types::record) || is_composite_type(type);

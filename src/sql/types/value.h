@@ -60,8 +60,14 @@ struct ArrayDimension {
 struct RecordField {
   std::string name;
   Type type;
+  // For a field of a row type, the column that it is in every version of that type. Neither stored
+  // nor compared, so `relation_oid` is zero in a decoded value.
+  Oid relation_oid = 0;
+  std::uint16_t column_index = 0;
 
-  friend bool operator==(const RecordField&, const RecordField&) = default;
+  friend bool operator==(const RecordField& left, const RecordField& right) {
+    return left.name == right.name && left.type == right.type;
+  }
 };
 using RecordShape = std::shared_ptr<const std::vector<RecordField>>;
 

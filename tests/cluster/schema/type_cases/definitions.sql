@@ -1,0 +1,204 @@
+-- literal_and_row_follow_their_type
+CREATE TYPE size AS (width int, height int)
+CREATE TYPE crate AS (size size, label text)
+CREATE TABLE boxes (id int, a int DEFAULT ('(30,80)'::size).height, b int DEFAULT (ROW(30, 81)::size).height)
+CREATE DOMAIN length AS int DEFAULT ('(30,82)'::size).height CHECK (VALUE <> (ROW(1, 2)::size).height)
+ALTER TABLE boxes ADD c length
+CREATE FUNCTION describe(s size DEFAULT '(3,4)') RETURNS jsonb LANGUAGE sql AS 'SELECT to_jsonb(s)'
+CREATE VIEW samples AS SELECT ROW(1, 2)::size AS a, '{"(3,4)"}'::size[] AS b, '("(5,6)",x)'::crate AS c, describe()
+ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE depth int
+INSERT INTO boxes (id) VALUES (1) RETURNING *
+INSERT INTO boxes (c) VALUES (2)
+SELECT * FROM samples
+ALTER TYPE size RENAME ATTRIBUTE height TO length
+SELECT to_jsonb(a), to_jsonb(b), to_jsonb(c), describe FROM samples
+
+-- row_follows_retyped_field
+CREATE TYPE size AS (width int, height int)
+CREATE VIEW samples AS SELECT ROW(1, 2)::size AS a, '(3,4)'::size AS b
+ALTER TYPE size ALTER ATTRIBUTE width TYPE text
+SELECT to_jsonb(a), to_jsonb(b) FROM samples -- expect {"width": "1", "height": 2}|{"width": "3", "height": 4}
+ALTER TYPE size ALTER ATTRIBUTE height TYPE uuid -- expect 0A000
+
+-- cast_of_other_record_prevents_change
+CREATE TYPE size AS (width int, height int)
+CREATE VIEW sizes AS SELECT (s::size).height FROM (SELECT 1, 2 AS b) s
+ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE depth int -- expect 0A000
+SELECT * FROM sizes
+
+-- row_in_check_and_index_survives_add_column
+CREATE TABLE sizes (width int, height int)
+CREATE FUNCTION is_upright(sizes) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1.width < $1.height'
+CREATE TABLE t (width int, height int, CHECK (is_upright(ROW(width, height))))
+CREATE UNIQUE INDEX ON t ((ROW(width, height)::sizes))
+INSERT INTO t VALUES (1, 2)
+INSERT INTO sizes VALUES (1, 2)
+ALTER TABLE sizes ADD depth int
+ALTER TABLE sizes ADD weight float8 DEFAULT random() * 0 -- expect 00000
+INSERT INTO t VALUES (3, 4)
+INSERT INTO t VALUES (4, 3)
+INSERT INTO t VALUES (1, 2)
+
+-- row_follows_online_add_column
+CREATE TABLE sizes (width int, height int)
+INSERT INTO sizes VALUES (1, 2)
+CREATE VIEW samples AS SELECT ROW(1, 2)::sizes AS a, '(3,4)'::sizes AS b
+ALTER TABLE sizes DROP width
+ALTER TABLE sizes ADD weight float8 DEFAULT random() * 0
+SELECT * FROM samples
+
+-- literal_keeps_enum_label_and_instant
+CREATE TYPE status AS ENUM ('open', 'paid')
+CREATE TYPE event AS (status status, at timestamptz)
+SET TimeZone = 'Asia/Tokyo'
+CREATE TABLE t (first_event event DEFAULT '(open,"2020-01-01 09:00")')
+SET TimeZone = 'UTC'
+ALTER TYPE status RENAME VALUE 'open' TO 'new'
+ALTER TYPE status RENAME VALUE 'paid' TO 'open'
+INSERT INTO t DEFAULT VALUES RETURNING *
+
+-- literal_is_immutable
+CREATE TYPE address AS (street text, apartment int)
+CREATE TABLE t (id int, address address, is_depot bool GENERATED ALWAYS AS (address = '(Elm,7)'::address) STORED)
+CREATE UNIQUE INDEX ON t (id) WHERE address <> '(Elm,7)'::address
+INSERT INTO t VALUES (1, '(Elm,7)'), (1, '(Oak,1)') RETURNING *
+INSERT INTO t VALUES (1, '(Oak,2)')
+
+-- index_over_row_is_rebuilt
+CREATE TYPE pair AS (a int, b int)
+CREATE FUNCTION make_pair(a int) RETURNS pair IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r public.pair; BEGIN r.a = a; RETURN r; END'
+CREATE TABLE t (a int, b int)
+CREATE TABLE u (a int, b int)
+CREATE UNIQUE INDEX ON t (make_pair(a))
+CREATE UNIQUE INDEX ON u ((u.*))
+INSERT INTO t SELECT g, g FROM generate_series(1, 1000) g
+INSERT INTO u TABLE t
+ALTER TYPE pair ADD ATTRIBUTE note text
+ALTER TABLE u ADD note text
+DELETE FROM t WHERE a = 2
+DELETE FROM u WHERE a = 2
+SELECT a FROM t ORDER BY make_pair(a) LIMIT 2
+SELECT a FROM u ORDER BY u.* LIMIT 2
+INSERT INTO t VALUES (1, 1)
+INSERT INTO u VALUES (1, 1)
+ALTER TYPE pair DROP ATTRIBUTE b
+ALTER TABLE u DROP b
+ALTER TABLE u ADD weight float8 DEFAULT random() * 0
+INSERT INTO t VALUES (1, 1)
+INSERT INTO u VALUES (1) -- expect 23505
+ALTER TABLE u DROP a -- expect 23505
+
+-- trigger_on_whole_row_survives
+CREATE TABLE t (id int PRIMARY KEY, status int, note text, legacy int, code int)
+CREATE TABLE audit (status int)
+CREATE FUNCTION log_status() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.status); RETURN NULL; END'
+CREATE TRIGGER log_status AFTER UPDATE ON t FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.* AND NEW.id > 0) EXECUTE FUNCTION log_status()
+INSERT INTO t VALUES (1, 1)
+ALTER TABLE t DROP note CASCADE
+ALTER TABLE t DROP legacy
+ALTER TABLE t ALTER code TYPE text
+ALTER TABLE t DROP id
+ALTER TABLE t ALTER id TYPE bigint
+UPDATE t SET status = 2
+UPDATE t SET status = 2
+SELECT * FROM audit
+
+-- view_of_function_follows_row_type
+CREATE TYPE color AS ENUM ('red')
+CREATE TABLE t (a int, b int, c int, color color)
+INSERT INTO t VALUES (1, 2, 3)
+CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'SELECT * FROM public.t'
+CREATE VIEW one_column AS SELECT c FROM list_rows()
+CREATE VIEW populated AS SELECT c FROM jsonb_populate_record(NULL::t, '{"c": 3}')
+CREATE VIEW documents AS SELECT to_jsonb(x), x FROM list_rows() x
+CREATE VIEW numbered AS SELECT r, n FROM (list_rows() WITH ORDINALITY x (p, q, r, s, o) CROSS JOIN (SELECT 20 AS n) y) j (d, e)
+CREATE VIEW two_calls AS SELECT c, g, ordinality FROM ROWS FROM (list_rows(), generate_series(7, 7)) WITH ORDINALITY x (a, b, c, color, g)
+ALTER TABLE t DROP c
+ALTER TABLE t ALTER c TYPE text
+ALTER TABLE t DROP a
+DROP TYPE color CASCADE
+ALTER TABLE t ADD g int DEFAULT 4
+ALTER TABLE t RENAME b TO id
+SELECT * FROM one_column, populated, documents, numbered, two_calls
+ALTER TABLE t ALTER id TYPE text
+SELECT * FROM documents -- expect {"c": 3, "g": 4, "id": "2"}|(2,3,4)
+
+-- other_table_depends_on_field
+CREATE TYPE label AS (code int, weight int, token uuid, city text, note text)
+CREATE FUNCTION parse_label(jsonb) RETURNS label IMMUTABLE LANGUAGE sql AS 'SELECT jsonb_populate_record(NULL::public.label, $1)'
+CREATE TABLE t (document jsonb CHECK ((parse_label(document)).weight > 0), city text GENERATED ALWAYS AS ((parse_label(document)).city) STORED)
+CREATE INDEX ON t (((parse_label(document)).token::text))
+INSERT INTO t VALUES ('{"weight": 1, "city": "Oslo"}')
+ALTER TYPE label DROP ATTRIBUTE weight
+ALTER TYPE label DROP ATTRIBUTE token
+ALTER TYPE label ALTER ATTRIBUTE city TYPE uuid
+ALTER TYPE label ALTER ATTRIBUTE weight TYPE text -- expect 0A000
+ALTER TYPE label ALTER ATTRIBUTE token TYPE text -- expect 0A000
+ALTER TYPE label DROP ATTRIBUTE code
+INSERT INTO t VALUES ('{"weight": -5}')
+ALTER TYPE label DROP ATTRIBUTE weight CASCADE, DROP ATTRIBUTE token CASCADE
+INSERT INTO t VALUES ('{"weight": -5, "city": "Bergen"}')
+SELECT *, (SELECT count(*) FROM pg_indexes WHERE tablename = 't') FROM t
+
+-- stored_row_type_cannot_change
+CREATE DOMAIN positive AS int CHECK (VALUE > 0)
+CREATE TABLE t (id int PRIMARY KEY, secret text)
+CREATE TABLE history (old_row t)
+INSERT INTO t VALUES (1)
+INSERT INTO history VALUES ('(-1,abc)')
+ALTER TABLE t DROP secret, ADD secret text -- expect 0A000
+ALTER TABLE t ALTER id TYPE positive
+ALTER TABLE t ALTER secret SET DEFAULT 'a'
+
+-- attributes_are_dropped_first
+CREATE TYPE pair AS (a int, b int)
+ALTER TYPE pair ADD ATTRIBUTE a text, DROP ATTRIBUTE a
+SELECT to_jsonb('(1,2)'::pair)
+
+-- stored_row_has_field_names_of_its_type
+CREATE TYPE size AS (width int, height int)
+CREATE TABLE t (size size)
+INSERT INTO t SELECT x FROM unnest(ARRAY[ROW(1, 2)::size]) x (height, w)
+CREATE TABLE u AS SELECT array_agg(x) AS sizes FROM unnest(ARRAY[ROW(1, 2)::size]) x (w, h)
+SELECT to_jsonb(size), to_jsonb(sizes) FROM t, u
+
+-- field_assignments_are_evaluated_once
+CREATE TYPE size AS (width int, height int, depth int)
+CREATE TYPE parcel AS (a int, b int, c int, d int, e int, f int, g int, h int, size size)
+CREATE TABLE t (id int, p parcel)
+INSERT INTO t VALUES (1, NULL), (2, '(1,1,1,1,1,1,1,1,"(1,1,1)")')
+CREATE TABLE events (id int)
+CREATE FUNCTION add_event() RETURNS int LANGUAGE sql AS 'INSERT INTO public.events VALUES (7) RETURNING id'
+UPDATE t SET p.a = add_event(), p.size.width = add_event(), p.b = 2, p.c = id, p.d = (SELECT id + 4),
+  p.e = (p).a, p.f = nullif(id + 1, 2), p.size.height = 8, p.g = 9 RETURNING *
+SELECT count(*) FROM events
+
+-- json_object_fills_composite_column
+CREATE TYPE address AS (street text, apartment int)
+SELECT * FROM jsonb_to_recordset('[{"a": {"street": "Elm"}}, {"a": "(Oak,7)"}, {"a": null}, {}]') r (a address)
+SELECT * FROM json_to_record('{"a": {"apartment": 7}}') r (a address)
+
+-- cascade_drops_key_and_indexed_function
+CREATE DOMAIN s.key AS int
+CREATE TYPE s.pair AS (a int, b int)
+CREATE FUNCTION s.negate(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT -$1'
+CREATE TABLE t (id s.key PRIMARY KEY, amount int, other s.key DEFAULT 1)
+CREATE INDEX ON t (s.negate(amount))
+CREATE INDEX ON t (((ROW(amount, 1)::s.pair).a))
+INSERT INTO t VALUES (1, 2)
+DROP SCHEMA s CASCADE
+SELECT * FROM t
+
+-- cascade_drops_key_of_row_type
+CREATE TYPE pair AS (a int, b int)
+CREATE TABLE t (id pair PRIMARY KEY, amount int)
+CREATE INDEX ON t (((ROW(amount, 1)::pair).a))
+INSERT INTO t VALUES ('(1,2)', 2)
+DROP TYPE pair CASCADE
+SELECT * FROM t
+
+-- table_with_pending_trigger_cannot_be_dropped
+CREATE TABLE staging (id int)
+CREATE FUNCTION publish() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE CONSTRAINT TRIGGER publish AFTER INSERT ON staging INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION publish()
+INSERT INTO staging VALUES (1); DROP TABLE staging
