@@ -38,6 +38,10 @@ The plan was not to record plain reads at all. Two cases need them:
 `EarlierReads` therefore keeps them with their snapshots, at most four. With a single one, a migration
 that waits for an advisory lock and then reads the previous holder's rows would conflict with them.
 
+Two invariants were later found broken, and each now has one place. A read under a lock is validated unless its snapshot
+follows the grant (`validate_locked_reads`, [the bug](bugs/stale-reads-under-locks.md)). After a lock has been absent, every read is validated and no
+earlier view is read again (`revalidate_reads`, [the bug](bugs/reads-trusted-after-lost-lock.md)).
+
 ## What failed
 
 - A block that had only read a table was marked to abort at its first write if that table's definition

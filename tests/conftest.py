@@ -17,6 +17,7 @@ from typing import Any
 import pytest
 from cluster import Cluster
 from dev_cluster import BASE_PORT, DevCluster, require_root
+from lock_sessions import LockSessions
 
 
 def pytest_itemcollected(item):
@@ -89,6 +90,14 @@ def shared_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster
     with Cluster(tmp_path_factory.mktemp("cluster"), node_count=3) as cluster:
         yield cluster.initialize_cluster()
     shutil.rmtree(cluster.directory / "data")
+
+
+@pytest.fixture
+def sessions(shared_cluster: Cluster) -> Iterator[LockSessions]:
+    """Connections to the shared cluster, whose transactions end with the test."""
+    lock_sessions = LockSessions(shared_cluster)
+    yield lock_sessions
+    lock_sessions.close_connections()
 
 
 @pytest.fixture

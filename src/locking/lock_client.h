@@ -42,7 +42,9 @@ class LockClient {
   LockClient(std::uint64_t client_id, SubmitFunction submit)
       : client_id_(client_id), submit_(std::move(submit)) {}
 
-  [[nodiscard]] LockId create_owner() { return {client_id_, ++last_number_}; }
+  // Greater than that of every earlier request, and less than that of every later one.
+  [[nodiscard]] std::uint64_t reserve_number() { return ++last_number_; }
+  [[nodiscard]] LockId create_owner() { return {client_id_, reserve_number()}; }
   // Assigns request.id. `callback` is not invoked after release_lock() or forget_lock().
   std::shared_ptr<const LockTicket> acquire_lock(LockAcquisition acquisition,
                                                  StateCallback callback);

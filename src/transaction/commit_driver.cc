@@ -89,8 +89,9 @@ class CommitDriver {
     if (staging_ && ++staged_submission_count_ > max_admitted_submission_count) {
       permit_ = nullptr;
     }
-    locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
-    await_commit([&](OutcomeCallback callback) {
+    const bool has_claim =
+        locks_.attach_claim(action.write_set.read_set, action.write_set.is_staged);
+    await_commit(has_claim, [&](OutcomeCallback callback) {
       std::move(withdraw_commit).Cancel();
       services_.channel->submit_write_set(std::move(action.write_set), std::move(callback));
     });
@@ -99,9 +100,9 @@ class CommitDriver {
   void perform_action(CommitProtocol::SubmitReplay& action) {
     ++services_.counters.forwarded_count;
     std::string claim;
-    locks_.attach_claim(claim);
+    const bool has_claim = locks_.attach_claim(claim);
     action.request.append(claim);
-    await_commit([&](OutcomeCallback callback) {
+    await_commit(has_claim, [&](OutcomeCallback callback) {
       services_.channel->submit_forwarded_request(std::move(action.request), std::move(callback));
     });
   }
@@ -159,11 +160,20 @@ class CommitDriver {
                action.is_replayed ? std::optional(std::move(outcome.result)) : std::nullopt};
   }
 
-  void await_commit(const auto& submit) {
+  void await_commit(bool has_claim, const auto& submit) {
     if (std::exchange(has_submitted_, true) || staging_) {
       throw_if_interrupted(client_);
     }
-    protocol_.handle_outcome(wait_for_commit_outcome(client_, submit));
+    protocol_.handle_outcome(wait_for_commit_outcome(client_, [&](OutcomeCallback callback) {
+      if (has_claim) {
+        callback = [is_decided = locks_.get_session().track_commit(),
+                    deliver = std::move(callback)](Outcome outcome) mutable {
+          *is_decided = true;
+          std::move(deliver)(std::move(outcome));
+        };
+      }
+      submit(std::move(callback));
+    }));
   }
 
   [[noreturn]] void throw_conflict(Outcome outcome) {

@@ -94,6 +94,11 @@ bool Cursor::observe_next_rows() {
            (later.version.sequence_number == uncommitted_version ? no_expiry : earliest);
   };
   state.last_observed_row = std::find_if_not(row + 1, state.batch_end, is_observed) - 1;
+  for (; state.read_set != nullptr && row <= state.last_observed_row; ++row) {
+    if (row->version.sequence_number != uncommitted_version) {
+      state.read_set->add_version(row->version.sequence_number);
+    }
+  }
   return true;
 }
 

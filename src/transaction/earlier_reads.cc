@@ -3,6 +3,7 @@
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
+#include "transaction/errors.h"
 
 namespace quorate {
 namespace {
@@ -13,7 +14,7 @@ constexpr std::size_t max_snapshot_count = 4;
 
 ReadSet& EarlierReads::select_read_set(const std::shared_ptr<const Snapshot>& snapshot) {
   if (snapshots_.size() < max_snapshot_count) {
-    snapshots_.push_back({snapshot, ReadSet(writes_)});
+    snapshots_.push_back({snapshot, ReadSet(no_writes_)});
   }
   return snapshots_.back().reads;
 }
@@ -23,6 +24,10 @@ void EarlierReads::validate_reads(const Snapshot& later) const {
     std::string encoded;
     reads.append_recorded_reads(encoded);
     SnapshotComparison(*snapshot, later).validate_reads(encoded);
+    // A row that has been inserted, read and deleted is absent from both snapshots.
+    if (reads.get_latest_version() > snapshot->get_sequence_number()) {
+      throw ConflictError({}, reads.get_latest_version(), snapshot->get_sequence_number());
+    }
   }
 }
 

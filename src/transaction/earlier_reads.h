@@ -9,13 +9,12 @@
 namespace quorate {
 
 // The rows that a READ COMMITTED transaction has read in snapshots that it has since left. They are
-// validated only if it changes the schema or loses a row lock. Not thread-safe.
+// validated only if it changes the schema or loses a lock. Not thread-safe.
 class EarlierReads {
  public:
-  explicit EarlierReads(const WriteBuffer& writes) : writes_(writes) {}
-
   // Returns the set for the reads of `snapshot`, which is later than that of every earlier call. To
-  // bound the memory, it may be an earlier snapshot's, which can add conflicts but never hides one.
+  // bound the memory, it may be an earlier snapshot's. A row that this one lacks is then a
+  // conflict.
   [[nodiscard]] ReadSet& select_read_set(const std::shared_ptr<const Snapshot>& snapshot);
   // Throws ConflictError if a row differs in `later`.
   void validate_reads(const Snapshot& later) const;
@@ -27,7 +26,8 @@ class EarlierReads {
     ReadSet reads;
   };
 
-  const WriteBuffer& writes_;
+  // A later write of a key is validated from a later snapshot, so it covers no read here.
+  WriteBuffer no_writes_;
   std::list<SnapshotReads> snapshots_;
 };
 

@@ -11,7 +11,8 @@ Transaction Transaction::fork_reader(TransactionClient* client) const {
 
 RecordedReads Transaction::take_reads() {
   state_->record_cursor_ranges();
-  RecordedReads reads{.earliest_expiry = state_->reads.get_earliest_expiry()};
+  RecordedReads reads{.earliest_expiry = state_->reads.get_earliest_expiry(),
+                      .latest_version = state_->reads.get_latest_version()};
   state_->reads.append_recorded_reads(reads.encoded_reads);
   state_->reads.clear();
   return reads;
@@ -28,6 +29,7 @@ void Transaction::add_reads(const RecordedReads& reads, ReadIntent intent) {
     read_set->add(read);
   }
   read_set->add_expiry(reads.earliest_expiry);
+  read_set->add_version(reads.latest_version);
 }
 
 bool Transaction::has_written_in(KeyRange range) const {

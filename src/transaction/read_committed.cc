@@ -1,6 +1,7 @@
 // How a READ COMMITTED transaction takes a snapshot for each statement, and validates each write by
 // itself. See journal/read-committed.md.
 
+#include <algorithm>
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
@@ -9,6 +10,15 @@
 
 namespace quorate {
 namespace {
+
+void retry_if_changed(Transaction::State& state, std::string_view reads) {
+  try {
+    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
+  } catch (const ConflictError&) {
+    state.request_retry(RetryReason::changed_rows);
+    throw;
+  }
+}
 
 void validate_statement(Transaction::State& state, bool has_negative_answer) {
   std::string reads;
@@ -21,12 +31,7 @@ void validate_statement(Transaction::State& state, bool has_negative_answer) {
     std::ignore = state.wait_for_barrier();
   }
   state.reads.append_untraced_reads(reads);
-  try {
-    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
-  } catch (const ConflictError&) {
-    state.request_retry(RetryReason::changed_rows);
-    throw;
-  }
+  retry_if_changed(state, reads);
 }
 
 // These are few: schema objects, sequences and deadlines.
@@ -65,15 +70,46 @@ void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target
   }
 }
 
+void Transaction::State::validate_locked_reads() {
+  if (!lacks_holder_commits) {
+    return;
+  }
+  // The next run keeps the locks, and so opens the cursor on a snapshot that follows their grants.
+  if (std::ranges::any_of(views, [this](const ReadView* view) {
+        return view->follows_lock_ && !is_view_in_frame(*view);
+      })) {
+    require_retry(RetryReason::changed_rows);
+  }
+  std::string reads_under_lock;
+  record_cursor_ranges();
+  read_committed->locked_reads.append_recorded_reads(reads_under_lock);
+  retry_if_changed(*this, reads_under_lock);
+}
+
+void Transaction::State::finish_locked_reads() {
+  ReadSet& locked_reads = read_committed->locked_reads;
+  ReadSet& write_reads = read_committed->write_reads;
+  write_reads.add_expiries(locked_reads);
+  write_reads.add_version(locked_reads.get_latest_version());
+  redirect_cursors(locked_reads, &write_reads);
+  locked_reads.clear();
+  for (ReadView* view : views) {
+    view->follows_lock_ = false;
+  }
+}
+
 void Transaction::State::finish_write_reads(bool is_discarded) {
   ReadSet& write_reads = read_committed->write_reads;
   record_cursor_ranges();
-  redirect_cursors(write_reads, nullptr);
+  finish_locked_reads();
+  // A routine may have left a cursor open.
+  redirect_cursors(write_reads, &query_reads);
   write_reads.visit_recorded_reads([&](const CertifiedRead& read) {
     if (!is_row_key(read.key)) {
       reads.add(read);
     } else if (!is_discarded) {
       query_reads.add(read);
+      query_reads.add_version(write_reads.get_latest_version());
     }
   });
   if (!is_discarded) {
@@ -113,9 +149,17 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
   }
 }
 
-void Transaction::State::validate_query_reads(const Snapshot& later) {
-  compare_with_snapshot(later);
+void Transaction::State::revalidate_reads(const Snapshot& later) {
+  QUORATE_ASSERT(!is_in_statement(), "lost locks are requested again within a statement");
+  record_cursor_ranges();
+  std::string snapshot_reads;
+  query_reads.append_recorded_reads(snapshot_reads);
+  read_committed->write_reads.append_recorded_reads(snapshot_reads);
+  SnapshotComparison(*this, later).validate_reads(snapshot_reads);
   read_committed->earlier_reads.validate_reads(later);
+  for (ReadView* view : views) {
+    view->precedes_lock_loss_ = true;
+  }
 }
 
 void Transaction::State::keep_snapshot() {
@@ -123,6 +167,7 @@ void Transaction::State::keep_snapshot() {
     return;
   }
   ReadSet& write_reads = read_committed->write_reads;
+  finish_locked_reads();
   reads.add_all(write_reads);
   write_reads.clear();
   redirect_cursors(write_reads, &reads);
@@ -145,9 +190,13 @@ void Transaction::enable_write_locks(bool is_enabled) {
   state_->locks_writes = is_enabled;
 }
 
+bool Transaction::has_unvalidated_reads() const {
+  return state_->read_committed && !state_->read_committed->locked_reads.is_empty();
+}
+
 void Transaction::lock_statement_writes(StatementValidation validation) {
   State& state = *state_;
-  if (validation != StatementValidation::always &&
+  if (validation != StatementValidation::always && !state.lacks_holder_commits &&
       !state.get_statement_effects().contains(Effect::write) &&
       state.read_committed->write_reads.is_empty() && state.get_view() != nullptr) {
     return;
@@ -155,6 +204,7 @@ void Transaction::lock_statement_writes(StatementValidation validation) {
   if (state.locks.lock_statement_writes() == WriteLockResult::changed) {
     require_retry(RetryReason::changed_rows);
   }
+  state.validate_locked_reads();
   if (validation != StatementValidation::none) {
     validate_statement(state, validation == StatementValidation::always);
   }

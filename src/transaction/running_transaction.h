@@ -33,9 +33,11 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
-  // Throws ConflictError if a row that any snapshot of a READ COMMITTED transaction has shown
-  // differs in `later`.
-  virtual void validate_query_reads(const Snapshot& later) = 0;
+  // Call between statements, when locks have been absent before `later`. Throws ConflictError if a
+  // row that any snapshot of a READ COMMITTED transaction has shown differs there. No existing view
+  // can be read afterwards.
+  virtual void revalidate_reads(const Snapshot& later) = 0;
+  [[nodiscard]] virtual bool is_in_statement() const = 0;
   // See Transaction for these.
   virtual bool refresh_snapshot() = 0;
   virtual void refresh_after_grants() = 0;
@@ -50,6 +52,8 @@ struct RunningTransaction : Workspace {
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool lacks_grants = false;
+  // The same, except for the locks on keys that each run of a statement generates anew.
+  bool lacks_holder_commits = false;
   PendingRefresh pending_refresh = PendingRefresh::none;
 };
 

@@ -12,7 +12,9 @@ bool Transaction::State::is_snapshot_pinned() const {
   const auto pins_snapshot = [this](const ReadView* view) {
     return is_read_committed() ? is_view_in_frame(*view) : !view->earlier_snapshot_;
   };
-  return std::ranges::any_of(views, pins_snapshot) ||
+  // At READ COMMITTED, a running statement's reads and writes are validated from one snapshot.
+  return (is_read_committed() && is_in_nested_frame()) ||
+         std::ranges::any_of(views, pins_snapshot) ||
          std::ranges::any_of(cursors, [](const Cursor::State* cursor) {
            return !cursor->has_view && (!cursor->is_started || cursor->current_row != nullptr);
          });
@@ -46,7 +48,7 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   ++services.counters.refresh_count;
   empty_ranges.clear();
   snapshot = std::move(latest);
-  lacks_grants = false;
+  lacks_grants = lacks_holder_commits = false;
   pending_refresh = PendingRefresh::none;
   return true;
 }

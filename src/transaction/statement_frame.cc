@@ -12,7 +12,8 @@ ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool 
     : transaction_(transaction.state_.get()),
       write_position_(write_position),
       is_for_cursor_(is_for_cursor),
-      lacks_grants_(transaction_->lacks_grants) {
+      lacks_grants_(transaction_->lacks_grants),
+      follows_lock_(lacks_grants_ || transaction_->has_statement_written()) {
   transaction_->views.push_back(this);
 }
 
@@ -33,6 +34,9 @@ StatementFrame::StatementFrame(Transaction& transaction, const ReadView* view,
       write_position_(transaction_->writes.get_position()) {
   QUORATE_ASSERT(view == nullptr || view->transaction_ == transaction_,
                  "the frame's view belongs to another transaction");
+  if (view != nullptr && view->precedes_lock_loss_) [[unlikely]] {
+    throw_if_lock_failed(LockState::lost);
+  }
   if (transaction_->is_in_statement()) {
     QUORATE_ASSERT(controller == nullptr, "a nested frame has a RetryController");
     outermost_ = parent_->outermost_;
@@ -115,23 +119,35 @@ bool Transaction::is_in_query() const {
   return state_->get_view() != nullptr;
 }
 
+bool Transaction::may_view_precede_catalog() const {
+  const State& state = *state_;
+  return state.get_visible_snapshot(Visibility::statement_start)->get_catalog_version() !=
+             state.snapshot->get_catalog_version() ||
+         (state.writes.has_catalog_writes() &&
+          state.get_visible_position(Visibility::statement_start).write_count !=
+              state.writes.get_position().write_count);
+}
+
 void Transaction::request_retry(RetryReason reason) {
   if (state_->request_retry(reason) == Recovery::validate_reads) {
     validate_reads(ReadScope::all);
   }
 }
 
-void Transaction::require_retry(RetryReason reason) {
-  State& state = *state_;
-  state.request_retry(reason);
+void Transaction::State::require_retry(RetryReason reason) {
+  request_retry(reason);
   try {
     // Finds the key, which the client's retry can then lock.
-    state.compare_with_snapshot(*state.get_latest_snapshot());
+    compare_with_snapshot(*get_latest_snapshot());
   } catch (const ConflictError& conflict) {
-    state.record_conflict(conflict);
+    record_conflict(conflict);
     throw;
   }
-  throw ConflictError({}, {}, get_snapshot_sequence_number());
+  throw ConflictError({}, {}, snapshot->get_sequence_number());
+}
+
+void Transaction::require_retry(RetryReason reason) {
+  state_->require_retry(reason);
 }
 
 }  // namespace quorate

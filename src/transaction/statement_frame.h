@@ -26,6 +26,9 @@ class ReadView {
 
   // False once the transaction has been destroyed.
   [[nodiscard]] bool is_valid() const { return transaction_ != nullptr; }
+  // Whether a lock of the transaction has been absent since the view's snapshot. A frame with such
+  // a view throws ConflictError.
+  [[nodiscard]] bool precedes_lock_loss() const { return precedes_lock_loss_; }
 
  private:
   friend class StatementFrame;
@@ -36,6 +39,10 @@ class ReadView {
   bool is_for_cursor_;
   // The snapshot may lack the commit of an earlier holder of a lock that preceded the view.
   bool lacks_grants_;
+  // The same, or an earlier write of the running statement has yet to request its locks. Cleared
+  // when that statement has been validated.
+  bool follows_lock_;
+  bool precedes_lock_loss_ = false;
   // Both are null until the transaction leaves the view's snapshot.
   std::shared_ptr<const Snapshot> earlier_snapshot_;
   ReadSet* earlier_reads_ = nullptr;

@@ -61,6 +61,9 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   if (read_set != nullptr) {
     const bool is_reference = mode.intent == ReadIntent::existence && version.is_present();
     read_set->add({.kind = is_reference ? ReadKind::existence : ReadKind::key, .key = key});
+    if (!is_reference) {
+      read_set->add_version(version.sequence_number);
+    }
   }
   return state.deadlines.observe_deadline(key, version, read_set);
 }
@@ -269,6 +272,7 @@ void Transaction::put(std::string_view key, std::string_view value, WallTime exp
 }
 
 void Transaction::remove(std::string_view key) {
+  state_->has_removals = true;
   state_->add_write({.kind = MutationKind::remove, .key = key});
 }
 
@@ -293,6 +297,12 @@ bool Transaction::is_written_by_current_statement(std::string_view key,
 
 bool Transaction::has_written_key(std::string_view key) const {
   return state_->writes.find(key, state_->writes.get_position()) != nullptr;
+}
+
+bool Transaction::has_removed_key(std::string_view key) const {
+  const BufferedWrite* write =
+      state_->has_removals ? state_->writes.find(key, state_->writes.get_position()) : nullptr;
+  return write != nullptr && write->mutation.kind == MutationKind::remove;
 }
 
 void Transaction::set_isolation_level(IsolationLevel level) {

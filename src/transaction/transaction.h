@@ -77,6 +77,7 @@ class Cursor {
 struct RecordedReads {
   std::string encoded_reads;
   WallTime earliest_expiry = no_expiry;
+  SequenceNumber latest_version;
 };
 
 // Reads one snapshot and buffers its writes until commit(). Destruction rolls back. Methods throw
@@ -152,6 +153,8 @@ class Transaction {
   [[nodiscard]] bool is_written_by_current_statement(
       std::string_view key, std::optional<WritePosition> end = std::nullopt) const;
   [[nodiscard]] bool has_written_key(std::string_view key) const;
+  // Whether its last write of `key` is a removal. Cheap until it has removed any key.
+  [[nodiscard]] bool has_removed_key(std::string_view key) const;
 
   [[nodiscard]] Savepoint create_savepoint();
   // Undoes the later writes and releases the later locks. Reads stay certified.
@@ -167,6 +170,8 @@ class Transaction {
   [[nodiscard]] bool is_in_statement() const;
   // Whether the innermost frame has a view.
   [[nodiscard]] bool is_in_query() const;
+  // Whether that view may lack schema changes, of any transaction, that the current catalog has.
+  [[nodiscard]] bool may_view_precede_catalog() const;
   // Performs the recovery that the retry policy chooses, so it may wait or throw RetryRequest.
   void request_retry(RetryReason reason);
   // The same, but throws ConflictError if nothing can be retried.
@@ -200,6 +205,8 @@ class Transaction {
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
   // written and referenced, and retries it if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);
+  // Whether the statement has read under a lock since that call.
+  [[nodiscard]] bool has_unvalidated_reads() const;
 
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the
   // second is then not called, if the transaction cannot be replayed.

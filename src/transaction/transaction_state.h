@@ -10,6 +10,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/assert.h"
 #include "transaction/earlier_reads.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
@@ -21,10 +22,14 @@ namespace quorate {
 // What a transaction has once its level has been READ COMMITTED.
 struct ReadCommittedState {
   explicit ReadCommittedState(const WriteBuffer& writes)
-      : write_reads(writes), earlier_reads(writes) {}
+      : write_reads(writes), locked_reads(writes) {
+    locked_reads.set_copy(write_reads);
+  }
 
   // What the running statement's writes depend on, until they are locked.
   ReadSet write_reads;
+  // Those of them that a view has read under a lock whose grant follows its snapshot.
+  ReadSet locked_reads;
   EarlierReads earlier_reads;
 };
 
@@ -43,10 +48,10 @@ struct Transaction::State final : RunningTransaction {
         return get_view()->earlier_reads_;
       }
       if (is_read_committed()) {
-        // A routine reads under its lock on a snapshot from before the grant.
-        constexpr EffectSet locking_routine{Effect::routine_call, Effect::lock_grant};
-        return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write) &&
-                       !locking_routine.is_subset_of(get_statement_effects())
+        if (get_view() != nullptr && get_view()->follows_lock_) {
+          return &read_committed->locked_reads;
+        }
+        return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
                    ? &query_reads
                    : &read_committed->write_reads;
       }
@@ -74,6 +79,8 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] const std::shared_ptr<const Snapshot>& get_visible_snapshot(
       Visibility visibility) const {
     const ReadView* view = get_view();
+    QUORATE_ASSERT(view == nullptr || !view->precedes_lock_loss_,
+                   "a view is read after a lock of its transaction has been absent");
     return view != nullptr && view->earlier_snapshot_ && visibility != Visibility::latest
                ? view->earlier_snapshot_
                : snapshot;
@@ -91,6 +98,7 @@ struct Transaction::State final : RunningTransaction {
     query_reads.record_undone_write();
     if (read_committed) {
       read_committed->write_reads.record_undone_write();
+      read_committed->locked_reads.record_undone_write();
     }
   }
   // The cursors that record their ranges in `source` use `target` instead, which may be null.
@@ -100,14 +108,24 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_read_committed() const {
     return isolation_level == IsolationLevel::read_committed;
   }
+  // Retries the statement unless all that it has read under a lock, and all that its open cursors
+  // will read, includes the commits of that lock's earlier holders.
+  void validate_locked_reads();
+  // Empties locked_reads into write_reads.
+  void finish_locked_reads();
   // Empties write_reads. Only sequences and deadlines stay certified.
   void finish_write_reads(bool is_discarded);
   // Takes the place of compare_with_snapshot() at READ COMMITTED.
   void leave_snapshot(const Snapshot& latest);
   void keep_snapshot();
-  void validate_query_reads(const Snapshot& later) override;
+  void revalidate_reads(const Snapshot& later) override;
 
-  [[nodiscard]] bool is_in_statement() const { return frame != &root_frame; }
+  [[nodiscard]] bool is_in_statement() const override { return frame != &root_frame; }
+  [[nodiscard]] bool is_in_nested_frame() const { return frame != frame->outermost_; }
+  [[nodiscard]] bool has_statement_written() const {
+    return is_in_statement() &&
+           writes.get_position().write_count != frame->outermost_->write_position_.write_count;
+  }
   // That of the innermost frame, or null.
   [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
   [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
@@ -115,6 +133,7 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const;
   void record_effect(Effect effect) override;
   Recovery request_retry(RetryReason reason) override;
+  [[noreturn]] void require_retry(RetryReason reason);
   // An outermost frame begins.
   void begin_statement_reads();
   void detach_views();
@@ -150,6 +169,7 @@ struct Transaction::State final : RunningTransaction {
   bool has_uncharged_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
+  bool has_removals = false;
   bool is_finished = false;
   bool locks_writes = true;
   std::unique_ptr<ReadCommittedState> read_committed;

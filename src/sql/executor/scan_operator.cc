@@ -1,5 +1,7 @@
 #include <list>
 
+#include "sql/catalog/catalog_keys.h"
+#include "sql/catalog/catalog_store.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
@@ -91,6 +93,28 @@ class RangeMerger {
   IndexCursor* current_ = nullptr;
 };
 
+// A STABLE function is planned with the current catalog, but reads through its caller's view, in
+// which a later index or a rewritten table has no entries.
+void require_index_in_view(Transaction& transaction, const Relation& table, const Index& index) {
+  const std::string key = make_descriptor_key(table.oid);
+  std::string value;
+  if (!transaction.get(key, value, {ReadIntent::uncertified})) {
+    return;
+  }
+  const auto descriptor = decode<StoredDescriptor>(value);
+  if (std::ranges::any_of(std::get<Relation>(descriptor).indexes, [&](const Index& earlier) {
+        return earlier.storage_id == index.storage_id && earlier.is_ready;
+      })) {
+    return;
+  }
+  if (!transaction.has_written_key(key)) {
+    throw ConflictError(key, {}, transaction.get_snapshot_sequence_number());
+  }
+  throw_sql_error(SqlState::object_in_use,
+                  "cannot read \"{}\" for a query that began before this transaction changed it",
+                  table.name);
+}
+
 class IndexScanOperator final : public Operator {
  public:
   IndexScanOperator(const PlanNode& node, const ScanNode& scan, PlanInstance& plan_instance)
@@ -119,6 +143,10 @@ class IndexScanOperator final : public Operator {
   void open() override {
     has_range_ = is_key_unmatched_ = false;
     entry_count_ = 0;
+    if (const StatementContext& context = instance.get_context();
+        context.routine_depth > 0 && context.transaction->may_view_precede_catalog()) [[unlikely]] {
+      require_index_in_view(*context.transaction, *scan_.table->relation, *scan_.index->index);
+    }
     if (control_.resumes) {
       return;
     }
@@ -243,7 +271,7 @@ class IndexScanOperator final : public Operator {
         !context.certifies_skipping_search) {
       return ReadIntent::uncertified;
     }
-    if (context.is_retried_search && context.is_snapshot_current) {
+    if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {
       const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
       if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
         return ReadIntent::search;
@@ -397,6 +425,12 @@ class IndexScanOperator final : public Operator {
 };
 
 // Produces the table's rows once per execution.
+// Includes the copies that pg_catalog lists.
+bool is_quorate_view(const Relation& relation) {
+  return relation.schema_oid == quorate_schema_oid ||
+         (relation.schema_oid == pg_catalog_schema_oid && relation.name.starts_with("quorate_"));
+}
+
 class VirtualScanOperator final : public Operator {
  public:
   VirtualScanOperator(const ScanNode& scan, PlanInstance& plan_instance)
@@ -411,8 +445,8 @@ class VirtualScanOperator final : public Operator {
     if (std::exchange(is_loaded_, true)) {
       return;
     }
-    if (scan_.table->relation->schema_oid == quorate_schema_oid &&
-        instance.get_context().transaction->is_replay()) {
+    if (instance.get_context().transaction->is_replay() &&
+        is_quorate_view(*scan_.table->relation)) {
       throw_unsupported("replaying a statement that reads a view of the client's node");
     }
     std::vector<Value> values(slots_.size());

@@ -21,6 +21,10 @@ constexpr int hold_option = 0x20;
 // Counts are clamped to this, so that arithmetic on positions cannot overflow.
 constexpr std::int64_t max_distance = INT64_MAX / 4;
 
+// A cursor that stays open after a new grant makes its statement run again. If every run gets one,
+// the cursor stores its rows after so many retries, which can then be validated.
+constexpr int max_streaming_retry_count = 4;
+
 using RowVisitor = absl::FunctionRef<void(std::span<const Value>)>;
 
 Portal& resolve_cursor(SessionState& session, std::string_view name) {
@@ -139,6 +143,14 @@ void open_bound_query(SessionState& session, Portal& portal) {
   }
 }
 
+void prepare_cursor_execution(SessionState& session, Portal& cursor) {
+  // A locking cursor reads at its first fetch, whose catalog may be later than that of its DECLARE.
+  if (!cursor.execution || (cursor.statement->is_writing && cursor.position == 0)) {
+    require_unchanged_types(session, cursor.statement);
+    open_execution(session, cursor);
+  }
+}
+
 std::shared_ptr<const Plan> find_cursor_plan(const Portal& portal) {
   const CompiledStatement& statement = *portal.statement;
   const bool is_query = statement.kind == StatementKind::query && statement.plan->returns_rows &&
@@ -211,9 +223,7 @@ bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit
       session.transaction.mark_snapshot_used();
       row_count = 0;
       portal.rows.clear();
-      if (!cursor.execution) {
-        open_execution(session, cursor);
-      }
+      prepare_cursor_execution(session, cursor);
       visit_fetched_rows(context, cursor, command, visit_row);
       if (cursor.is_past_end) {
         cursor.execution.reset();
@@ -241,7 +251,9 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   {
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (cursor.is_scrollable || plan->is_writing) {
+    if (cursor.is_scrollable || plan->is_writing ||
+        (transaction.is_read_committed() &&
+         session.statement_retry_count >= max_streaming_retry_count)) {
       materialize_rows(cursor, context);
     }
   }
@@ -275,7 +287,14 @@ void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__Fet
                               : &view.emplace(*context.transaction, *cursor.write_position, false));
   }
   cursor.has_failed = true;
+  if (cursor.execution) {
+    prepare_cursor_execution(session, cursor);
+  }
+  const bool is_first_fetch = cursor.position == 0;
   visit_fetched_rows(context, cursor, command, visit_row);
+  if (is_first_fetch) {
+    cursor.record_locks(*context.transaction);
+  }
   cursor.has_failed = false;
 }
 

@@ -18,6 +18,8 @@ void run_declare_command(SessionState& session, Portal& portal);
 // `portal` holds FETCH or MOVE. Sends the result and returns false or, for a FETCH with
 // `has_row_limit`, stores the rows in `portal` and returns true.
 [[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);
+// Call in the frame of each command that reads from `cursor`, unless its rows are materialized.
+void prepare_cursor_execution(SessionState& session, Portal& cursor);
 // Returns the command tag.
 // These three run within a routine. The first needs a new cursor that has its parameters.
 void open_nested_cursor(SessionState& session, Portal& cursor);

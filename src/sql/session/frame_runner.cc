@@ -6,9 +6,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/assert.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -143,6 +145,7 @@ class FrameRunner final : public RetryController {
   }
 
   void run_frame(absl::FunctionRef<void()> action) {
+    session_.statement_retry_count = retry_count_;
     const StatementFrame frame(get_attempt(), open_view(), this);
     const absl::Cleanup record_effects = [&] {
       effects_ = frame.get_effects();
@@ -178,6 +181,8 @@ class FrameRunner final : public RetryController {
     } else {
       session_.environment.get_context().confirm_statement();
     }
+    QUORATE_ASSERT(!get_attempt().has_unvalidated_reads(),
+                   "a statement ends with unvalidated reads under a lock");
     if ((is_planning_ || !is_for_write_) &&
         !get_attempt().get_statement_effects().contains(Effect::write)) {
       get_attempt().forget_schema_reads(subtransaction_.get_savepoint());
@@ -187,6 +192,11 @@ class FrameRunner final : public RetryController {
   const ReadView* open_view() {
     if (portal_ == nullptr || is_utility()) {
       return nullptr;
+    }
+    if (portal_->view && portal_->view->precedes_lock_loss() && !is_portal_resumed_ &&
+        !is_view_observable()) [[unlikely]] {
+      portal_->rewind();
+      has_earlier_view_ = false;
     }
     if (!portal_->view) {
       Transaction& attempt = get_attempt();
@@ -214,6 +224,7 @@ class FrameRunner final : public RetryController {
     force_recovery();
     if (attempt.is_read_committed() &&
         (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
+         attempt.get_statement_effects().contains(Effect::lock_grant) ||
          (is_utility() && attempt.has_writes()))) {
       context.needs_read_validation = true;
       context.confirm_statement();
@@ -246,6 +257,7 @@ class FrameRunner final : public RetryController {
   void prepare_retry(RetryReason reason) {
     ++retry_count_;
     session_.environment.get_shard().statement_retry_count.fetch_add(1, std::memory_order_relaxed);
+    get_attempt().get_locks().throw_if_lock_lost();
     if (reason == RetryReason::schema_error) {
       take_current_catalog();
     } else {
@@ -372,7 +384,11 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   if (portal.view && !portal.view->is_valid()) [[unlikely]] {
     portal.rewind();
   }
+  const bool is_first_run = portal.position == 0;
   FrameRunner(session, is_for_write, &portal).run_action(action);
+  if (is_first_run) {
+    portal.record_locks(*session.transaction.find_attempt());
+  }
   portal.has_failed = false;
   if (!portal.execution || !portal.streams_table_rows()) {
     portal.view.reset();

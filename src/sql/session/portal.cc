@@ -8,6 +8,7 @@
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
 #include "sql/table/row_codec.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 
@@ -72,11 +73,17 @@ bool Portal::streams_table_rows() const {
                                     statement->plan->body->calls_routine);
 }
 
+void Portal::record_locks(Transaction& transaction) {
+  if (execution && position > 0 && statement->is_writing) {
+    lock_position = transaction.get_locks().get_position();
+  }
+}
+
 void Portal::rewind() {
   execution.reset();
   view.reset();
   rows.clear();
-  position = 0;
+  position = lock_position = 0;
   is_past_end = false;
 }
 

@@ -59,6 +59,8 @@ struct Portal {
   [[nodiscard]] bool streams_table_rows() const;
   // The key prefixes of the tables that its plan uses.
   [[nodiscard]] std::set<std::string> list_table_prefixes() const;
+  // Call after the command that has produced its first row. See lock_position.
+  void record_locks(Transaction& transaction);
   // Returns to the state before its execution and view.
   void rewind();
   void reset();
@@ -80,6 +82,8 @@ struct Portal {
   // One-based; zero is before the first row.
   std::uint64_t position = 0;
   std::uint64_t creation_index = 0;
+  // The locks up to this position protect the rows that `execution` has yet to return.
+  std::uint64_t lock_position = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;

@@ -75,6 +75,8 @@ struct Session::State {
   bool has_run_unnamed_write = false;
   // The statements that the latest transaction has started.
   std::uint64_t statement_count = 0;
+  // Of the outermost frame that runs or has run last.
+  int statement_retry_count = 0;
   // The output positions of the current statement's CommandComplete, if it has been sent.
   std::optional<std::uint64_t> completion_begin;
   std::uint64_t completion_end = 0;

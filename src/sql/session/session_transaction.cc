@@ -218,13 +218,14 @@ void SessionTransaction::attach_attempt(SnapshotRequest request) {
   has_write_statement_ |= request.is_for_write;
   is_error_confirmed_ = false;
   if (std::exchange(is_refresh_due_, false) && !request.has_view && attempt_->is_read_committed()) {
-    // A write is validated after a barrier of its own.
-    request.is_linearizable &= !request.is_for_write;
     std::ignore = take_snapshot(request);
     std::ignore = attempt_->refresh_snapshot();
   }
-  if (!request.has_view) {
+  // At READ COMMITTED, a view keeps its snapshot, but the routines that it calls take later ones.
+  if (!request.has_view || attempt_->is_read_committed()) {
     attempt_->refresh_after_grants(request.is_for_write);
+  }
+  if (!request.has_view) {
     if (environment_.get_settings().forced_retry == ForcedRetry::refresh) [[unlikely]] {
       std::ignore = attempt_->refresh_snapshot();
     }

@@ -159,6 +159,10 @@ void run_utility(SessionState& session, Portal& portal) {
     if (session.effects.contains(Effect::schema_change)) {
       environment.get_context().transaction->keep_snapshot();
     }
+    // As at the commit, the reads of the triggers are part of the writes that queued them.
+    if (sets_constraints && environment.get_schema().has_deferred_triggers()) {
+      environment.get_context().transaction->record_effect(Effect::write);
+    }
     if (portal.statement->plan) {
       revalidate_portal(session, portal);
     }
@@ -208,11 +212,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   session.record_effect(Effect::session_object);
   if (portal.execution) {
     run_in_portal(session, portal, [&] {
-      // A retry has rewound a locking cursor that had not yet run.
-      if (!portal.execution) {
-        portal.execution.emplace(portal.statement->plan, portal.parameters,
-                                 session.environment.get_context());
-      }
+      prepare_cursor_execution(session, portal);
       send_rows(session, portal, max_row_count);
     });
   } else {

@@ -1,5 +1,7 @@
 #include "sql/session/subtransaction.h"
 
+#include <algorithm>
+
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {
@@ -31,7 +33,14 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
   schema.constraint_timing = constraint_timing_;
   schema.fired_trigger_count = fired_trigger_count_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
-    (attempt->*undo_writes)(savepoint_);
+    // An older portal has locked all its rows at once, and will return the remaining ones.
+    Savepoint savepoint = savepoint_;
+    session.portals.visit_portals([&savepoint](const Portal& portal) {
+      if (portal.execution && !portal.is_past_end) {
+        savepoint.lock_position = std::max(savepoint.lock_position, portal.lock_position);
+      }
+    });
+    (attempt->*undo_writes)(savepoint);
     session.environment.attach_transaction(*attempt);
     schema.finish_rollback_to(savepoint_.writes);
   }

@@ -94,7 +94,8 @@ class ChildFinder {
     for (const std::size_t key_index : prefix_order_) {
       prefix.push_back(key[key_index]);
     }
-    if (auto* dependencies = context.transaction->get_locks().find_write_dependencies()) {
+    WriteDependencies* dependencies = context.transaction->get_locks().find_write_dependencies();
+    if (dependencies != nullptr) {
       std::string first_key = make_storage_prefix(index_.storage_id);
       for (std::size_t key_index = 0; key_index < prefix.size(); ++key_index) {
         append_key(first_key, prefix[key_index], index_.keys[key_index].order);
@@ -113,6 +114,13 @@ class ChildFinder {
                                                });
       if (is_child && !visit(row)) {
         return;
+      }
+      // The index lacks a column of the key, so the row can become a child with the same entry.
+      if (!is_child && dependencies != nullptr &&
+          &index_ != &foreign_key_.child->get_clustered_index()) {
+        std::string row_key;
+        encode_row_key(row_key, *foreign_key_.child, row);
+        dependencies->add_search(KeyInterval::from_keys(row_key, row_key));
       }
     }
   }

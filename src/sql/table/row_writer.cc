@@ -166,6 +166,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
                       ? KeyChange::moved_own_row
                       : KeyChange::moved_committed_row;
     require_unused_row_key(new_row);
+    record_reused_row_key();
     context_->transaction->remove(old_row_key_);
   }
   const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
@@ -181,8 +182,12 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   const auto has_changed_key = [&](const IndexEntryEncoder& index) {
     return can_be_referenced(index.get_index()) && index.is_affected(old_row, new_row);
   };
-  if (dependencies_ != nullptr &&
-      (is_moved || std::ranges::any_of(plan_->secondary_indexes, has_changed_key))) {
+  const bool is_rekeyed =
+      !is_moved && std::ranges::any_of(plan_->secondary_indexes, has_changed_key);
+  if (is_rekeyed) {
+    record_rekeyed_row();
+  }
+  if (dependencies_ != nullptr && (is_moved || is_rekeyed)) {
     dependencies_->require_lock(old_row_key_, LockMode::exclusive);
   }
   if (plan_->mirror != nullptr) [[unlikely]] {
@@ -257,6 +262,7 @@ void RowWriter::write_new_row(std::span<const Value> row,
                               std::span<const Index* const> checked_indexes,
                               bool are_all_indexes_checked) {
   const WallTime expiry = compute_row_deadline(plan_->table->expiry, row, *context_);
+  record_reused_row_key();
   put_row(row, expiry);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
     put_index_entry(
@@ -265,6 +271,18 @@ void RowWriter::write_new_row(std::span<const Value> row,
   }
   if (plan_->mirror != nullptr) [[unlikely]] {
     put_mirrored_row(row, expiry);
+  }
+}
+
+// The write-set shows only an update of row_key_, which FOR KEY SHARE would permit.
+void RowWriter::record_rekeyed_row() {
+  context_->transaction->get_locks().get_implicit_locks().get_rekeyed_rows().add_row(
+      row_key_, row_key_.size() - strip_storage_prefix(row_key_).size(), /*is_certified=*/false);
+}
+
+void RowWriter::record_reused_row_key() {
+  if (context_->transaction->has_removed_key(row_key_)) {
+    record_rekeyed_row();
   }
 }
 

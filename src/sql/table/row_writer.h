@@ -64,6 +64,8 @@ class RowWriter {
   void prepare_insert(std::span<Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
                      bool are_all_indexes_checked);
+  void record_rekeyed_row();
+  void record_reused_row_key();
   void encode_old_row_key(std::span<const Value> old_row);
   void require_unused_row_key(std::span<const Value> row);
   void put_row(std::span<const Value> row, WallTime expiry);

@@ -56,6 +56,12 @@ inline void lock_committed_table(const StatementContext& context, const Relation
   const Relation* committed =
       committed_catalog ? committed_catalog->find_relation(table.oid) : nullptr;
   const bool is_table = committed != nullptr && committed->kind == RelationKind::table;
+  // A schema change takes the table's key in mode `share`. lock_range() handles a new catalog.
+  if (!do_modes_conflict(mode, LockMode::share) &&
+      transaction.get_cluster_version() >= ClusterVersion::v4) {
+    std::ignore =
+        transaction.get_locks().announce_row_locks(make_referenced_table_key(table.oid), policy);
+  }
   lock_table(transaction, is_table ? *committed : table, mode, policy);
 }
 

@@ -67,6 +67,11 @@ HeldLock* HeldLocks::find_lock(std::string_view key, LockMode mode) const {
 
 bool HeldLocks::has_used_lock(std::string_view key, LockMode mode) const {
   const HeldLock* lock = find_lock(key, mode);
+  // Among the table lock modes, `share` alone does not exclude all that a lower one does.
+  if (lock != nullptr && lock->request.mode == LockMode::share && mode != LockMode::share &&
+      do_modes_conflict(mode, LockMode::share)) {
+    lock = find_lock(key, LockMode::share_row_exclusive);
+  }
   return lock != nullptr && lock->is_used;
 }
 
@@ -76,6 +81,17 @@ bool HeldLocks::use_lock(std::string_view key, LockMode mode) {
     lock->is_used = true;
   }
   return lock != nullptr;
+}
+
+bool HeldLocks::use_equal_lock(const LockRequest& request) {
+  for (auto& [position, lock] : locks_) {
+    if (lock.request.kind == request.kind && lock.request.mode == request.mode &&
+        lock.request.intervals == request.intervals) {
+      lock.is_used = true;
+      return true;
+    }
+  }
+  return false;
 }
 
 void HeldLocks::erase_locks_after(std::uint64_t position, bool keeps_used_locks) {

@@ -43,6 +43,8 @@ class HeldLocks {
   [[nodiscard]] bool has_used_lock(std::string_view key, LockMode mode) const;
   // Whether there is such a lock. Marks it as used.
   [[nodiscard]] bool use_lock(std::string_view key, LockMode mode);
+  // The same for a lock with the kind, mode and intervals of `request`.
+  [[nodiscard]] bool use_equal_lock(const LockRequest& request);
 
   [[nodiscard]] std::uint64_t get_position() const {
     return locks_.empty() ? 0 : locks_.rbegin()->first;

@@ -172,7 +172,7 @@ void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged) {
   const auto unless_probe = [is_probe](const auto& list_intervals) {
     return is_probe ? std::nullopt : std::optional(cover_rows(list_intervals()));
   };
-  if (has_large_references()) {
+  if (has_unlisted_rows()) {
     const WriteConflicts conflicts = find_commit_conflicts(compute_commit_cover());
     if (!is_probe) {
       reserve_write_cover();
@@ -198,7 +198,10 @@ void ImplicitLocks::wait_for_write_lock(std::string_view key, bool is_staged) {
   }
   // A replay may remove a key that the first execution has not written.
   const BufferedWrite* write = writes.find(blocked_key, writes.get_position());
-  const MutationKind kind = write != nullptr ? write->mutation.kind : MutationKind::remove;
+  const MutationKind kind =
+      write != nullptr && !rekeyed_rows_.get_uncertified_keys().contains(blocked_key)
+          ? write->mutation.kind
+          : MutationKind::remove;
   const LockMode mode = get_write_lock_mode(kind);
   const auto list_writes = [this] { return get_write_cover().get_intervals(); };
   const bool is_turn_exact = !is_staged && std::ranges::all_of(get_write_cover().get_intervals(),
@@ -230,9 +233,15 @@ void ImplicitLocks::reserve_write_cover() {
 }
 
 std::optional<StagedKeys> ImplicitLocks::make_staged_keys(bool is_staged) {
-  if (!has_large_references()) {
+  if (!has_unlisted_rows()) {
     if (!is_staged) {
-      return std::nullopt;
+      // The sequencer treats every key of a cover as a removal.
+      std::vector<KeyInterval> rows;
+      for (const std::string& key : rekeyed_rows_.get_uncertified_keys()) {
+        rows.push_back(KeyInterval::from_read({.key = key}));
+      }
+      return rows.empty() ? std::nullopt
+                          : std::optional(StagedKeys{KeyIntervalSet(std::move(rows)), {}});
     }
     if (!was_blocked_) {
       return StagedKeys();
@@ -247,6 +256,19 @@ bool ImplicitLocks::has_large_references() const {
   return referenced_rows_.is_large();
 }
 
+bool ImplicitLocks::has_unlisted_rows() const {
+  return has_large_references() || rekeyed_rows_.is_large();
+}
+
+bool ImplicitLocks::is_covered_by(const LockClaim& claim) const {
+  const std::optional<StagedKeys>& staged = claim.staged_keys;
+  return !has_unlisted_rows() &&
+         std::ranges::includes(claim.referenced_rows, referenced_rows_.get_uncertified_keys()) &&
+         std::ranges::all_of(rekeyed_rows_.get_uncertified_keys(), [&](const std::string& key) {
+           return staged && staged->compatible_ids.empty() && staged->cover.contains(key);
+         });
+}
+
 KeyIntervalSet ImplicitLocks::compute_commit_cover() {
   std::vector<KeyInterval> intervals = get_write_cover().get_intervals();
   if (has_large_references()) {
@@ -257,7 +279,7 @@ KeyIntervalSet ImplicitLocks::compute_commit_cover() {
 
 WriteConflicts ImplicitLocks::find_commit_conflicts(const KeyIntervalSet& cover) {
   return find_write_conflicts(transaction_.services.lock_client, requester_.get_owner(),
-                              transaction_.writes,
+                              transaction_.writes, rekeyed_rows_,
                               has_large_references() ? &referenced_rows_ : nullptr, cover);
 }
 

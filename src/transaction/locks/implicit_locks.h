@@ -42,6 +42,11 @@ class ImplicitLocks {
   void wait_for_write_lock(std::string_view key, bool is_staged);
   // The commit waits for FOR UPDATE on these rows.
   [[nodiscard]] ReferencedRows& get_referenced_rows() { return referenced_rows_; }
+  // The commit waits for FOR KEY SHARE on these rows, although it does not remove them: one of
+  // their unique keys has changed, or another row has taken their primary key.
+  [[nodiscard]] ReferencedRows& get_rekeyed_rows() { return rekeyed_rows_; }
+  // For a replay. Whether `claim`, which is that of the first execution, has all those rows.
+  [[nodiscard]] bool is_covered_by(const LockClaim& claim) const;
   // For the claim.
   [[nodiscard]] std::vector<std::string> list_referenced_rows() const;
   // For the claim of a commit whose writes or references the sequencer does not receive key by key.
@@ -75,6 +80,8 @@ class ImplicitLocks {
   [[nodiscard]] std::vector<KeyInterval> list_references() const;
   // Whether this node compares the references with the locks, because they are too many to send.
   [[nodiscard]] bool has_large_references() const;
+  // The same for the references or the rekeyed rows.
+  [[nodiscard]] bool has_unlisted_rows() const;
   // The write cover, and with has_large_references() the spans of the references.
   [[nodiscard]] KeyIntervalSet compute_commit_cover();
   [[nodiscard]] WriteConflicts find_commit_conflicts(const KeyIntervalSet& cover);
@@ -107,6 +114,7 @@ class ImplicitLocks {
   std::unique_ptr<LockHandle> cover_reservation_;
   std::optional<KeyIntervalSet> write_cover_;
   ReferencedRows referenced_rows_;
+  ReferencedRows rekeyed_rows_;
 };
 
 }  // namespace quorate

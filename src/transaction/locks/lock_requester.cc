@@ -3,6 +3,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "runtime/fiber.h"
 #include "transaction/errors.h"
 
 namespace quorate {
@@ -28,6 +29,14 @@ std::unique_ptr<LockHandle> LockRequester::submit_request(LockAcquisition acquis
     throw std::runtime_error("a replay cannot take a lock");
   }
   TransactionClient* client = transaction_.client;
+  // An undecided commit is one that a timeout or cancellation has abandoned.
+  for (auto& decisions = get_session().commit_decisions_; !decisions.empty();
+       decisions.pop_back()) {
+    while (!*decisions.back()) {
+      throw_if_interrupted(client);
+      sleep_for(std::chrono::milliseconds(5));
+    }
+  }
   acquisition.request.owner_number = get_owner().number;
   acquisition.request.process_id = client != nullptr ? client->get_process_id() : 0;
   return std::make_unique<LockHandle>(transaction_.services.lock_client, std::move(acquisition),

@@ -14,7 +14,8 @@
 
 namespace quorate {
 
-// The parent rows that one transaction's foreign keys reference, in bounded memory.
+// The parent rows that one transaction's foreign keys reference, or those whose referenced keys it
+// changes, in bounded memory.
 class ReferencedRows {
  public:
   // The first `prefix_size` bytes of `key` identify its table. `is_certified` is true if the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -7,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "transaction/conflict_history.h"
 #include "transaction/locks/lock_handle.h"
@@ -41,6 +43,13 @@ class SessionLocks {
     return std::exchange(has_unconfirmed_release_, false);
   }
 
+  // Call before submitting a commit with this session's claim, and set the result when its outcome
+  // arrives. The commit passes the session's locks, so none is requested until then.
+  [[nodiscard]] std::shared_ptr<std::atomic<bool>> track_commit() {
+    std::erase_if(commit_decisions_, [](const auto& is_decided) { return is_decided->load(); });
+    return commit_decisions_.emplace_back(std::make_shared<std::atomic<bool>>(false));
+  }
+
  private:
   friend class ImplicitLocks;
   friend class LockRequester;
@@ -56,6 +65,8 @@ class SessionLocks {
   LockId owner_;
   std::map<std::pair<std::string, LockMode>, AdvisoryLock> advisory_locks_;
   bool has_unconfirmed_release_ = false;
+  // See track_commit().
+  std::vector<std::shared_ptr<std::atomic<bool>>> commit_decisions_;
   // Null unless the last transaction that wrote has lost.
   std::unique_ptr<ConflictHistory> history_;
   // These pass from an attempt to its rerun by the server.

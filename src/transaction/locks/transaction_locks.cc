@@ -1,6 +1,7 @@
 #include "transaction/locks/transaction_locks.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "transaction/snapshot_reads.h"
@@ -35,8 +36,12 @@ bool TransactionLocks::has_explicit_locks() const {
 void TransactionLocks::throw_if_lock_lost() {
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
-    if (!reacquire_lost_locks()) {
+    if (transaction_.is_in_statement() || !reacquire_lost_locks()) {
       for (const auto& [position, lock] : held_locks_.get_locks()) {
+        if (!lock.handle->is_granted() &&
+            transaction_.isolation_level == IsolationLevel::read_committed) {
+          transaction_.request_retry(RetryReason::changed_rows);
+        }
         throw_if_lock_failed(lock.handle->get_ticket().state);
       }
     }
@@ -45,6 +50,11 @@ void TransactionLocks::throw_if_lock_lost() {
 }
 
 bool TransactionLocks::reacquire_lost_locks() {
+  // The locks of a discarded run protect nothing, and would precede older ones in the lock order.
+  if (std::ranges::any_of(held_locks_.get_locks(),
+                          [](const auto& entry) { return !entry.second.handle->is_granted(); })) {
+    erase_unused_locks();
+  }
   std::vector<HeldLock*> lost_locks;
   for (auto& [position, lock] : held_locks_.get_locks()) {
     if (!lock.handle->is_granted()) {
@@ -72,14 +82,13 @@ bool TransactionLocks::reacquire_lost_locks() {
   }
   const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
   grant_sequence_number_ = latest->get_sequence_number();
+  transaction_.lacks_grants = transaction_.lacks_holder_commits = true;
+  transaction_.pending_refresh = std::max(transaction_.pending_refresh, PendingRefresh::optional);
   if (write_dependencies_) {
     write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
   }
-  // Another holder of a row lock may have left the row unchanged, and written what it protects.
-  if (std::ranges::any_of(
-          lost_locks, [](const HeldLock* lock) { return lock->granted_versions.has_value(); })) {
-    transaction_.validate_query_reads(*latest);
-  }
+  // Another holder may have left the locked keys unchanged, and written what they protect.
+  transaction_.revalidate_reads(*latest);
   // Last, so that an interrupted validation leaves the locks lost.
   for (std::size_t index = 0; index < handles.size(); ++index) {
     lost_locks[index]->handle = std::move(handles[index]);
@@ -143,6 +152,8 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition
   grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
   transaction_.record_effect(Effect::lock_grant);
   transaction_.lacks_grants = true;
+  transaction_.lacks_holder_commits |=
+      acquisition.request.kind != LockKind::modification || handle->get_ticket().has_waited;
   PendingRefresh& pending_refresh = transaction_.pending_refresh;
   if (handle->get_ticket().has_waited || expects_changes) {
     pending_refresh = PendingRefresh::required;
@@ -184,15 +195,20 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
-  // The commit need not wait for parents that the statement locks.
+  // The commit need not wait for rows that the statement locks.
   implicit_locks_.get_referenced_rows() = {};
+  implicit_locks_.get_rekeyed_rows() = {};
   const bool needs_request = !acquisition.request.intervals.empty();
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+    // New keys that differ from an earlier run's are generated, so they have had no other holder.
+    transaction_.lacks_holder_commits |=
+        !std::exchange(has_requested_write_locks_, true) || statement.locks_existing_keys;
   }
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
-      dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot())) {
+      dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),
+                                    /*includes_searches=*/transaction_.lacks_holder_commits)) {
     return WriteLockResult::changed;
   }
   dependencies.add_statement(std::move(statement));
@@ -207,7 +223,7 @@ void TransactionLocks::prepare_view_change() {
   WriteDependencies::Statement statement = get_write_dependencies().take_statement(unused_request);
   implicit_locks_.get_referenced_rows() = {};
   if (statement.last_write != nullptr) {
-    statement.has_unlocked_keys = true;
+    statement.has_unlocked_keys = statement.has_unlocked_searches = true;
     write_dependencies_->add_statement(std::move(statement));
   }
 }
@@ -239,11 +255,11 @@ void TransactionLocks::submit_reference_lock() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
-  const auto is_later = [&](const auto& entry) { return entry.second.position >= position; };
+  const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(row_lock_announcements_, is_later);
   finish_retry();
-  if (get_position() > position) {
+  if (held_locks_.get_position() > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
     held_locks_.erase_locks_after(position, /*keeps_used_locks=*/false);
   }
@@ -273,6 +289,11 @@ void TransactionLocks::erase_unused_locks() {
   if (retry_position_) {
     held_locks_.erase_locks_after(*retry_position_, /*keeps_used_locks=*/true);
   }
+}
+
+// A handler's rollback ends retry_position_, although the statement is still in its retry.
+bool TransactionLocks::may_reuse_locks() const {
+  return retry_position_ || transaction_.isolation_level == IsolationLevel::read_committed;
 }
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
@@ -330,6 +351,18 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
   transaction_.record_effect(Effect::row_lock);
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
+  // A new grant in every run of a statement would require a validation in every run.
+  if (const auto leading_keys = keys.first(std::min(group_count, max_group_count) * group_size);
+      may_reuse_locks() && std::ranges::all_of(leading_keys, [&](const std::string& key) {
+        return held_locks_.holds_key(key, mode) && !transaction_.has_row_changed(key);
+      })) {
+    for (const std::string& key : leading_keys) {
+      std::ignore = held_locks_.use_lock(key, mode);
+    }
+    indexes.resize(leading_keys.size() / group_size);
+    std::iota(indexes.begin(), indexes.end(), 0);
+    return indexes;
+  }
   if (held_locks_.get_interval_count() > max_locked_row_count) {
     throw LockError("54000",
                     fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
@@ -441,8 +474,13 @@ void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
     }
   }
   for (std::string& key : keys) {
-    writer_exclusions_[std::move(key)] = {handle, get_position()};
+    writer_exclusions_[std::move(key)] = make_table_key_lock(handle);
   }
+}
+
+auto TransactionLocks::make_table_key_lock(std::shared_ptr<LockHandle> handle) -> TableKeyLock {
+  table_key_position_ = transaction_.services.lock_client.reserve_number();
+  return {std::move(handle), table_key_position_};
 }
 
 void TransactionLocks::acquire_deferred_exclusions() {
@@ -456,13 +494,16 @@ void TransactionLocks::acquire_deferred_exclusions() {
   }
 }
 
-bool TransactionLocks::announce_row_locks(std::string key) {
+bool TransactionLocks::announce_row_locks(std::string key, LockWaitPolicy policy) {
   if (row_lock_announcements_.contains(key)) {
     return true;
   }
   constexpr LockMode mode = LockMode::row_exclusive;
   const bool must_wait =
       transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
+  if (must_wait && policy == LockWaitPolicy::no_wait) {
+    throw LockError("55P03", "could not obtain lock on relation");
+  }
   // A request that nobody waits for must not complete a deadlock.
   std::shared_ptr<LockHandle> handle =
       requester_.submit_request({{.kind = must_wait ? LockKind::statement : LockKind::reference,
@@ -471,7 +512,7 @@ bool TransactionLocks::announce_row_locks(std::string key) {
   if (must_wait) {
     throw_if_lock_failed(requester_.wait_for_decision(*handle));
   }
-  row_lock_announcements_[std::move(key)] = {std::move(handle), get_position()};
+  row_lock_announcements_[std::move(key)] = make_table_key_lock(std::move(handle));
   return !must_wait || transaction_.get_latest_snapshot()->get_catalog_version() ==
                            transaction_.snapshot->get_catalog_version();
 }
@@ -481,15 +522,25 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
   LockRequest request{.mode = mode,
                       .intervals = {{std::string(range.begin), std::string(range.end)},
                                     KeyInterval::from_read({.key = identity_key})}};
-  std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
-  if (!handle) {
-    throw LockError("55P03", "could not obtain lock on relation");
+  // A retry that queued again would follow another holder in every run.
+  if (!may_reuse_locks() || !held_locks_.use_equal_lock(request)) {
+    std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
+    if (!handle) {
+      throw LockError("55P03", "could not obtain lock on relation");
+    }
+    held_locks_.add_lock({std::move(handle), std::move(request)});
   }
-  held_locks_.add_lock({std::move(handle), std::move(request)});
   transaction_.refresh_after_grants();
   // Without the refresh, the range may no longer be the table's.
   if (transaction_.pending_refresh != PendingRefresh::none) {
-    transaction_.validate_catalog_reads();
+    try {
+      transaction_.validate_catalog_reads();
+    } catch (const ConflictError&) {
+      if (transaction_.isolation_level == IsolationLevel::read_committed) {
+        transaction_.request_retry(RetryReason::changed_rows);
+      }
+      throw;
+    }
   }
 }
 
@@ -517,12 +568,12 @@ bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, 
   return true;
 }
 
-void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
+bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys(is_staged);
   std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
       referenced_rows.empty() && reference_locks_.empty()) {
-    return;
+    return false;
   }
   LockClaim claim{.owner = requester_.get_owner(),
                   .staged_keys = std::move(staged_keys),
@@ -542,6 +593,7 @@ void TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
     claim.released_numbers.push_back(handle->get_number());
   }
   attach_lock_claim(read_set, claim);
+  return true;
 }
 
 void TransactionLocks::wait_for_grants() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -50,7 +51,7 @@ class TransactionLocks {
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
   // Throws ConflictError if this node knows that a lock of the transaction has ended. At READ
-  // COMMITTED, it first tries reacquire_lost_locks().
+  // COMMITTED, it first tries reacquire_lost_locks(), or within a statement, a retry.
   void throw_if_lock_lost();
 
   // Locks rows of one table that the statement has read. Returns false if one has changed
@@ -76,10 +77,11 @@ class TransactionLocks {
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
   void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
-  // Call before locking rows at READ COMMITTED. Makes exclude_table_writers() with `key` wait for
-  // this transaction. Waits only for an exclusion that this node knows of. Returns false if the
+  // For a lock that exclude_table_writers() would pass. Makes that call with `key` wait for this
+  // transaction. Waits only for an exclusion that this node knows of. Returns false if the
   // catalog has then changed, so that the statement must be retried.
-  [[nodiscard]] bool announce_row_locks(std::string key);
+  [[nodiscard]] bool announce_row_locks(std::string key,
+                                        LockWaitPolicy policy = LockWaitPolicy::wait);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -109,7 +111,9 @@ class TransactionLocks {
   void lock_referenced_rows();
 
   // For savepoints.
-  [[nodiscard]] std::uint64_t get_position() const { return held_locks_.get_position(); }
+  [[nodiscard]] std::uint64_t get_position() const {
+    return std::max(held_locks_.get_position(), table_key_position_);
+  }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
   // release_unused_locks(), unless the next run asks for them again.
@@ -126,15 +130,17 @@ class TransactionLocks {
   void begin_statement() {
     conflicting_keys_.clear();
     session_acquisitions_.clear();
+    has_requested_write_locks_ &= retry_position_.has_value();
   }
   [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
+           implicit_locks_.get_rekeyed_rows().get_memory_size() +
            (write_dependencies_ ? write_dependencies_->get_memory_size() : 0);
   }
-  // Requests the lost locks again, and throws ConflictError if anything that they protected has
-  // changed since their original grants. Returns false unless locks were lost and all of them lock
-  // rows at READ COMMITTED.
+  // Call between statements. Requests the lost locks again, and throws ConflictError if anything
+  // that the transaction has read, written or locked has changed. Returns false unless locks were
+  // lost and all of them lock rows at READ COMMITTED.
   [[nodiscard]] bool reacquire_lost_locks();
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
@@ -144,12 +150,20 @@ class TransactionLocks {
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
   // Names the locks in the read-set of a write-set that may commit the transaction.
-  void attach_claim(std::string& read_set, bool is_staged = false);
+  // Returns false if the commit needs no claim.
+  bool attach_claim(std::string& read_set, bool is_staged = false);
   // Throws unless every lock that was asked for is granted and still held.
   void wait_for_grants();
   void finish_commit();
 
  private:
+  struct TableKeyLock {
+    // Null if it is deferred to the commit.
+    std::shared_ptr<LockHandle> handle;
+    std::uint64_t position = 0;
+  };
+
+  [[nodiscard]] TableKeyLock make_table_key_lock(std::shared_ptr<LockHandle> handle);
   [[nodiscard]] WriteDependencies& get_write_dependencies();
   [[nodiscard]] KeyVersions read_latest_versions(const LockRequest& request) const;
   void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
@@ -165,6 +179,7 @@ class TransactionLocks {
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
   void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
+  [[nodiscard]] bool may_reuse_locks() const;
   void erase_unused_locks();
   void finish_retry();
 
@@ -174,17 +189,16 @@ class TransactionLocks {
   HeldLocks held_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
   std::vector<std::unique_ptr<LockHandle>> reference_locks_;
-  struct TableKeyLock {
-    // Null if it is deferred to the commit.
-    std::shared_ptr<LockHandle> handle;
-    std::uint64_t position = 0;
-  };
   std::map<std::string, TableKeyLock> writer_exclusions_;
   std::map<std::string, TableKeyLock> row_lock_announcements_;
+  // Of the latest entry of both maps.
+  std::uint64_t table_key_position_ = 0;
   // Both are those of the running statement. The second counts its advisory locks of the session's
   // scope.
   std::vector<std::string> conflicting_keys_;
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
+  // In any run of the running statement.
+  bool has_requested_write_locks_ = false;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.

@@ -14,6 +14,7 @@ struct KeyAccess {
 
 std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
                                                  const WriteBuffer& writes,
+                                                 const ReferencedRows& rekeyed_rows,
                                                  const ReferencedRows* references) {
   for (std::size_t index = 0; index < request.intervals.size(); ++index) {
     const KeyInterval& interval = request.intervals[index];
@@ -25,8 +26,9 @@ std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
     const auto rows =
         writes.scan({interval.begin, interval.end}, ScanDirection::forward, writes.get_position());
     while (const StoredRow* row = rows ? rows->read_next() : nullptr) {
-      const MutationKind kind =
-          row->version.is_present() ? MutationKind::put : MutationKind::remove;
+      const bool is_removal = !row->version.is_present() ||
+                              rekeyed_rows.may_intersect(KeyInterval::from_read({.key = row->key}));
+      const MutationKind kind = is_removal ? MutationKind::remove : MutationKind::put;
       if (do_modes_conflict(mode, get_write_lock_mode(kind))) {
         return KeyAccess{std::string(row->key), get_write_lock_mode(kind)};
       }
@@ -38,8 +40,8 @@ std::optional<KeyAccess> find_conflicting_access(const LockRequest& request,
 }  // namespace
 
 WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
-                                    const WriteBuffer& writes, const ReferencedRows* references,
-                                    const KeyIntervalSet& cover) {
+                                    const WriteBuffer& writes, const ReferencedRows& rekeyed_rows,
+                                    const ReferencedRows* references, const KeyIntervalSet& cover) {
   const auto is_covered = [&cover](const KeyInterval& interval) {
     return cover.intersects(CertifiedRead{ReadKind::range, interval.begin, interval.end});
   };
@@ -52,7 +54,8 @@ WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
           std::ranges::none_of(request.intervals, is_covered)) {
         continue;
       }
-      if (std::optional<KeyAccess> access = find_conflicting_access(request, writes, references);
+      if (std::optional<KeyAccess> access =
+              find_conflicting_access(request, writes, rekeyed_rows, references);
           !access) {
         conflicts.compatible_ids.push_back(request.id);
       } else if (lock.is_granted()) {

@@ -20,9 +20,10 @@ struct WriteConflicts {
 };
 
 // Considers the requests that intersect `cover`, which contains every written key, and those of
-// `references` unless that is null. Waits.
+// `references` unless that is null. A write of `rekeyed_rows` counts as a removal. Waits.
 [[nodiscard]] WriteConflicts find_write_conflicts(const LockClient& lock_client, LockId owner,
                                                   const WriteBuffer& writes,
+                                                  const ReferencedRows& rekeyed_rows,
                                                   const ReferencedRows* references,
                                                   const KeyIntervalSet& cover);
 

@@ -79,9 +79,17 @@ void WriteDependencies::add_unchanged_key(std::string_view key) {
 }
 
 void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
-  if (!held_locks_.use_lock(key, mode)) {
-    required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
+  if (add_missing_lock(key, mode) && !locks_existing_keys_) {
+    locks_existing_keys_ = read_row(*transaction_.snapshot, key, nullptr).is_present();
   }
+}
+
+bool WriteDependencies::add_missing_lock(std::string_view key, LockMode mode) {
+  if (held_locks_.use_lock(key, mode)) {
+    return false;
+  }
+  required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
+  return true;
 }
 
 void WriteDependencies::visit_writes(
@@ -123,7 +131,9 @@ void WriteDependencies::require_write_locks(Statement& statement, std::size_t ma
     const bool is_removed =
         write.mutation.kind == MutationKind::remove &&
         writes.find(key, writes.get_position())->mutation.kind == MutationKind::remove;
-    require_lock(key, is_removed ? LockMode::exclusive : LockMode::share_row_exclusive);
+    if (add_missing_lock(key, is_removed ? LockMode::exclusive : LockMode::share_row_exclusive)) {
+      statement.locks_existing_keys |= version.is_present();
+    }
   });
 }
 
@@ -159,7 +169,8 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
                       .start = std::exchange(start_, writes.get_position()),
                       .existing_keys = existing_keys_.take_intervals(),
-                      .searches = searches_.take_intervals()};
+                      .searches = searches_.take_intervals(),
+                      .locks_existing_keys = std::exchange(locks_existing_keys_, false)};
   if (const BufferedWrite* write = writes.get_last_write();
       write != nullptr && write->position >= statement.start.write_count) {
     statement.last_write = write;
@@ -181,6 +192,7 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   for (const std::string& key : table_keys) {
     // Using a request of an earlier run for this key would keep its rows locked.
     if (constexpr LockMode mode = LockMode::row_exclusive; !held_locks_.has_used_lock(key, mode)) {
+      statement.locks_existing_keys |= !held_locks_.holds_key(key, mode);
       request.intervals.push_back(make_interval(key));
       request.interval_modes.push_back(mode);
       request.mode = std::max(request.mode, mode);
@@ -221,7 +233,8 @@ std::optional<std::string> WriteDependencies::find_removed_key(const Statement& 
 }
 
 std::optional<std::string> WriteDependencies::find_changed_key(const Statement& statement,
-                                                               const Snapshot& later) const {
+                                                               const Snapshot& later,
+                                                               bool includes_searches) const {
   const auto is_new = [&statement](const StoredRow& row) {
     return row.version.sequence_number > statement.snapshot_sequence_number;
   };
@@ -240,7 +253,7 @@ std::optional<std::string> WriteDependencies::find_changed_key(const Statement& 
     return changed_key;
   }
   for (const KeyInterval& range : statement.searches.get_intervals()) {
-    if (auto key = find_row(later, range, is_new)) {
+    if (auto key = includes_searches ? find_row(later, range, is_new) : std::nullopt) {
       return key;
     }
   }
@@ -271,7 +284,9 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
     const bool is_undone =
         write != nullptr &&
         transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
-    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
+    const bool includes_searches = includes_locked || statement.has_unlocked_searches;
+    if (auto key =
+            is_undone ? std::nullopt : find_changed_key(statement, later, includes_searches)) {
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
     }
   }

@@ -67,13 +67,18 @@ class WriteDependencies {
     // Set only if existing_keys were merged into ranges.
     std::shared_ptr<const Snapshot> snapshot;
     bool has_unlocked_keys = false;
+    // Otherwise the locks on the parents keep children out of `searches`.
+    bool has_unlocked_searches = false;
+    // Its request includes a table, or a key that its snapshot has.
+    bool locks_existing_keys = false;
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
   // not known.
   [[nodiscard]] std::optional<std::string> find_changed_key(const Statement& statement,
-                                                            const Snapshot& later) const;
+                                                            const Snapshot& later,
+                                                            bool includes_searches) const;
   void add_statement(Statement statement);
   // Throws ConflictError if a dependency of an added statement has changed in `later`.
   void validate_statements(const Snapshot& later, bool includes_locked) const;
@@ -97,6 +102,8 @@ class WriteDependencies {
   // Omits the keys that need no lock.
   void visit_writes(const Statement& statement,
                     absl::FunctionRef<void(const BufferedWrite&, IndexLocking)> visit) const;
+  // Returns false if the transaction has that lock.
+  bool add_missing_lock(std::string_view key, LockMode mode);
   void require_write_locks(Statement& statement, std::size_t max_key_count);
   void add_required_locks(LockRequest& request, std::size_t max_key_count);
   [[nodiscard]] std::optional<std::string> find_removed_key(const Statement& statement,
@@ -118,6 +125,7 @@ class WriteDependencies {
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
   std::set<std::string> table_keys_;
+  bool locks_existing_keys_ = false;
   // By index prefix and mode.
   std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;
 };

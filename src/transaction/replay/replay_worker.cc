@@ -8,6 +8,7 @@
 
 #include "runtime/fiber.h"
 #include "transaction/limits.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate {
 namespace {
@@ -144,6 +145,10 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
         transaction, replay.request.commands, [&] { check_budget(replay); });
     if (!result || result->size() > max_replay_size ||
         transaction.get_written_byte_count() > max_replay_size) {
+      return false;
+    }
+    if (std::string_view claim = replay.request.lock_claim;
+        !transaction.get_locks().get_implicit_locks().is_covered_by(detach_lock_claim(claim))) {
       return false;
     }
     ++services_.counters.replay_count;

@@ -111,6 +111,7 @@ void ReadSet::add_all(const ReadSet& other) {
   };
   other.visit_recorded_reads([this](const CertifiedRead& read) { add(read); });
   add_expiry(other.get_earliest_expiry());
+  add_version(other.latest_version_);
 }
 
 WallTime ReadSet::compute_write_expiry() const {
@@ -173,6 +174,7 @@ void ReadSet::clear() {
   reads_.clear();
   invalidate_offsets();
   earliest_expiry_ = write_expiry_ = no_expiry;
+  latest_version_ = {};
   has_undone_write_ = false;
 }
 

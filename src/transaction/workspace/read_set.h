@@ -57,6 +57,9 @@ class ReadSet {
   [[nodiscard]] WallTime get_earliest_expiry() const {
     return std::min(earliest_expiry_, has_undone_write_ ? compute_write_expiry() : write_expiry_);
   }
+  // Call with the commit of each stored row whose version a read depends on.
+  void add_version(SequenceNumber version) { latest_version_ = std::max(latest_version_, version); }
+  [[nodiscard]] SequenceNumber get_latest_version() const { return latest_version_; }
   // From now on, `copy` receives every read too.
   void set_copy(ReadSet& copy) { copy_ = &copy; }
 
@@ -113,6 +116,7 @@ class ReadSet {
   std::vector<std::uint32_t> recent_read_offsets_;
   WallTime earliest_expiry_ = no_expiry;
   WallTime write_expiry_ = no_expiry;
+  SequenceNumber latest_version_;
   bool has_undone_write_ = false;
   ReadSet* copy_ = nullptr;
 };

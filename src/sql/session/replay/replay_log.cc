@@ -66,7 +66,8 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
     transaction.end_traced_command(is_replayable);
   };
   entry.result = run_query();
-  is_replayable = values_.size() <= max_replay_size &&
+  // A suspended portal returns the other rows of its first execution, which no replay compares.
+  is_replayable = !portal.execution && values_.size() <= max_replay_size &&
                   can_replay_statement(transaction.get_statement_effects());
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();

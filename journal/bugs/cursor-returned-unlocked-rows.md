@@ -1,0 +1,10 @@
+# After ROLLBACK TO, a FOR UPDATE cursor returned unlocked rows
+
+- **Found by:** Independent testing of isolation (a model).
+- **Symptom:** The block wrote back a fetched value over another client's acknowledged update.
+- **Cause:** The first fetch locks and buffers all rows. A rollback released those locks, and kept the older cursor.
+- **Fix:** A portal records the lock position after its first row. While it has rows left, a rollback releases only later locks.
+  That covers protocol portals and a handler's rollback too.
+- **Rejected, without code:** Failing the cursor, which would break the common loop with one savepoint for each row.
+- **Cost:** Other locks between the savepoint and that fetch stay as well.
+- **Test:** `test_cursor_keeps_locks_of_unfetched_rows` in `tests/cluster/locks/test_lock_lifetimes.py`.

@@ -1,0 +1,50 @@
+"""A cursor never reads an index or a table's storage that its snapshot lacks."""
+
+import pytest
+from outcomes import try_execute
+
+SCHEMA = """
+    CREATE TABLE routes (id int PRIMARY KEY);
+    CREATE TABLE parcels (id int PRIMARY KEY, route int, weight int);
+    INSERT INTO routes VALUES (1), (2), (3);
+    INSERT INTO parcels SELECT i, i, 1 FROM generate_series(1, 3000) i;
+    CREATE FUNCTION count_parcels(int) RETURNS bigint STABLE LANGUAGE sql
+    AS 'SELECT count(*) FROM parcels WHERE route = $1';
+    CREATE FUNCTION fetch_id(c refcursor) RETURNS int LANGUAGE plpgsql
+    AS 'DECLARE id int; BEGIN FETCH c INTO id; RETURN id; END';"""
+CREATE_INDEX = "CREATE INDEX ON parcels (route)"
+REWRITE = "ALTER TABLE parcels ALTER weight TYPE text"
+
+
+@pytest.mark.parametrize(
+    ("change", "is_own", "expected"),
+    [
+        (CREATE_INDEX, False, "40001"),
+        (REWRITE, False, "40001"),
+        (CREATE_INDEX, True, "55006"),
+        ("CREATE INDEX ON parcels (weight)", False, [(1,), (1,)]),
+    ],
+    ids=["index", "rewrite", "own_index", "control_unused_index"],
+)
+def test_stable_function_reads_no_later_storage(sessions, change, is_own, expected):
+    sessions.create_schema(SCHEMA)
+    reader = sessions.begin_block(
+        0, "DECLARE counts CURSOR FOR SELECT count_parcels(id) FROM routes; FETCH counts"
+    )
+    (reader if is_own else sessions.open_connection(0)).execute(change)
+    outcome = try_execute(reader, "SELECT 1; FETCH ALL counts")
+    assert (outcome.rows or outcome.sqlstate) == expected
+
+
+@pytest.mark.parametrize("change", ["DROP INDEX parcels_route_idx", REWRITE])
+@pytest.mark.parametrize(
+    "fetch", ["FETCH ALL rows", "SELECT fetch_id('rows')"], ids=["client", "routine"]
+)
+def test_locking_cursor_is_planned_at_first_fetch(sessions, change, fetch):
+    sessions.create_schema(SCHEMA + CREATE_INDEX)
+    reader = sessions.begin_block(
+        0, "DECLARE rows CURSOR FOR SELECT id FROM parcels WHERE route = 5 FOR UPDATE"
+    )
+    sessions.open_connection(0, change)
+    outcome = try_execute(reader, fetch)
+    assert outcome.rows == [(5,)], outcome

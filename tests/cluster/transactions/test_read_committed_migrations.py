@@ -1,0 +1,62 @@
+"""A READ COMMITTED block that changes the schema certifies all its earlier reads."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+
+SCHEMA = """
+    CREATE TABLE old_scans (id int PRIMARY KEY, n int);
+    CREATE TABLE new_scans (id int PRIMARY KEY, n int);
+    CREATE TABLE probes (id int);
+    INSERT INTO old_scans VALUES (0, 0), (1, 0);"""
+FINISH = "DROP TABLE old_scans; COMMIT"
+
+
+@pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
+def test_migration_certifies_cursor_of_writing_routine(sessions, is_changed):
+    sessions.create_schema(SCHEMA)
+    migration = sessions.begin_block(
+        0,
+        """DO $$ DECLARE c refcursor := 'scans'; BEGIN
+             INSERT INTO probes VALUES (1);
+             OPEN c FOR SELECT id FROM old_scans ORDER BY id;
+             MOVE c;
+           END $$;
+           FETCH ALL scans; CLOSE scans""",
+    )
+    sessions.open_connection(0, f"INSERT INTO old_scans SELECT 2 WHERE {is_changed}")
+    assert try_execute(migration, FINISH).sqlstate == ("40001" if is_changed else SUCCESS)
+
+
+@pytest.mark.parametrize(
+    ("copy", "row_count"),
+    [
+        ("INSERT INTO new_scans TABLE old_scans", 0),
+        ("INSERT INTO new_scans SELECT * FROM old_scans WHERE id = -1", 0),
+        ("SELECT sum(n) FROM old_scans", 300_000),
+    ],
+    ids=["range", "key", "large_scan"],
+)
+def test_long_migration_certifies_inserted_and_deleted_row(sessions, copy, row_count):
+    sessions.create_schema(
+        f"{SCHEMA} INSERT INTO old_scans SELECT generate_series(2, {row_count}), 0"
+    )
+    migration, writer = sessions.begin_block(0), sessions.open_connection(0)
+    row_id = row_count or -1
+    writer.execute(f"DELETE FROM old_scans WHERE id = {row_id}")
+    for _ in range(6):
+        migration.execute("SELECT count(*) FROM new_scans")
+        writer.execute("INSERT INTO probes VALUES (1)")
+    writer.execute(f"INSERT INTO old_scans VALUES ({row_id}, 1)")
+    migration.execute(copy)
+    writer.execute(f"DELETE FROM old_scans WHERE id = {row_id}")
+    assert try_execute(migration, FINISH).sqlstate == "40001"
+
+
+def test_migration_certifies_read_of_row_that_it_later_writes(sessions):
+    sessions.create_schema(SCHEMA)
+    migration = sessions.begin_block(
+        0, "INSERT INTO new_scans SELECT * FROM old_scans WHERE id = 1"
+    )
+    sessions.open_connection(0, "UPDATE old_scans SET n = 5 WHERE id = 1")
+    migration.execute("DELETE FROM old_scans WHERE id = 1")
+    assert try_execute(migration, "ALTER TABLE new_scans ADD note text; END").sqlstate == "40001"
