@@ -5,8 +5,8 @@
 
 namespace quorate::sql {
 
-// Whether `statement`, or a routine that it can reach, has a statement that writes or locks. Any
-// volatile routine with the name of a call counts.
-[[nodiscard]] bool may_write_transitively(const Node& statement, const StatementContext& context);
+// Whether `statement`, or a routine that it can reach, has a statement that writes or locks. Every
+// routine and view with a name that it uses counts, and all that their definitions reference.
+[[nodiscard]] bool may_write_transitively(const Node& statement, StatementContext& context);
 
 }  // namespace quorate::sql

@@ -109,7 +109,8 @@ std::string get_error_class(const SqlError& error) {
 bool may_depend_on_snapshot(const SqlError& error) {
   // Connection, transaction state, savepoint, rollback, resources, cancellation.
   constexpr std::array independent_classes = {"08", "25", "3B", "40", "53", "57"};
-  return std::ranges::count(independent_classes, get_error_class(error)) == 0;
+  return std::ranges::count(independent_classes, get_error_class(error)) == 0 ||
+         error.routine == "exec_stmt_raise";
 }
 
 KeyOwner find_key_owner(const Catalog& catalog, std::string_view& key) {

@@ -141,6 +141,9 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
 }
 
 bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
+  if (plan_.triggers != nullptr) {
+    require_current_row(old_row);
+  }
   if (!fire_before_triggers(old_row, new_row)) {
     return false;
   }
@@ -153,6 +156,9 @@ bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<
 }
 
 bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
+  if (plan_.triggers != nullptr) {
+    require_current_row(old_row);
+  }
   if (!fire_before_triggers(old_row, {})) {
     return false;
   }

@@ -4,6 +4,7 @@
 #include <pg_query.h>
 
 #include "sql/analysis/type_names.h"
+#include "sql/expression/expression.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/session/prepared/statement_types.h"
@@ -101,6 +102,10 @@ void bind_execute_command(SessionState& session, Portal& portal) {
                                      {.target_type = target->plan->parameter_types[index],
                                       .clause_name = "EXECUTE parameters",
                                       .source_text = execute_statement->parsed.source_text});
+      // What a routine reads for an argument is part of the write.
+      if (target->is_writing && argument.root->calls_routine) {
+        environment.get_context().transaction->record_effect(Effect::write);
+      }
       portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
     }
   });
