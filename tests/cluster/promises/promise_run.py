@@ -25,6 +25,12 @@ from promise_heavy_workloads import (
     HEAVY_SETTINGS,
     HEAVY_WORKLOADS,
 )
+from promise_locked_reads import (
+    LOCKED_READ_FINAL_QUERIES,
+    LOCKED_READ_SCHEMA,
+    check_ordinals,
+    write_ordinal,
+)
 from promise_locks import LOCK_CHECKS, LOCK_FINAL_QUERIES, LOCK_SCHEMA, LOCK_WORKLOADS
 from promise_long_checks import LONG_CHECKS, check_heavy_writes
 from promise_long_workloads import (
@@ -60,7 +66,11 @@ FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
 FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
 FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
 ALL_SINGLE_CLIENT_WORKLOADS = (
-    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | FEATURE_WORKLOADS | HEAVY_WORKLOADS
+    SINGLE_CLIENT_WORKLOADS
+    | LONG_SINGLE_CLIENT_WORKLOADS
+    | FEATURE_WORKLOADS
+    | HEAVY_WORKLOADS
+    | {"ordinal": write_ordinal}
 )
 ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
 LONG_WORKLOAD_NAMES = [
@@ -155,6 +165,9 @@ def record_run(
         workloads = [*workloads, *HEAVY_WORKLOADS]
         final_queries = final_queries | HEAVY_FINAL_QUERIES
         settings = SETTINGS | HEAVY_SETTINGS
+    if "ordinal" in workloads:
+        schema += LOCKED_READ_SCHEMA
+        final_queries = final_queries | LOCKED_READ_FINAL_QUERIES
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
         volume_stack = stack.enter_context(contextlib.ExitStack())
@@ -224,6 +237,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
     parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
+    parser.add_argument("--locked-reads", action="store_true", help="add READ COMMITTED routines")
     parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
@@ -254,6 +268,7 @@ def main() -> int:
             initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
             has_power_loss=arguments.power_loss,
             benchmark_options=benchmark_options if arguments.rate else None,
+            workloads=[*LONG_WORKLOAD_NAMES, "ordinal"] if arguments.locked_reads else None,
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
@@ -262,7 +277,8 @@ def main() -> int:
     print("observations:", dict(Counter(record.observations)))
     violation_count = 0
     heavy_checks = [check_heavy_writes] if arguments.heavy else []
-    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks:
+    locked_read_checks = [check_ordinals] if arguments.locked_reads else []
+    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks + locked_read_checks:
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")
