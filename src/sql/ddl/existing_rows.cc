@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/random.h"
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
@@ -179,6 +180,20 @@ bool can_validate_on_workers(StatementContext& context, const Relation& table,
   return check.volatility == Volatility::immutable && !check.root->calls_routine;
 }
 
+// Whether other transactions check `foreign_key` against the parents that this one sees.
+bool has_committed_parents(const Transaction& transaction, const ForeignKey& foreign_key,
+                           const Catalog& committed_catalog) {
+  const Relation* child = committed_catalog.find_relation(foreign_key.child->oid);
+  const Relation* parent = committed_catalog.find_relation(foreign_key.parent->oid);
+  const Index* index =
+      parent != nullptr ? parent->find_index(foreign_key.parent_index->oid) : nullptr;
+  // The transaction may have disabled the parent's triggers, and removed keys.
+  return index != nullptr && index->storage_id == foreign_key.parent_index->storage_id &&
+         !child->ignores_foreign_keys && !parent->ignores_foreign_keys &&
+         !(transaction.has_written_key(make_descriptor_key(parent->oid)) &&
+           transaction.has_written_in(get_index_keys(*index).get_range()));
+}
+
 // Whether VALIDATE CONSTRAINT names a constraint that other transactions already obey.
 bool is_enforced_by_writers(const StatementContext& context, const Relation& table,
                             const Constraint& constraint) {
@@ -189,7 +204,10 @@ bool is_enforced_by_writers(const StatementContext& context, const Relation& tab
   const Relation* committed_table = catalog->find_relation(table.oid);
   const Constraint* committed =
       committed_table != nullptr ? committed_table->find_constraint(constraint.oid) : nullptr;
-  return committed != nullptr && committed->check_expression == constraint.check_expression;
+  return committed != nullptr && committed->check_expression == constraint.check_expression &&
+         (constraint.kind != ConstraintKind::foreign_key ||
+          has_committed_parents(*context.transaction,
+                                ForeignKey(*context.catalog, table, constraint), *catalog));
 }
 
 void validate_whole_table(StatementContext& context, const Relation& table,
