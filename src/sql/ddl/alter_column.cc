@@ -34,7 +34,8 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
         lower_standalone_expression(*definition, &table, ddl.context);
     // The value must satisfy a domain only if there are rows.
     if (expression.volatility == Volatility::volatile_call ||
-        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
+        (column.type.domain_oid != 0 &&
+         (column.default_expression.empty() || measure_table(ddl.context, old_table, 0) == 0)) ||
         !expression.column_positions.empty()) {
       if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
         return;

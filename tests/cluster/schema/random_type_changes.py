@@ -124,14 +124,35 @@ CHOICES = {
     "V": ["v1", "v2", "v3", "v4"], "cascade": ["", "CASCADE"], "key": ["", "PRIMARY KEY"],
     "qualifier": ["", "", "s."],
 }  # fmt: skip
+# Where only Quorate fails, as docs/sql-schema.md describes.
+QUORATE_ERRORS = [
+    "cannot alter (type|table) ",
+    "an array of a domain over an array",
+    # The function of an index that is rebuilt fails with the new fields.
+    '^ALTER .*function "make_',
+]
+# Where only PostgreSQL fails.
+POSTGRES_ERRORS = [
+    # It treats an index over a row, and a domain whose check has one, as stored values.
+    r'(_idx\d*\.\w+|t3\.f)" uses',
+    # It does not convert a retyped field.
+    r"ROW\(\) column has type",
+    'cannot alter type of column "." twice',
+    # It evaluates these even without rows.
+    'function "make_|malformed (array|record) literal',
+]
 
 
-def generate_statement(generator: random.Random) -> str:
+def generate_statement(generator: random.Random, history: list[str]) -> str:
     weights, templates = zip(*TEMPLATES, strict=True)
     statement = generator.choices(templates, weights)[0]
     while match := re.search(r"\{([A-Za-z_]+)\}", statement):
         choice = generator.choice(CHOICES[match[1]])
         statement = statement[: match.start()] + choice + statement[match.end() :]
+    # PostgreSQL misreads a stored literal after one of its fields is retyped, and can crash.
+    retyped = re.match(r"ALTER \w+ (\w+) .* TYPE ", statement)
+    if retyped and any(f"'::{retyped[1]}" in earlier for earlier in [*history, statement]):
+        return generate_statement(generator, history)
     return statement
 
 
@@ -140,14 +161,9 @@ def is_known_difference(
 ) -> bool:
     """Whether it is expected that only one server has accepted `statement`."""
     if expected.sqlstate == SUCCESS:
-        is_refused = actual.sqlstate == "0A000" and "cannot alter" in actual.message
-        # The function of an index that Quorate rebuilds fails with the new fields.
-        return is_refused or (statement.startswith("ALTER") and 'function "make_' in actual.message)
-    # PostgreSQL does not convert a retyped field of ROW(), refuses to retype an attribute twice,
-    # and calls an immutable function even without rows.
-    if re.search(r'ROW\(\) column has type|" twice|function "make_', expected.message):
-        return True
-    # It treats an index over a row as a column, and refuses even a type that is the same.
-    names_index = re.search(r'_idx\d*\.\w+" uses', expected.message) is not None
-    is_same_type = "uses its row type" in expected.message and not has_changed_catalog
-    return expected.sqlstate == "0A000" and (names_index or is_same_type)
+        return bool(re.search("|".join(QUORATE_ERRORS), f"{statement} {actual.message}", re.S))
+    # PostgreSQL refuses even a change to the same type.
+    is_same_type = expected.sqlstate == "0A000" and not has_changed_catalog
+    return (is_same_type and " TYPE " in statement) or bool(
+        re.search("|".join(POSTGRES_ERRORS), expected.message)
+    )

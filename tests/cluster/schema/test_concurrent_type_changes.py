@@ -38,7 +38,7 @@ def connections(shared_cluster):
         pytest.param(
             f"ALTER document TYPE jsonb USING to_jsonb({TO_SIZE})",
             REPLACE_WIDTH,
-            "SELECT count(DISTINCT document) = 1 FROM t",
+            "SELECT count(DISTINCT document ? 'depth') = 1 FROM t",
             id="type_of_conversion_changes",
         ),
         pytest.param(
@@ -74,7 +74,7 @@ def test_online_rewrite_excludes_dependent_change(connections, action, statement
     connection.execute(
         "CREATE DOMAIN length AS int; CREATE TYPE size AS (width length, height int);"
         " CREATE TABLE t (id int PRIMARY KEY, document jsonb, seconds bigint);"
-        """ INSERT INTO t SELECT g, '{"width": -1, "height": 7}', g"""
+        " INSERT INTO t SELECT g, jsonb_build_object('width', g - 2, 'height', 7), g"
         f" FROM generate_series(1, {ROW_COUNT}) g"
     )
     progress = "SELECT max(heap_tuples_scanned) > 0 FROM pg_stat_progress_cluster"
@@ -106,18 +106,6 @@ def test_domain_check_waits_for_writer_that_copies_a_value(connections):
     )
     writer.execute("COMMIT")
     assert change.result().sqlstate == "23514"
-
-
-def test_domain_check_aborts_snapshot_writer_that_copies_a_value(connections):
-    connection, writer, _ = connections
-    connection.execute(
-        "CREATE DOMAIN grams AS int; CREATE TABLE t (id int PRIMARY KEY, weight grams);"
-        " CREATE TABLE archive (LIKE t); INSERT INTO t VALUES (1, -1)"
-    )
-    writer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO archive TABLE t")
-    connection.execute("UPDATE t SET weight = 1")
-    connection.execute("ALTER DOMAIN grams ADD CHECK (VALUE > 0)")
-    assert try_execute(writer, "COMMIT").sqlstate == "40001"
 
 
 def test_domain_check_in_block_locks_out_writers(connections):

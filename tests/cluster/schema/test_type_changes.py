@@ -7,6 +7,7 @@ QUORATE_TYPE_SEED_COUNT sets the number of random cases.
 """
 
 import contextlib
+import itertools
 import os
 import random
 import re
@@ -75,7 +76,8 @@ def test_random_case(shared_cluster: Cluster, databases: Databases, seed: int) -
     quorate, postgres = databases
     generator = random.Random(seed)
     history: list[str] = []
-    for statement in [*SETUP, *(generate_statement(generator) for _ in range(STATEMENT_COUNT))]:
+    generated = (generate_statement(generator, history) for _ in range(STATEMENT_COUNT))
+    for statement in itertools.chain(SETUP, generated):
         expected = postgres.execute_statement("BEGIN; " + statement)
         # A statement outside a block may run online.
         prefix = "" if expected.sqlstate == SUCCESS else "BEGIN; "

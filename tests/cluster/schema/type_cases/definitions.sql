@@ -202,3 +202,101 @@ CREATE TABLE staging (id int)
 CREATE FUNCTION publish() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
 CREATE CONSTRAINT TRIGGER publish AFTER INSERT ON staging INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION publish()
 INSERT INTO staging VALUES (1); DROP TABLE staging
+
+-- statistics_of_row_index_follow_retyped_field
+CREATE TYPE pair AS (a int, b int)
+CREATE FUNCTION mk(a int) RETURNS pair IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r public.pair; BEGIN r.a = a; RETURN r; END'
+CREATE TABLE t (a int)
+INSERT INTO t SELECT generate_series(1, 3000)
+CREATE INDEX ON t ((ROW(a, a)::pair))
+ANALYZE t
+SELECT count(*) FROM t WHERE ROW(a,a)::pair < ROW(5,5)::pair
+ALTER TYPE pair ALTER ATTRIBUTE a TYPE numeric -- expect 00000
+SELECT count(*) FROM t WHERE ROW(a,a)::pair < ROW(5,5)::pair -- expect 4
+ALTER TYPE pair ALTER ATTRIBUTE a TYPE text -- expect 00000
+SELECT count(*) FROM t WHERE ROW(a,a)::pair = ROW(repeat('a', 100),5)::pair -- expect 0
+
+-- domain_over_composite_type
+CREATE TYPE pair AS (a int, b int, c int)
+CREATE DOMAIN dp AS pair DEFAULT ROW(1,2,3) CHECK ((VALUE).b > 0)
+CREATE FUNCTION f() RETURNS dp LANGUAGE sql AS 'SELECT jsonb_populate_record(NULL::public.pair, ''{"b": 2, "c": 3}'')::public.dp'
+CREATE VIEW v AS SELECT c, to_jsonb(x), '(1,2,3)'::dp AS l, '{"(1,2,3)"}'::dp[] AS m FROM f() x
+ALTER TYPE pair DROP ATTRIBUTE b
+ALTER TYPE pair DROP ATTRIBUTE a, ADD ATTRIBUTE d int
+TABLE v
+CREATE TABLE t (id int, x dp)
+INSERT INTO t VALUES (1) RETURNING *
+
+-- view_of_function_in_other_clauses
+CREATE TABLE t (a int, b int, c int)
+INSERT INTO t VALUES (1,2,3), (1,2,3)
+CREATE FUNCTION f() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t'
+CREATE VIEW v AS SELECT x, count(*) FROM f() x GROUP BY x
+CREATE VIEW v2 AS SELECT 1 AS one, to_jsonb(x) FROM (SELECT 1) o LEFT JOIN f() x ON false
+CREATE VIEW v3 AS SELECT (SELECT max(c) + y.b FROM f()) FROM f() y WHERE c BETWEEN (SELECT min(c) FROM f()) AND 5
+CREATE VIEW v4 AS SELECT c FROM f() JOIN t USING (c)
+CREATE VIEW v5 AS WITH w AS (SELECT x FROM f() x) SELECT (x).c FROM w
+CREATE VIEW v6 AS SELECT count(x), count(x.*) AS n FROM f() x
+ALTER TABLE t DROP a
+TABLE v
+TABLE v2
+TABLE v3
+TABLE v4
+TABLE v5
+TABLE v6
+ALTER TABLE t DROP b
+
+-- row_type_of_replaced_view
+CREATE VIEW b AS SELECT 1 AS a, 2 AS b
+CREATE VIEW v AS SELECT ROW(1,2)::b AS r, '(1,2)'::b AS l
+CREATE OR REPLACE VIEW b AS SELECT 1 AS a, 2 AS b, 3 AS c
+TABLE v
+
+-- check_constructs_row_of_its_own_table
+CREATE TABLE t (a int, b int, c int)
+CREATE FUNCTION g(t) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.c'
+ALTER TABLE t ADD CHECK (g(ROW(1, b, c)) > 0)
+INSERT INTO t VALUES (1,2,3)
+ALTER TABLE t DROP a, ADD d int, ALTER b TYPE bigint, ADD CHECK (g(ROW(b, c, d)) < 10)
+INSERT INTO t VALUES (1,-1,3) -- expect 23514
+INSERT INTO t VALUES (-1,11,3) -- expect 23514
+INSERT INTO t VALUES (-1,1,30) -- expect 00000
+
+-- function_of_whole_row
+CREATE TABLE t (a int, b int, c int)
+CREATE FUNCTION g(t) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.c'
+ALTER TABLE t ADD CHECK (g(t) > 0)
+CREATE INDEX ON t (g(t))
+INSERT INTO t VALUES (1,2,3)
+ALTER TABLE t ALTER a TYPE text
+ALTER TABLE t ALTER b TYPE numeric USING b + g(t)
+ALTER TABLE t DROP a
+SELECT * FROM t WHERE g(t) = 3
+
+-- check_of_whole_row_beside_online_rewrite
+CREATE TABLE t (a int, b int, c int)
+CREATE FUNCTION g(t) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r public.t = $1; BEGIN RETURN r.c; END'
+ALTER TABLE t ADD CHECK (g(t) > 0)
+INSERT INTO t VALUES (1,2,3)
+ALTER TABLE t ADD z float8 DEFAULT random() * 0
+ALTER TABLE t ALTER z TYPE text
+ALTER TABLE t ALTER a TYPE uuid USING NULL
+TABLE t
+
+-- row_in_trigger_condition
+CREATE TABLE t (a int, b int)
+CREATE TYPE p AS (x int, y int)
+CREATE FUNCTION k() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE TRIGGER k BEFORE INSERT ON t FOR EACH ROW WHEN (to_jsonb(ROW(NEW.a, NEW.b)::p) ->> 'y' = '2') EXECUTE FUNCTION k()
+ALTER TYPE p DROP ATTRIBUTE x, ADD ATTRIBUTE z int
+INSERT INTO t VALUES (1,2), (2,1) RETURNING *
+
+-- row_in_generated_column
+CREATE TYPE p AS (x int, y int)
+CREATE TABLE t (a int, b int GENERATED ALWAYS AS ((ROW(1, a)::p).y) STORED)
+INSERT INTO t VALUES (5)
+ALTER TYPE p DROP ATTRIBUTE x
+INSERT INTO t VALUES (6) RETURNING *
+ALTER TABLE t ALTER a TYPE bigint
+ALTER TYPE p DROP ATTRIBUTE y CASCADE
+TABLE t
