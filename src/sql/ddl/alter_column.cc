@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analysis/coercer.h"
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/type_names.h"
 #include "sql/ddl/definition_changes.h"
@@ -95,6 +96,16 @@ ResolvedPtr analyze_conversion(DdlContext& ddl, const Relation& table, ColumnInd
                               ddl.context);
 }
 
+// Replaces the conversion to the column's former type. The default keeps the functions that it
+// calls.
+ResolvedPtr convert_default(ResolvedPtr value, Type type, StatementContext& context) {
+  while (value->is_implicit_cast()) {
+    value = value->arguments[0];
+  }
+  const AnalysisOptions options = make_definition_options(context, {});
+  return Coercer(context, options).coerce_argument(value, type, "DEFAULT");
+}
+
 // Resolves the expressions that involve the retyped `columns` of `table` again. Returns whether an
 // index expression is among them.
 bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
@@ -105,12 +116,16 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
     const ResolvedPtr original =
         definition.empty() ? nullptr
                            : load_expression(definition, old_table, old_type, ddl.context);
-    if (original == nullptr ||
-        (type == old_type &&
-         !have_common_column(list_read_columns(*original, old_table), columns))) {
+    if (original == nullptr) {
       return nullptr;
     }
-    ResolvedPtr adapted = reanalyze_expression(*original, old_table, {&table, type}, ddl.context);
+    const bool reads_column = have_common_column(list_read_columns(*original, old_table), columns);
+    if (!reads_column && type == old_type) {
+      return nullptr;
+    }
+    ResolvedPtr adapted =
+        reads_column ? reanalyze_expression(*original, old_table, {&table, type}, ddl.context)
+                     : convert_default(original, *type, ddl.context);
     definition = store_expression(*adapted, table, ddl.context);
     return adapted;
   };

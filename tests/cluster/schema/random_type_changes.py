@@ -128,8 +128,8 @@ CHOICES = {
 QUORATE_ERRORS = [
     "cannot alter (type|table) ",
     "an array of a domain over an array",
-    # The function of an index that is rebuilt fails with the new fields.
-    '^ALTER .*function "make_',
+    # The function of an index fails with the new fields. Only Quorate needs the old row's entry.
+    '^(ALTER|DELETE|UPDATE) .*function "make_',
 ]
 # Where only PostgreSQL fails.
 POSTGRES_ERRORS = [
