@@ -91,10 +91,10 @@ ExpressionPtr ExpressionLowering::widen_compared_value(const ExpressionPtr& valu
   if (value->type.is(type)) {
     return value;
   }
-  Cast cast = resolve_cast(value->type, type, CastContext::implicit);
-  if (cast.is_identity()) {
-    return relabel_expression(value, type);
+  if (!value->type.is(types::date) && !value->type.is(types::timestamp)) {
+    return make_conversion(value, type);
   }
+  Cast cast = resolve_cast(value->type, type, CastContext::implicit);
   cast.function = widen_datetime;
   return finish_expression(
       {.kind = ExpressionKind::cast, .type = type, .arguments = {value}, .cast = cast});

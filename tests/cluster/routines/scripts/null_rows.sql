@@ -34,3 +34,8 @@ MERGE INTO stock USING (SELECT address FROM stock UNION ALL SELECT '(Ash,)') sou
     WHEN NOT MATCHED THEN INSERT VALUES (source.address, 0);
 SELECT * FROM stock ORDER BY address;
 SELECT to_jsonb(stock) FROM (SELECT) source LEFT JOIN stock ON true ORDER BY address;
+CREATE TABLE stock_history (changed stock);
+INSERT INTO stock_history SELECT nullif(stock, (SELECT changed FROM stock_history)) FROM stock;
+SELECT * FROM stock_history ORDER BY 1;
+SELECT to_jsonb(nullif(stock, NULL)), nullif(stock, ROW('(Oak,7)', 2)::stock), nullif(stock, stock) = stock
+    FROM stock ORDER BY address;
