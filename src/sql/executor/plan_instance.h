@@ -83,6 +83,8 @@ class PlanInstance final : public ExecutionState {
   [[nodiscard]] SubqueryRunner& get_subquery_runner(const Subquery& subquery) {
     return *subquery_runners_[subquery.index];
   }
+  // The innermost WITH query that is computing a row, or null.
+  CommonTableStore* running_common_table = nullptr;
   [[nodiscard]] CommonTableStore& get_common_table_store(const CommonTable& table) {
     return *common_table_stores_[table.index];
   }

@@ -106,14 +106,18 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
  public:
   using UnaryOperator::UnaryOperator;
 
+  void open() override {
+    if (details.assigns_at_start) [[unlikely]] {
+      evaluate_assignments();
+    }
+    UnaryOperator::open();
+  }
   bool next() override {
     if (!input.next()) {
       return false;
     }
-    if (partial_row_ == nullptr || partial_row_->empty()) {
-      for (const Assignment& assignment : details.assignments) {
-        frame.slots[assignment.slot] = evaluate_expression(*assignment.expression, frame);
-      }
+    if (!details.assigns_at_start && (partial_row_ == nullptr || partial_row_->empty())) {
+      evaluate_assignments();
     }
     return true;
   }
@@ -127,6 +131,12 @@ class ProjectOperator final : public UnaryOperator<ProjectNode> {
   }
 
  private:
+  void evaluate_assignments() {
+    for (const Assignment& assignment : details.assignments) {
+      frame.slots[assignment.slot] = evaluate_expression(*assignment.expression, frame);
+    }
+  }
+
   const std::span<Value>* partial_row_ = nullptr;
 };
 

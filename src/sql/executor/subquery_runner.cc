@@ -2,6 +2,7 @@
 
 #include "sql/executor/scan_worker.h"
 #include "sql/types/array.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 
@@ -198,6 +199,7 @@ Value SubqueryRunner::compare_with_row(std::span<const Value> operands,
 
 CommonTableStore::CommonTableStore(const CommonTable& table, PlanInstance& instance)
     : table_(table),
+      instance_(instance),
       frame_(instance.frame),
       root_(instance.create_operator(*table.root)),
       correlation_key_(table.free_slots),
@@ -206,29 +208,56 @@ CommonTableStore::CommonTableStore(const CommonTable& table, PlanInstance& insta
 
 void CommonTableStore::open() {
   if (!correlation_key_.refresh(frame_)) {
+    abandon_paused_readers();
     rows_.clear();
     is_exhausted_ = false;
-    root_.open();
+    run_query([this] { root_.open(); });
   }
+  if (CommonTableStore* reader = instance_.running_common_table) {
+    readers_.insert(reader);
+  }
+}
+
+void CommonTableStore::run_query(absl::FunctionRef<void()> action) {
+  const ScopedAssignment innermost(instance_.running_common_table, this);
+  const ScopedAssignment running(is_running_, true);
+  action();
+}
+
+void CommonTableStore::abandon_paused_readers() {
+  for (CommonTableStore* reader : std::exchange(readers_, {})) {
+    if (!reader->is_running_ && !reader->is_exhausted_) {
+      reader->correlation_key_.reset();
+      reader->abandon_paused_readers();
+    }
+  }
+}
+
+bool CommonTableStore::compute_row() {
+  run_query([this] {
+    is_exhausted_ = is_exhausted_ || !root_.next();
+    if (!is_exhausted_) {
+      evaluate_expressions(table_.outputs, frame_, row_.data());
+    }
+  });
+  return !is_exhausted_;
 }
 
 std::optional<std::span<const Value>> CommonTableStore::read_row(std::size_t index) {
   if (index < rows_.get_row_count()) {
     return rows_.get_row(index);
   }
-  is_exhausted_ = is_exhausted_ || !root_.next();
-  if (is_exhausted_) {
+  if (!compute_row()) {
     return std::nullopt;
   }
-  evaluate_expressions(table_.outputs, frame_, row_.data());
   rows_.append_row(row_);
   return row_;
 }
 
 void CommonTableStore::finish_writes() {
   open();
-  while (!is_exhausted_) {
-    is_exhausted_ = !root_.next();
+  // RETURNING may write or fail too.
+  while (compute_row()) {
   }
 }
 

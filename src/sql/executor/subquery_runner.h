@@ -2,6 +2,8 @@
 
 // The run-time state of subqueries in expressions, and of WITH queries.
 
+#include <absl/container/flat_hash_set.h>
+
 #include "sql/executor/operator.h"
 #include "sql/executor/row_hash_table.h"
 
@@ -59,13 +61,23 @@ class CommonTableStore {
   void reset();
 
  private:
+  void run_query(absl::FunctionRef<void()> action);
+  // Makes them start again, since they would continue in the rows of another outer row.
+  void abandon_paused_readers();
+  // Sets row_, or returns false at the end.
+  bool compute_row();
+
   const CommonTable& table_;
+  PlanInstance& instance_;
   Frame& frame_;
   Operator& root_;
   CorrelationKey correlation_key_;
   std::vector<Value> row_;
   RowStore rows_;
   bool is_exhausted_ = false;
+  bool is_running_ = false;
+  // The WITH queries that have opened the current rows.
+  absl::flat_hash_set<CommonTableStore*> readers_;
 };
 
 }  // namespace quorate::sql

@@ -49,7 +49,7 @@ class WindowCallState {
  public:
   // Appends the expressions whose values it needs for each row to `columns`.
   WindowCallState(const WindowNode& window, const WindowCall& call, PlanInstance& instance,
-                  ExpressionList& columns)
+                  ExpressionList& columns, std::vector<GuardedColumns>& guards)
       : window_(window),
         call_(call),
         instance_(instance),
@@ -59,6 +59,7 @@ class WindowCallState {
     columns.insert(columns.end(), call.arguments.begin(), call.arguments.end());
 
     if (call.filter != nullptr) {
+      guards.push_back({first_argument_column_, columns.size()});
       columns.push_back(call.filter);
     }
     for (Bound* bound : {&start_, &end_}) {
@@ -271,10 +272,12 @@ class WindowOperator final : public Operator {
   WindowOperator(const PlanNode& node, PlanInstance& plan_instance)
       : Operator(plan_instance), window_(std::get<WindowNode>(node.details)) {
     ExpressionList columns;
+    std::vector<GuardedColumns> guards;
     for (const WindowCall& call : window_.calls) {
-      calls_.push_back(std::make_unique<WindowCallState>(window_, call, plan_instance, columns));
+      calls_.push_back(
+          std::make_unique<WindowCallState>(window_, call, plan_instance, columns, guards));
     }
-    partition_.emplace(window_, std::move(columns),
+    partition_.emplace(window_, std::move(columns), std::move(guards),
                        plan_instance.create_operator(*node.children[0]), plan_instance);
   }
 

@@ -5,10 +5,12 @@
 
 namespace quorate::sql {
 
-WindowPartition::WindowPartition(const WindowNode& window, ExpressionList columns, Operator& input,
+WindowPartition::WindowPartition(const WindowNode& window, ExpressionList columns,
+                                 std::vector<GuardedColumns> guards, Operator& input,
                                  PlanInstance& instance)
     : window_(window),
       columns_(std::move(columns)),
+      guards_(std::move(guards)),
       keys_(window.partition_keys),
       input_(input),
       frame_(instance.frame),
@@ -83,7 +85,19 @@ bool WindowPartition::read_input_row() {
   }
   previous_key_values_.swap(key_values_);
   evaluate_expressions(keys_, frame_, key_values_.data());
-  evaluate_expressions(columns_, frame_, input_row_.data());
+  std::size_t column = 0;
+  const auto evaluate_until = [&](std::size_t end, bool is_needed) {
+    for (; column < end; ++column) {
+      input_row_[column] = is_needed ? evaluate_expression(*columns_[column], frame_) : Value();
+    }
+  };
+  for (const auto& [first, filter] : guards_) {
+    evaluate_until(first, /*is_needed=*/true);
+    input_row_[filter] = evaluate_expression(*columns_[filter], frame_);
+    evaluate_until(filter, input_row_[filter].is_true());
+    ++column;
+  }
+  evaluate_until(columns_.size(), /*is_needed=*/true);
   for (std::size_t index = 0; index < saved_values.size(); ++index) {
     saved_values[index] = frame_.slots[window_.saved_slots[index]];
   }

@@ -19,13 +19,19 @@ struct PositionRange {
   friend bool operator==(PositionRange, PositionRange) = default;
 };
 
+// The columns before `filter`, from `first` on, are evaluated only if that one is true.
+struct GuardedColumns {
+  std::size_t first = 0;
+  std::size_t filter = 0;
+};
+
 // The current row of a window and its partition. Input is read only as far as a position is asked
 // about, so `row_number() ... LIMIT 10` reads 11 rows.
 class WindowPartition {
  public:
   // A buffered row has the values of `columns`, then the window's saved slots.
-  WindowPartition(const WindowNode& window, ExpressionList columns, Operator& input,
-                  PlanInstance& instance);
+  WindowPartition(const WindowNode& window, ExpressionList columns,
+                  std::vector<GuardedColumns> guards, Operator& input, PlanInstance& instance);
 
   void open();
   // Moves to the next row, which may start a partition. Returns false at the end of the input.
@@ -74,6 +80,8 @@ class WindowPartition {
 
   const WindowNode& window_;
   ExpressionList columns_;
+  // In ascending order.
+  std::vector<GuardedColumns> guards_;
   // The partition keys, then the order keys.
   ExpressionList keys_;
   Operator& input_;

@@ -67,6 +67,9 @@ std::shared_ptr<Subquery> register_subquery(Subquery subquery,
   subquery.free_slots.insert_all(subquery.root->free_slots);
   subquery.is_volatile =
       subquery.root->is_volatile || std::ranges::any_of(subquery.outputs, &Expression::is_volatile);
+  subquery.has_volatile_call =
+      subquery.root->has_volatile_call ||
+      std::ranges::any_of(subquery.outputs, &Expression::has_volatile_call);
   subquery.index = static_cast<std::uint32_t>(subqueries.size());
   return subqueries.emplace_back(std::make_shared<Subquery>(std::move(subquery)));
 }
@@ -79,6 +82,9 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
                            expression.kind == ExpressionKind::parameter;
   expression.calls_routine =
       expression.cast.checks_domain || expression.function.owned_definition != nullptr;
+  expression.has_volatile_call =
+      expression.is_volatile() ||
+      (expression.subquery != nullptr && expression.subquery->has_volatile_call);
   expression.depth = 1;
   std::uint64_t size = 1;
   if (expression.is_slot()) {
@@ -96,6 +102,7 @@ std::shared_ptr<Expression> make_expression(Expression expression) {
     expression.is_invariant &= argument->is_invariant;
     expression.is_foldable &= argument->is_foldable;
     expression.calls_routine |= argument->calls_routine;
+    expression.has_volatile_call |= argument->has_volatile_call;
     expression.depth = std::max(expression.depth, argument->depth + 1);
     size += argument->size;
   }

@@ -37,6 +37,7 @@ struct Subquery {
   // The outer columns that it reads. Its result is reused while their values stay the same.
   SlotSet free_slots;
   bool is_volatile = false;
+  bool has_volatile_call = false;
   // Its position in PlanBody::subqueries.
   std::uint32_t index = 0;
 };
@@ -109,6 +110,8 @@ struct Expression {
   bool is_foldable = true;
   // It may run a user's code, other than through a subquery.
   bool calls_routine = false;
+  // Unlike is_volatile(), it counts the subqueries that run only once.
+  bool has_volatile_call = false;
   std::uint32_t depth = 1;
   std::uint32_t size = 1;
 

@@ -205,12 +205,14 @@ PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children, Es
   SlotSet read_slots = collect_read_slots(node->details);
   visit_node_expressions(node->details, [&](ExpressionPtr& expression) {
     node->is_volatile |= expression->is_volatile();
+    node->has_volatile_call |= expression->has_volatile_call;
     node->depth = std::max(node->depth, expression->depth + 1);
   });
   for (const PlanNodePtr& child : node->children) {
     node->produced_slots.insert_all(child->produced_slots);
     read_slots.insert_all(child->free_slots);
     node->is_volatile |= child->is_volatile;
+    node->has_volatile_call |= child->has_volatile_call;
     node->depth = std::max(node->depth, child->depth + 1);
   }
   if (const auto* scan = node->find_details<CommonTableScanNode>()) {
@@ -228,6 +230,7 @@ PlanNodePtr make_node(NodeDetails details, std::vector<PlanNodePtr> children, Es
   if (node->depth > max_plan_depth) {
     throw_plan_too_complex(fmt::format("{} levels", max_plan_depth));
   }
+  node->has_volatile_call |= node->is_volatile;
   node->is_single_row = yields_single_row(*node);
   node->free_slots = read_slots.get_difference(node->produced_slots);
   return node;

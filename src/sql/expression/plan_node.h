@@ -116,6 +116,8 @@ struct ProjectNode {
   // The top of a volatile subquery in FROM that is neither correlated nor rescanned, so every
   // reader sees one result.
   bool runs_once = false;
+  // It assigns before each start of its child, which may read the slots, instead of for each row.
+  bool assigns_at_start = false;
 };
 
 // Physical inner and left joins are nested loops without conditions: the right child applies them,
@@ -367,6 +369,8 @@ struct PlanNode {
   // Read but not produced: columns of outer queries and of the left side of a join.
   SlotSet free_slots;
   bool is_volatile = false;
+  // See Expression.
+  bool has_volatile_call = false;
   // It certainly yields at most one row per start.
   bool is_single_row = false;
   std::uint32_t depth = 1;

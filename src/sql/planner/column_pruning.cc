@@ -59,7 +59,7 @@ void prune_append(SetOperationNode& append, const SlotSet& needed_slots) {
   for (std::size_t column = append.slots.size(); column-- > 0;) {
     if (needed_slots.contains(append.slots[column]) ||
         std::ranges::any_of(append.inputs, [&](const ExpressionList& input) {
-          return input[column]->is_volatile();
+          return input[column]->has_volatile_call;
         })) {
       continue;
     }
@@ -85,39 +85,49 @@ PlanNodePtr prune_node(const PlanNode& node, const SlotSet& needed_slots) {
                      node.estimate);
   }
   const auto is_unneeded = [&](const auto& call) { return !needed_slots.contains(call.slot); };
+  // A volatile function may write.
+  const auto is_removable_call = [&]<typename Call>(const Call& call) {
+    ExpressionList inputs = call.arguments;
+    if constexpr (std::is_same_v<Call, AggregateCall>) {
+      std::ranges::transform(call.order_keys, std::back_inserter(inputs), &SortKey::expression);
+    }
+    return is_unneeded(call) && std::ranges::none_of(inputs, &Expression::has_volatile_call) &&
+           (call.filter == nullptr || !call.filter->has_volatile_call);
+  };
   NodeDetails details = node.details;
-  std::visit(Overloaded{
-                 [&](ScanNode& scan) { prune_scan(scan, needed_slots, node.produced_slots); },
-                 [&](ProjectNode& projection) {
-                   std::erase_if(projection.assignments, [&](const Assignment& assignment) {
-                     return is_unneeded(assignment) && !assignment.expression->is_volatile();
-                   });
-                 },
-                 [&](AggregateNode& aggregate) { std::erase_if(aggregate.calls, is_unneeded); },
-                 [&](SetOperationNode& operation) {
-                   if (operation.kind == SetOperationKind::append) {
-                     prune_append(operation, needed_slots);
-                   }
-                 },
-                 [&](SortNode& sort) { sort.saved_slots = list_slots_of(needed_slots, node); },
-                 [&](WindowNode& window) {
-                   std::erase_if(window.calls, is_unneeded);
-                   window.saved_slots = list_slots_of(needed_slots, *node.children[0]);
-                 },
-                 [&](LookupNode& lookup) {
-                   SlotSet slots = collect_slots(lookup.probe_conditions);
-                   slots.insert_all(needed_slots);
-                   lookup.saved_slots = list_slots_of(slots, *node.children[0]);
-                 },
-                 [&](JoinNode& join) {
-                   SlotSet slots = collect_slots(join.conditions);
-                   slots.insert_all(needed_slots);
-                   join.left_slots = list_slots_of(slots, *node.children[0]);
-                   join.right_slots = list_slots_of(slots, *node.children[1]);
-                 },
-                 [](auto&) {},
-             },
-             details);
+  std::visit(
+      Overloaded{
+          [&](ScanNode& scan) { prune_scan(scan, needed_slots, node.produced_slots); },
+          [&](ProjectNode& projection) {
+            std::erase_if(projection.assignments, [&](const Assignment& assignment) {
+              return is_unneeded(assignment) && !assignment.expression->has_volatile_call;
+            });
+          },
+          [&](AggregateNode& aggregate) { std::erase_if(aggregate.calls, is_removable_call); },
+          [&](SetOperationNode& operation) {
+            if (operation.kind == SetOperationKind::append) {
+              prune_append(operation, needed_slots);
+            }
+          },
+          [&](SortNode& sort) { sort.saved_slots = list_slots_of(needed_slots, node); },
+          [&](WindowNode& window) {
+            std::erase_if(window.calls, is_removable_call);
+            window.saved_slots = list_slots_of(needed_slots, *node.children[0]);
+          },
+          [&](LookupNode& lookup) {
+            SlotSet slots = collect_slots(lookup.probe_conditions);
+            slots.insert_all(needed_slots);
+            lookup.saved_slots = list_slots_of(slots, *node.children[0]);
+          },
+          [&](JoinNode& join) {
+            SlotSet slots = collect_slots(join.conditions);
+            slots.insert_all(needed_slots);
+            join.left_slots = list_slots_of(slots, *node.children[0]);
+            join.right_slots = list_slots_of(slots, *node.children[1]);
+          },
+          [](auto&) {},
+      },
+      details);
 
   const auto* projection = std::get_if<ProjectNode>(&details);
   const auto* window = std::get_if<WindowNode>(&details);

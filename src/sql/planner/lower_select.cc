@@ -136,13 +136,23 @@ PlanNodePtr QueryLowering::add_lock(PlanNodePtr input) {
   return make_node(LockNode{level_->locked_tables}, {std::move(input)});
 }
 
-PlanNodePtr QueryLowering::add_limit(PlanNodePtr input, const ExpressionList& targets) {
+PlanNodePtr QueryLowering::add_limit(PlanNodePtr input, ExpressionList& targets) {
   const ResolvedQuery& query = level_->query;
   if (!query.is_limited()) {
     return input;
   }
   LimitNode limit{.offset = lower_clause(query.offset)};
   limit.count = lower_clause(query.limit);
+  // The rows that OFFSET skips make their volatile calls too.
+  ProjectNode projection;
+  for (ExpressionPtr& target : targets) {
+    if (limit.offset != nullptr && target->has_volatile_call) {
+      target = assign_to_new_slot(target, projection.assignments);
+    }
+  }
+  if (!projection.assignments.empty()) {
+    input = make_node(std::move(projection), {std::move(input)});
+  }
   if (query.includes_ties) {
     for (const TargetOrder& order : query.order_by) {
       limit.tie_keys.push_back(targets[order.target_index]);
@@ -156,7 +166,12 @@ ExpressionPtr QueryLowering::lower_set_call(const ResolvedExpression& call) {
   const ResolvedFunction& function = call.call->function;
   ExpressionList arguments = lower_arguments(call);
   const SlotSet argument_slots = collect_slots(arguments);
-  const bool is_volatile = std::ranges::any_of(arguments, &Expression::is_volatile);
+  // As in PostgreSQL, equal calls within expressions share their rows, as those of `(f()).*` must.
+  const bool is_target = std::ranges::any_of(
+      level_->query.targets, [&](const NamedValue& target) { return target.value.get() == &call; });
+  const bool is_volatile =
+      std::ranges::any_of(arguments, &Expression::is_volatile) ||
+      (is_target && function.definition->options.volatility == Volatility::volatile_call);
   std::optional<Slot> first_slot;
   std::size_t level = 0;
   for (const PendingSetFunction& pending : level_->set_functions) {

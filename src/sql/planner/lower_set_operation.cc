@@ -79,13 +79,36 @@ void QueryLowering::lower_common_tables() {
                     .index = static_cast<std::uint32_t>(body_.common_tables.size())});
     table->free_slots = collect_slots(table->outputs).get_difference(query.root->produced_slots);
     table->free_slots.insert_all(query.root->free_slots);
-    table->is_inlinable = !is_writing_ && !definition.is_recursive && !query.root->is_volatile &&
-                          std::ranges::none_of(table->outputs, &Expression::is_volatile) &&
+    const bool is_volatile =
+        query.root->is_volatile || std::ranges::any_of(table->outputs, &Expression::is_volatile);
+    if (is_volatile && !table->free_slots.empty()) {
+      add_start_marker(*table);
+    }
+    table->is_inlinable = !is_writing_ && !definition.is_recursive && !is_volatile &&
                           definition.materialization != Materialization::always;
     is_writing_ |= was_writing;
     body_.common_tables.push_back(table);
     ranges_[definition.id] = {.common_table = std::move(table)};
   }
+}
+
+void QueryLowering::add_start_marker(CommonTable& table) {
+  // The other arguments are never evaluated. They make the level volatile and correlated.
+  ExpressionList arguments = {make_builtin_call("gen_random_uuid", {})};
+  for (const Slot slot : table.free_slots) {
+    arguments.push_back(make_slot_reference(slot, types::uuid));
+  }
+  const ExpressionPtr marker =
+      make_expression(ExpressionKind::coalesce, types::uuid, std::move(arguments));
+  table.free_slots.insert(assign_to_new_slot(marker, level_->start_markers)->index);
+}
+
+LoweredQuery QueryLowering::assign_start_markers(LoweredQuery query) {
+  if (!level_->start_markers.empty()) {
+    query.root = make_node(
+        ProjectNode{.assignments = level_->start_markers, .assigns_at_start = true}, {query.root});
+  }
+  return query;
 }
 
 LoweredQuery QueryLowering::lower_recursive_query(const CommonTableDefinition& definition) {
@@ -107,7 +130,7 @@ LoweredQuery QueryLowering::lower_recursive_query(const CommonTableDefinition& d
                         .work_table_index = work_table.work_table_index};
   LoweredQuery result{.columns = allocate_result_slots(query, node)};
   result.root = make_node(std::move(node), {initial.root, recursive.root});
-  return result;
+  return assign_start_markers(std::move(result));
 }
 
 PlanNodePtr QueryLowering::lower_common_table_scan(const FromItem& item,

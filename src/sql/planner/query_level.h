@@ -86,6 +86,8 @@ struct QueryLevel {
   std::map<std::size_t, std::size_t> window_positions;
   std::vector<PendingSetFunction> set_functions;
   std::vector<LockedTable> locked_tables;
+  // For each correlated WITH query with a volatile call, a value that differs at each start.
+  std::vector<Assignment> start_markers;
   // The WHERE or ON that is being lowered.
   const ResolvedExpression* join_condition = nullptr;
 };

@@ -39,7 +39,7 @@ LoweredQuery QueryLowering::lower_query(const ResolvedQuery& query, LevelOptions
   const NestedLevel level(*this, query, options);
   lower_common_tables();
   return query.modification != nullptr ? lower_modification(*query.modification)
-                                       : lower_select(query);
+                                       : assign_start_markers(lower_select(query));
 }
 
 ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference) {

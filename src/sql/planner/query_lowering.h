@@ -99,7 +99,7 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr add_ordering(PlanNodePtr input, ExpressionList& targets);
   PlanNodePtr add_distinct(PlanNodePtr input, std::span<ExpressionPtr> columns);
   PlanNodePtr add_lock(PlanNodePtr input);
-  PlanNodePtr add_limit(PlanNodePtr input, const ExpressionList& targets);
+  PlanNodePtr add_limit(PlanNodePtr input, ExpressionList& targets);
   ExpressionPtr lower_set_call(const ResolvedExpression& call);
   // For the pending calls of the level.
   PlanNodePtr add_set_function_nodes(PlanNodePtr input);
@@ -157,6 +157,9 @@ class QueryLowering final : public ExpressionLowering {
   LoweredQuery lower_set_input(const ResolvedQuery& query, const ResolvedQuery& input);
   ExpressionList allocate_result_slots(const ResolvedQuery& query, SetOperationNode& node);
   void lower_common_tables();
+  // Makes `table` run again at each start of the current level, even for an equal outer row.
+  void add_start_marker(CommonTable& table);
+  LoweredQuery assign_start_markers(LoweredQuery query);
   LoweredQuery lower_recursive_query(const CommonTableDefinition& definition);
   PlanNodePtr lower_common_table_scan(const FromItem& item, const CommonTableSource& source);
 
