@@ -1,5 +1,6 @@
 #include "sql/analysis/analysis.h"
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/query_analyzer.h"
 
 namespace quorate::sql {
@@ -42,18 +43,37 @@ class StandaloneAnalyzer final : public ExpressionAnalyzer {
   }
 };
 
+auto run_with_bound_names(StatementContext& context, const AnalysisOptions& options,
+                          const auto& analyze) {
+  if (options.bound_names == nullptr) [[likely]] {
+    return analyze();
+  }
+  const std::vector<std::string> schema_names =
+      options.bound_names->expand_search_path(*context.catalog);
+  const ScopedAssignment search_path(context.search_path, schema_names);
+  const ScopedAssignment role(context.role_oid, administrator_role_oid);
+  return analyze();
+}
+
 }  // namespace
 
 AnalyzedStatement analyze_statement(const Node& statement, StatementContext& context,
                                     const AnalysisOptions& options) {
-  return QueryAnalyzer(context, options).analyze_root(statement);
+  AnalyzedStatement analyzed = run_with_bound_names(
+      context, options, [&] { return QueryAnalyzer(context, options).analyze_root(statement); });
+  if (options.bound_names != nullptr) {
+    analyzed.used_schema_oids.clear();
+  }
+  return analyzed;
 }
 
 ResolvedPtr analyze_standalone_expression(const Node& expression, const ExpressionSite& site,
                                           StatementContext& context,
                                           const AnalysisOptions& options) {
   const EvaluationScope scope(*context.evaluation);
-  return StandaloneAnalyzer(context, options).analyze_at_site(expression, site);
+  return run_with_bound_names(context, options, [&] {
+    return StandaloneAnalyzer(context, options).analyze_at_site(expression, site);
+  });
 }
 
 }  // namespace quorate::sql

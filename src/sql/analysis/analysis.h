@@ -16,6 +16,8 @@ struct PgQuery__Node;
 
 namespace quorate::sql {
 
+struct BoundNames;
+struct NameRecord;
 struct Relation;
 struct StatementVariables;
 
@@ -50,6 +52,9 @@ struct AnalysisOptions {
   const StoredTextRules* stored_text_rules = nullptr;
   // Set for a statement of a routine.
   const StatementVariables* variables = nullptr;
+  // If set, it replaces the search path, and names need no privilege on their schemas.
+  const BoundNames* bound_names = nullptr;
+  NameRecord* name_record = nullptr;
 };
 
 struct ProcedureCall {

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/column_names.h"
 #include "sql/analysis/query_analyzer.h"
 #include "sql/analysis/statement_limits.h"
@@ -116,8 +117,12 @@ const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) 
     if (*range.catalogname != '\0' && range.catalogname != database_name) {
       throw_unsupported("a cross-database reference");
     }
+    const BoundNameScope bound_name(context_, options_.bound_names, range.relname);
     const Relation& relation =
         context_.catalog->resolve_relation({range.schemaname, range.relname}, context_.search_path);
+    if (options_.name_record != nullptr && *range.schemaname == '\0') {
+      options_.name_record->schema_oids[range.location] = relation.schema_oid;
+    }
     if (relation.kind == RelationKind::composite_type) {
       throw_sql_error(SqlState::wrong_object_type, "\"{}\" is a composite type", relation.name);
     }
@@ -156,6 +161,9 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::finish_item(FromItem item, RangeEntry
     if (column_count_ > max_slot_count) {
       throw_plan_too_complex(fmt::format("{} columns", max_slot_count));
     }
+  }
+  if (!keeps_unbound_columns_) {
+    names_.hide_unbound_columns(entry, column_aliases.size());
   }
   AnalyzedItem result{std::move(item)};
   result.entries.push_back(std::move(entry));
@@ -316,6 +324,10 @@ void QueryAnalyzer::add_from_call(ResolvedPtr call, std::string_view name, NodeL
   }
   for (const RecordField& field : *fields) {
     entry.add_column(field.name, field.type);
+    if (is_composite_type(call->type)) {
+      const Relation& relation = context_.catalog->get_relation(call->type.oid);
+      entry.columns.back().attribute = {relation.oid, *relation.find_column(field.name)};
+    }
   }
   const std::size_t index = is_composite_type(call->type)
                                 ? context_.catalog->get_relation(call->type.oid).columns.size()
@@ -329,6 +341,12 @@ void QueryAnalyzer::add_from_call(ResolvedPtr call, std::string_view name, NodeL
 }
 
 QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_join(const PgQuery__JoinExpr& join) {
+  // The alias list counts the columns of both inputs.
+  const ScopedAssignment keeps_columns(
+      keeps_unbound_columns_,
+      keeps_unbound_columns_ ||
+          (options_.bound_names != nullptr && !options_.bound_names->has_aliased_columns &&
+           join.alias != nullptr && join.alias->n_colnames > 0));
   std::vector<RangeEntry>& scope_entries = get_scope().entries;
   AnalyzedItem left = analyze_from_item(*join.larg);
   // LATERAL items of the right side see the left side.

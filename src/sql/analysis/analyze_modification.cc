@@ -38,6 +38,9 @@ void assign_range(RangeEntry& entry, RangeId range) {
   for (ScopeColumn& column : entry.columns) {
     column.range = range;
   }
+  for (ScopeColumn& column : entry.row_columns) {
+    column.range = range;
+  }
 }
 
 // Returns the values of the query's columns within `action`.
@@ -191,6 +194,7 @@ RangeEntry QueryAnalyzer::analyze_target(const PgQuery__RangeVar& range, Command
                   .new_range = names_.allocate_range()};
   RangeEntry entry = names_.make_relation_entry(target, modification.alias, modification.old_range);
   entry.has_explicit_alias = range.alias != nullptr;
+  names_.hide_unbound_columns(entry, /*alias_count=*/0);
   return entry;
 }
 

@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <deque>
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
+#include "sql/analysis/type_names.h"
 #include "sql/catalog/routine.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
@@ -176,7 +178,8 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
     return {};
   }
   require_argument_order(call);
-  const std::vector<const Routine*> routines = catalog.list_routines(name, context_.search_path);
+  const std::vector<const Routine*> routines =
+      list_bound_routines(name, options_.bound_names, context_);
   const std::deque<Candidate> candidates = list_candidates(routines, call);
   if (!is_procedure && (routines.empty() || (candidates.empty() && !builtins.empty()))) {
     return {};
@@ -193,7 +196,12 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   builtins = builtins.first(is_positional && name.schema.empty() ? builtins.size() : 0);
   Overloads overloads(builtins.begin(), builtins.end());
   for (const Candidate& candidate : candidates) {
-    if (find_exact_overload(builtins, candidate.signature.parameter_types) == nullptr) {
+    const FunctionDefinition* builtin =
+        find_exact_overload(builtins, candidate.signature.parameter_types);
+    if (builtin == nullptr ||
+        std::ranges::count(list_schemas_before_builtins(context_),
+                           catalog.get_schema(candidate.routine->schema_oid).name) > 0) {
+      std::erase(overloads, builtin);
       // The first exact match wins, and a domain matches its base type too.
       overloads.insert(have_same_declared_types(candidate.signature.parameter_types, types)
                            ? overloads.begin()
@@ -218,6 +226,8 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   }
   if (!name.schema.empty()) {
     coercer_.record_used_schema(chosen->routine->schema_oid);
+  } else if (options_.name_record != nullptr) {
+    options_.name_record->schema_oids[call.location] = chosen->routine->schema_oid;
   }
   ResolvedFunction function = arrange_arguments(*chosen, arguments, coercer_);
   FunctionDefinition signature = *function.definition;
@@ -233,7 +243,7 @@ NamedValue ExpressionAnalyzer::analyze_column_or_call(const PgQuery__ColumnRef& 
 } catch (const SqlError& error) {
   const NodeList parts = QUORATE_NODES(reference, fields);
   if (error.sqlstate != SqlState::undefined_column || parts.size() != 2 ||
-      context_.catalog->list_routines({{}, get_string(*parts[1])}, context_.search_path).empty()) {
+      list_bound_routines({{}, get_string(*parts[1])}, options_.bound_names, context_).empty()) {
     throw;
   }
   Node star = *parts[1];
@@ -248,12 +258,17 @@ NamedValue ExpressionAnalyzer::analyze_column_or_call(const PgQuery__ColumnRef& 
   argument.column_ref = &row;
   Node* arguments = &argument;
   try {
-    return {.value = analyze_function_call({.n_funcname = 1,
-                                            .funcname = &reference.fields[1],
-                                            .n_args = 1,
-                                            .args = &arguments,
-                                            .location = reference.location},
-                                           /*is_from_item=*/false)};
+    ResolvedPtr call = analyze_function_call({.n_funcname = 1,
+                                              .funcname = &reference.fields[1],
+                                              .n_args = 1,
+                                              .args = &arguments,
+                                              .location = reference.location},
+                                             /*is_from_item=*/false);
+    if (options_.name_record != nullptr &&
+        options_.name_record->schema_oids.erase(reference.location) > 0) {
+      options_.name_record->row_call_oids[reference.location] = call->get_overload().routine_oid;
+    }
+    return {.value = std::move(call)};
   } catch (const SqlError& call_error) {
     throw SqlError(call_error.sqlstate == SqlState::undefined_function ||
                            call_error.sqlstate == SqlState::undefined_table

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
@@ -147,7 +148,13 @@ Type Coercer::resolve_type(const PgQuery__TypeName& type_name) {
         result_.used_schema_oids.insert(*schema_oid);
       }
     }
-    return resolve_type_name(type_name, context_);
+    const BoundNameScope bound_name(context_, options_.bound_names,
+                                    get_string(*type_name.names[type_name.n_names - 1]));
+    const Type type = resolve_type_name(type_name, context_);
+    if (options_.name_record != nullptr) {
+      options_.name_record->add_type(type_name, type, *context_.catalog);
+    }
+    return type;
   } catch (SqlError& error) {
     set_error_position(error, type_name.location);
     throw;
@@ -157,6 +164,9 @@ Type Coercer::resolve_type(const PgQuery__TypeName& type_name) {
 ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
                                 CastContext cast_context) {
   if (type.domain_oid != 0 && type.domain_oid != expression->type.domain_oid) {
+    if (const ResolvedPtr input = try_read_domain_input(expression, type)) {
+      return make_cast(input, type, cast_context == CastContext::explicit_cast);
+    }
     const ResolvedPtr value = try_coerce(expression, type.get_base_type(), cast_context);
     return value != nullptr ? make_cast(value, type, cast_context == CastContext::explicit_cast)
                             : nullptr;
@@ -196,10 +206,45 @@ ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
                    type, cast_context == CastContext::explicit_cast);
 }
 
+ResolvedPtr Coercer::try_read_domain_input(const ResolvedPtr& expression, Type type) {
+  const Type base_type = type.get_base_type();
+  if (!expression->type.is(types::unknown) || base_type.typmod < 0) {
+    return nullptr;
+  }
+  if (expression->kind == ResolvedKind::parameter) {
+    const std::uint32_t index = expression->index;
+    const bool is_first_use = result_.parameter_types[index].is(types::unknown);
+    ResolvedPtr value = coerce(expression, base_type, CastContext::assignment);
+    result_.literal_input_types[index] = base_type;
+    result_.parameter_types[index] = is_first_use ? base_type : result_.parameter_types[index];
+    return value;
+  }
+  // As in PostgreSQL, an explicit cast still truncates a literal of the domain itself.
+  if (!expression->is_constant() || is_domain_type(type)) {
+    return nullptr;
+  }
+  Cast input = resolve_cast(types::unknown, base_type, CastContext::assignment);
+  input.function = [](const Value& text, const Cast& cast, const EvaluationContext& context) {
+    return parse_text_value(text.get_string(), cast.target_type, context);
+  };
+  return read_literal(expression, input);
+}
+
 ResolvedPtr Coercer::coerce_fields(const ResolvedExpression& row, Type type,
                                    CastContext cast_context) {
   const RecordShape shape = resolve_record_shape(type, *context_.evaluation);
   ResolvedList fields = row.arguments;
+  // In a stored body, the fields stay those of its creation, and a later one is NULL.
+  for (std::size_t index = 0; index < shape->size(); ++index) {
+    const ColumnOrigin column{(*shape)[index].relation_oid, (*shape)[index].column_index};
+    if (options_.name_record != nullptr) {
+      options_.name_record->add_column(column);
+    }
+    if (options_.bound_names != nullptr && index == fields.size() &&
+        !options_.bound_names->contains_column(column)) {
+      fields.push_back(make_resolved_constant({}, types::unknown));
+    }
+  }
   if (fields.size() != shape->size()) {
     throw_sql_error(SqlState::cannot_coerce, "cannot cast type record to {}", describe_type(type));
   }
@@ -236,6 +281,10 @@ Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast
                                   ? administrator_role_oid
                                   : context_.role_oid);
   try {
+    const bool is_bound = options_.bound_names != nullptr && is_object_name_type(cast.target_type);
+    const BoundNameScope bound_name(
+        context_, is_bound ? options_.bound_names : nullptr,
+        is_bound ? get_last_identifier(literal.value.get_string()) : "");
     return cast.apply(literal.value, *context_.evaluation);
   } catch (SqlError& error) {
     set_error_position(error, literal.location);
@@ -247,6 +296,11 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   const Type type = cast.target_type;
   if (literal->value.is_null()) {
     return make_resolved_constant({}, type);
+  }
+  if (options_.name_record != nullptr &&
+      (is_input_context_dependent(type) || depends_on_catalog(type))) {
+    options_.name_record->literals.emplace(
+        literal->location, make_resolved_constant(parse_literal(*literal, cast), type));
   }
   // Its fields may depend on the session, and their domains may call users' functions.
   const bool has_fields = is_composite_or_its_array(type);

@@ -49,6 +49,9 @@ class Coercer {
 
  private:
   ResolvedPtr infer_parameter_type(const ResolvedPtr& parameter, Type type);
+  // Reads an untyped value with the modifier of the domain `type`, or of an array of one, and never
+  // truncates it. Null if the usual conversion to the base type applies.
+  ResolvedPtr try_read_domain_input(const ResolvedPtr& expression, Type type);
   ResolvedPtr coerce_fields(const ResolvedExpression& row, Type type, CastContext cast_context);
   ResolvedPtr read_literal(const ResolvedPtr& literal, const Cast& cast);
   Value parse_literal(const ResolvedExpression& literal, const Cast& cast);

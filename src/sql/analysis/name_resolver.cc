@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/temporary_schema.h"
@@ -40,6 +41,8 @@ NameResolver::NameResolver(const StatementContext& context, const AnalysisOption
       search_path_(context.search_path),
       stored_text_rules_(options.stored_text_rules),
       variables_(options.variables),
+      bound_names_(options.bound_names),
+      name_record_(options.name_record),
       has_row_types_(stored_text_rules_ == nullptr && has_row_types(context)) {}
 
 RangeId NameResolver::allocate_range() {
@@ -56,10 +59,27 @@ RangeEntry NameResolver::make_relation_entry(const Relation& relation, std::stri
                                                     relation.kind == RelationKind::virtual_table);
     if (is_visible && !is_later_column(relation, index)) {
       entry.columns.push_back({column.name, column.type, range, index, {relation.oid, index}});
+      entry.columns.back().attribute = entry.columns.back().origin;
     }
     ++index;
   }
   return entry;
+}
+
+void NameResolver::hide_unbound_columns(RangeEntry& entry, std::size_t alias_count) const {
+  const auto first_unaliased = entry.columns.begin() + static_cast<std::ptrdiff_t>(alias_count);
+  if (name_record_ != nullptr) {
+    std::for_each(entry.columns.begin(), first_unaliased,
+                  [&](const ScopeColumn& column) { name_record_->add_column(column.attribute); });
+  }
+  if (bound_names_ != nullptr) {
+    entry.row_columns = entry.columns;
+    entry.columns.erase(std::remove_if(first_unaliased, entry.columns.end(),
+                                       [&](const ScopeColumn& column) {
+                                         return !bound_names_->contains_column(column.attribute);
+                                       }),
+                        entry.columns.end());
+  }
 }
 
 bool NameResolver::is_later_column(const Relation& relation, std::size_t column_index) const {
@@ -116,6 +136,9 @@ ResolvedPtr NameResolver::try_resolve_variable(const PgQuery__ColumnRef& referen
                    fmt::format("column reference \"{}\" is ambiguous", fmt::join(names, ".")))
         .with_detail("Both a PL/pgSQL variable and a column have this name.");
   }
+  if (name_record_ != nullptr && binding.name_count > 1) {
+    name_record_->qualified_parameters.insert(reference.location);
+  }
   ResolvedPtr variable = make_resolved({.kind = ResolvedKind::parameter,
                                         .type = binding.type,
                                         .index = binding.parameter_index,
@@ -145,7 +168,10 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
   }
   const NodeList parts = QUORATE_NODES(reference, fields);
   const std::string_view name = get_string(*parts.back());
-  const auto select_column = [](const ScopeColumn& column) {
+  const auto select_column = [&](const ScopeColumn& column) {
+    if (name_record_ != nullptr) {
+      name_record_->add_column(column.attribute);
+    }
     return NamedValue{.value = column.make_reference(), .origin = column.origin};
   };
   if (parts.size() > 1) {
@@ -183,8 +209,11 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
 
 void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers) const {
   const auto append_entry = [&](const RangeEntry& entry) {
-    std::ranges::transform(entry.columns, std::back_inserter(columns),
-                           &ScopeColumn::make_named_reference);
+    const bool is_result_row =
+        scope_->parent == nullptr && entry.row_columns.size() > entry.columns.size() &&
+        entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;
+    std::ranges::transform(is_result_row ? entry.row_columns : entry.columns,
+                           std::back_inserter(columns), &ScopeColumn::make_named_reference);
   };
   if (!qualifiers.empty()) {
     return append_entry(resolve_entry(qualifiers));
@@ -280,7 +309,8 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
     row_relations_.emplace(row.record_shape, entry.relation);
   } else {
     auto shape = std::make_shared<std::vector<RecordField>>();
-    for (const ScopeColumn& column : entry.columns) {
+    for (const ScopeColumn& column :
+         entry.row_columns.empty() ? entry.columns : entry.row_columns) {
       shape->push_back({column.name, column.type});
       row.arguments.push_back(column.make_reference());
     }
@@ -324,7 +354,10 @@ void NameResolver::expand_record(std::vector<NamedValue>& columns,
   const RecordShape shape = find_shape(*record);
   for (std::size_t position = 0; const RecordField& field : *shape) {
     ResolvedPtr value = select_field(record, position++);
-    if (row == row_relations_.end() || !is_later_column(*row->second, value->index)) {
+    const bool is_bound = bound_names_ == nullptr || value->kind != ResolvedKind::field_selection ||
+                          bound_names_->contains_column(
+                              {value->relation_oid, static_cast<ColumnIndex>(value->index)});
+    if (is_bound && (row == row_relations_.end() || !is_later_column(*row->second, value->index))) {
       columns.push_back({field.name, std::move(value)});
     }
   }

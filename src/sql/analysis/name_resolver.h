@@ -22,6 +22,8 @@ class NameResolver {
   RangeId allocate_range();
   [[nodiscard]] RangeEntry make_relation_entry(const Relation& relation, std::string_view alias,
                                                RangeId range) const;
+  // Removes the columns that AnalysisOptions::bound_names lacks, except the leading `alias_count`.
+  void hide_unbound_columns(RangeEntry& entry, std::size_t alias_count) const;
   // Throws 42712 for a duplicate alias.
   void append_entries(std::vector<RangeEntry>& entries, std::vector<RangeEntry> new_entries) const;
 
@@ -57,6 +59,8 @@ class NameResolver {
   const SearchPath& search_path_;
   const StoredTextRules* stored_text_rules_;
   const StatementVariables* variables_;
+  const BoundNames* bound_names_;
+  NameRecord* name_record_;
   bool has_row_types_;
   Scope* scope_ = nullptr;
   std::uint32_t next_range_ = 1;

@@ -100,6 +100,7 @@ class QueryAnalyzer final : public ExpressionAnalyzer {
 
   // Those whose recursive term is being analyzed.
   std::vector<const CommonTableBinding*> open_recursive_tables_;
+  bool keeps_unbound_columns_ = false;
   std::size_t subquery_depth_ = 0;
   // Of all FROM items, which planning would refuse above max_slot_count.
   std::size_t column_count_ = 0;

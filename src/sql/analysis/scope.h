@@ -22,6 +22,8 @@ struct ScopeColumn {
   RecordShape record_shape;
   // Replaces `range` and `index` if USING converts or combines its two columns.
   ResolvedPtr merged_value;
+  // Set if the item is that relation, or a function that returns its row type.
+  ColumnOrigin attribute;
 
   [[nodiscard]] ResolvedPtr make_reference() const;
   [[nodiscard]] NamedValue make_named_reference() const { return {name, make_reference(), origin}; }
@@ -43,6 +45,8 @@ struct RangeEntry {
   bool is_scalar_function = false;
   // That of a function's whole row.
   Type row_type = types::record;
+  // The fields of the whole row, if `columns` omits some.
+  std::vector<ScopeColumn> row_columns;
 
   // Appends a column of the range that has the name, type and origin of `source`.
   void add_column(const NamedValue& source);

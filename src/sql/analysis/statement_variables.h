@@ -2,11 +2,14 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "sql/functions/function.h"
 
 namespace quorate::sql {
+
+struct BoundNames;
 
 // What a name means if both a column and a variable have it.
 enum class NameConflict : std::uint8_t { error, use_variable, use_column };
@@ -28,6 +31,8 @@ struct StatementVariables {
   NameConflict name_conflict = NameConflict::error;
   // By name, the set-returning function without parameters that reads each transition table.
   std::map<std::string, ResolvedFunction, std::less<>> tables;
+  // Set for a RETURN or BEGIN ATOMIC body.
+  std::shared_ptr<const BoundNames> bound_names;
 };
 
 }  // namespace quorate::sql

@@ -9,6 +9,11 @@ namespace quorate::sql {
 namespace {
 
 std::optional<Type> find_named_type(QualifiedName name, const StatementContext& context) {
+  if (name.schema.empty()) {
+    if (const auto type = context.catalog->find_type(name, list_schemas_before_builtins(context))) {
+      return type;
+    }
+  }
   if (name.schema.empty() || name.schema == "pg_catalog" || name.name == citext_extension.name) {
     if (const std::optional<Type> type = find_builtin_type(name.name)) {
       return type;
@@ -27,6 +32,14 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
 }
 
 }  // namespace
+
+SearchPath list_schemas_before_builtins(const StatementContext& context) {
+  const auto builtins = std::ranges::find(context.search_path, "pg_catalog");
+  // An index may store the results of a routine that has such a search path.
+  return builtins != context.search_path.end() && context.catalog->has_version_5_rules()
+             ? SearchPath(context.search_path.begin(), builtins)
+             : SearchPath();
+}
 
 bool has_row_types(const StatementContext& context) {
   return context.transaction == nullptr ||

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "sql/catalog/catalog.h"
 #include "sql/context/statement_context.h"
 #include "sql/parser/nodes.h"
 
@@ -35,5 +36,8 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
 // Throws 42804 if `type` has no collation, and 0A000 unless the collation orders by bytes. An empty
 // `qualified_name` means that none was written.
 void validate_collation(NodeList qualified_name, Type type, const StatementContext& context);
+
+// The schemas whose objects hide the built-in ones, because the search path lists pg_catalog later.
+[[nodiscard]] SearchPath list_schemas_before_builtins(const StatementContext& context);
 
 }  // namespace quorate::sql

@@ -63,9 +63,11 @@ struct Routine {
   Type result_type = types::void_type;
   bool returns_set = false;
   std::string body;
-  // `body` is RETURN or BEGIN ATOMIC. `settings` then has the search_path of its creation, and
-  // body_references the objects that it named, as a definition without a tree.
+  // `body` is RETURN or BEGIN ATOMIC. body_references then has the objects that it named, as a
+  // definition without a tree.
   bool has_standard_body = false;
+  // That body qualifies its names. Release 0.4.0 put the search_path of its creation in `settings`.
+  bool has_qualified_body = false;
   StoredDefinition body_references;
   Volatility volatility = Volatility::volatile_call;
   bool is_strict = false;
@@ -101,7 +103,7 @@ struct Routine {
     archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
-    serialize_tagged_fields(archive);
+    serialize_tagged_fields(archive, tag_field<1>(has_qualified_body));
   }
 };
 

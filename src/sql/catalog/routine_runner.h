@@ -7,6 +7,7 @@
 
 namespace quorate::sql {
 
+class Catalog;
 class ValueLog;
 struct Routine;
 struct Settings;
@@ -43,6 +44,11 @@ class RoutineRunner {
       const FunctionCall& call) = 0;
   // Returns NULL, or a record with the types of the table's visible columns.
   virtual Value call_trigger(TriggerCall call) = 0;
+  // Edits the RETURN or BEGIN ATOMIC body of `routine` so that it keeps the meaning that it has in
+  // `old_catalog`, after a change of the routine's name or settings, or of a type.
+  virtual void preserve_standard_body(Routine& routine, const Catalog& old_catalog) = 0;
+  // Such a body as text that has its meaning under the current search path.
+  [[nodiscard]] virtual std::string format_standard_body(const Routine& routine) = 0;
   [[nodiscard]] virtual int count_running_triggers() const = 0;
   // Throws if the body is invalid, and sets body_references. `routine` has its definition.
   virtual void validate_routine(Routine& routine) = 0;

@@ -41,6 +41,14 @@ class SchemaService {
   [[nodiscard]] virtual const FunctionRegistry& get_standalone_functions() const = 0;
   [[nodiscard]] virtual std::unique_ptr<RoutineRunner> create_routine_runner(
       StatementContext& context) const = 0;
+
+  // This node allocates no OID below `oid` any more, even if a rollback frees it.
+  void reserve_oids_below(Oid oid) {
+    for (Oid current = min_free_oid;
+         current < oid && !min_free_oid.compare_exchange_weak(current, oid);) {
+    }
+  }
+  std::atomic<Oid> min_free_oid = 0;
 };
 
 }  // namespace quorate::sql

@@ -12,6 +12,22 @@
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
+namespace {
+
+// For a caller that reads only the relation's name and row type. CatalogEditor writes the key of
+// the name when those change, so a new index or constraint does not abort the caller's transaction.
+const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
+  const Catalog uncertified(catalog, nullptr);
+  const Relation* relation = uncertified.find_relation(oid);
+  if (relation == nullptr || oid < first_user_oid || !catalog.has_version_5_rules()) {
+    return catalog.find_relation(oid);
+  }
+  catalog.repeat_reads(
+      std::array{make_name_key({NameKind::relation, relation->schema_oid, relation->name})});
+  return relation;
+}
+
+}  // namespace
 
 SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
     : service_(service), context_(context) {
@@ -124,8 +140,9 @@ std::vector<Oid> SchemaSession::list_routine_oids(const RoutineReference& refere
 }
 
 RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
-  const Relation* relation =
-      context_.catalog != nullptr ? context_.catalog->find_relation(type_oid) : nullptr;
+  const Relation* relation = context_.catalog != nullptr
+                                 ? find_relation_by_identity(*context_.catalog, type_oid)
+                                 : nullptr;
   return relation != nullptr ? relation->make_row_shape() : nullptr;
 }
 
@@ -283,6 +300,12 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
   }
   switch (reference_type.oid) {
     case types::regclass.oid: {
+      if (const Relation* relation =
+              schema_name.empty() ? nullptr
+                                  : Catalog(catalog, nullptr)
+                                        .find_relation({schema_name, name}, context_.search_path)) {
+        return find_relation_by_identity(catalog, relation->oid)->oid;
+      }
       const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
       return oid != 0 ? std::optional(oid) : std::nullopt;
     }

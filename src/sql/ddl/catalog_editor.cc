@@ -4,6 +4,7 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
+#include "sql/catalog/schema_service.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/row_type_dependents.h"
@@ -161,6 +162,8 @@ Oid CatalogEditor::allocate_oid() {
                     "the catalog has reached its limit of {} relations, schemas, types and roles",
                     max_descriptor_count);
   }
+  header_.next_oid = std::max<Oid>(
+      header_.next_oid, SchemaSession::from_context(context_).get_service().min_free_oid);
   if (header_.next_oid > UINT32_MAX - 2) {
     throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
   }
@@ -252,6 +255,17 @@ void CatalogEditor::finish() {
       pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
     const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+    // SchemaSession certifies only the name of a relation whose OID or row type is all it reads.
+    if (catalog_->has_version_5_rules()) {
+      const Relation* before = old_catalog_.find_relation(oid);
+      const Relation* after = catalog_->find_relation(oid);
+      if (before != nullptr &&
+          (after == nullptr || after->schema_oid != before->schema_oid ||
+           after->name != before->name || *after->make_row_shape() != *before->make_row_shape())) {
+        transaction.put(make_name_key({NameKind::relation, before->schema_oid, before->name}),
+                        encode(header_.version));
+      }
+    }
     for (const CatalogName& name : catalog_->list_names(oid)) {
       if (std::ranges::find(old_names, name) == old_names.end()) {
         transaction.put(make_name_key(name), encode(header_.version));

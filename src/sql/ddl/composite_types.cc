@@ -90,6 +90,7 @@ void alter_composite_type(DdlContext& ddl, const PgQuery__AlterTableStmt& statem
 
 void check_row_type_changes(DdlContext& ddl) {
   std::set<Oid> index_oids;
+  bool has_changed_shape = false;
   for (const Oid oid : ddl.editor.get_changed_oids()) {
     const Relation* before = ddl.editor.get_old_catalog().find_relation(oid);
     const Relation* after = ddl.catalog.find_relation(oid);
@@ -100,10 +101,14 @@ void check_row_type_changes(DdlContext& ddl) {
     const RecordShape new_shape =
         starts_rewrite ? make_rewritten_table(*after).make_row_shape() : after->make_row_shape();
     if (!are_shapes_identical(*before->make_row_shape(), *new_shape)) {
+      has_changed_shape = true;
       require_unstored_row_type(ddl.editor, *after);
       std::ranges::copy(list_row_type_indexes(ddl.editor, *after),
                         std::inserter(index_oids, index_oids.end()));
     }
+  }
+  if (has_changed_shape) {
+    preserve_body_literals(ddl);
   }
   for (const Oid index_oid : index_oids) {
     rebuild_index(ddl, index_oid);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/tree_codec.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/expression/stored_expression.h"
@@ -127,8 +128,16 @@ ResolvedPtr reanalyze_expression(const ResolvedExpression& expression, const Rel
                        context, SqlStyle::portable);
   // Its author had the privileges for the names that it uses.
   const ScopedAssignment role(context.role_oid, administrator_role_oid);
-  return analyze_standalone_expression(*parse_expression(text).node, site, context,
-                                       make_definition_options(context, {}));
+  AnalysisOptions options = make_definition_options(context, {});
+  BoundNames bound_names;
+  // Only a change of a column's type may select other overloads.
+  if (site.table->oid != old_table.oid) {
+    for (const ObjectReference& object : collect_references(expression, old_table)) {
+      bound_names.oids.insert(object.oid);
+    }
+    options.bound_names = &bound_names;
+  }
+  return analyze_standalone_expression(*parse_expression(text).node, site, context, options);
 }
 
 void preserve_text_definitions(DdlContext& ddl) {

@@ -3,6 +3,7 @@
 
 #include "common/random.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
@@ -138,6 +139,9 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
                  new_label);
   }
   ddl.editor.put_descriptor(std::move(enumeration));
+  if (keyword == PG_QUERY__TOKEN__TO) {
+    preserve_body_literals(ddl);
+  }
 }
 
 }  // namespace quorate::sql

@@ -11,6 +11,9 @@ namespace {
 void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& schema,
                        const std::string& name) {
   ddl.require_unused_class_name(schema.oid, name);
+  if (!relation.sequence) {
+    require_unused_type_name(ddl, schema, name);
+  }
   require_renameable_object(ddl, relation.oid, relation.name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.schema_oid = schema.oid;
@@ -20,6 +23,7 @@ void relocate_relation(DdlContext& ddl, const Relation& relation, const Schema& 
 
 void rename_index(DdlContext& ddl, const Relation& table, Oid index_oid, const std::string& name) {
   ddl.require_unused_class_name(table.schema_oid, name);
+  require_renameable_object(ddl, index_oid, table.find_index(index_oid)->name);
   if (table.find_constraint_of_index(index_oid) != nullptr) {
     require_unused_constraint_name(table, name);
   }
@@ -61,7 +65,7 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
                     name, relation.name);
   }
   reject_system_column_name(relation, name);
-  require_renameable_object(ddl, relation.oid, old_name);
+  require_renameable_column(ddl, relation, column, name);
   ddl.editor.edit_relation(relation.oid, [&](Relation& edited) {
     edited.columns[column].name = name;
     for (Index& index : edited.indexes) {

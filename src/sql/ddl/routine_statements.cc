@@ -192,7 +192,9 @@ std::map<std::string_view, std::string> apply_options(DdlContext& ddl, Routine& 
   for (const Node* node : options) {
     apply_option(ddl, routine, *node->def_elem);
   }
-  if (routine.has_standard_body && !routine.settings.contains("search_path")) {
+  // Release 0.4.0 expects this setting.
+  if (routine.has_standard_body && !routine.settings.contains("search_path") &&
+      !ddl.catalog.has_version_5_rules()) {
     ddl.get_client().edit_role_settings(
         routine.settings,
         *parse_statements("SET search_path FROM CURRENT")[0].node->variable_set_stmt);
@@ -296,9 +298,31 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
   ddl.editor.put_descriptor(std::move(routine));
 }
 
+void preserve_standard_body(DdlContext& ddl, Routine& routine) {
+  SchemaSession::from_context(ddl.context)
+      .get_routine_runner()
+      .preserve_standard_body(routine, ddl.editor.get_old_catalog());
+}
+
+void preserve_body_literals(DdlContext& ddl) {
+  for (const auto& entry : ddl.editor.get_old_catalog().get_routines()) {
+    const Routine* current = ddl.catalog.find_routine(entry.first);
+    if (current == nullptr || !current->has_standard_body ||
+        current->body.find_first_of("'$") == std::string::npos) {
+      continue;
+    }
+    Routine edited = *current;
+    preserve_standard_body(ddl, edited);
+    if (edited.body != current->body) {
+      ddl.editor.put_descriptor(std::move(edited));
+    }
+  }
+}
+
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
+  preserve_standard_body(ddl, routine);
   ddl.editor.put_descriptor(std::move(routine));
 }
 

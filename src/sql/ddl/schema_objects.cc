@@ -158,21 +158,44 @@ bool mentions_name(std::string_view text, std::string_view name) {
   return is_mentioned;
 }
 
-void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) {
+namespace {
+
+// `uses_name` receives each routine with a RETURN or BEGIN ATOMIC body and each of its objects.
+void reject_rename(DdlContext& ddl, std::string_view name,
+                   absl::FunctionRef<bool(const Routine&, const ObjectReference&)> uses_name) {
   visit_other_dependencies(ddl.context, [&](const DefinitionSite& site,
                                             const ObjectReference& object) {
-    if (site.kind != DefinitionSite::Kind::routine || (oid != 0 && object.oid != oid)) {
+    if (site.kind != DefinitionSite::Kind::routine) {
       return;
     }
     const Routine& routine = ddl.catalog.resolve_routine(site.relation_oid);
-    if (routine.has_standard_body &&
-        (mentions_name(routine.body, name) ||
-         (oid == 0 && mentions_name(routine.settings.at("search_path"), name)))) {
+    if (routine.has_standard_body && uses_name(routine, object)) {
       throw SqlError(SqlState::feature_not_supported,
                      fmt::format("cannot rename or move \"{}\" because the body of {} names it",
                                  name, routine.describe_signature(ddl.context.evaluation->catalog)))
           .with_hint("Replace that body with a quoted one first, or drop the routine.");
     }
+  });
+}
+
+}  // namespace
+
+void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name) {
+  reject_rename(ddl, name, [&](const Routine& routine, const ObjectReference& object) {
+    const auto search_path = routine.settings.find("search_path");
+    return (oid == 0 || object.oid == oid) && (mentions_name(routine.body, name) ||
+                                               (oid == 0 && search_path != routine.settings.end() &&
+                                                mentions_name(search_path->second, name)));
+  });
+}
+
+void require_renameable_column(DdlContext& ddl, const Relation& relation, ColumnIndex column,
+                               std::string_view new_name) {
+  const std::string& name = relation.columns[column].name;
+  reject_rename(ddl, name, [&](const Routine& routine, const ObjectReference& object) {
+    return object == ObjectReference{relation.oid, column} &&
+           (mentions_name(routine.body, name) || mentions_name(routine.body, new_name) ||
+            std::ranges::count(list_tokens(routine.body), PG_QUERY__TOKEN__NATURAL) > 0);
   });
 }
 
@@ -197,6 +220,9 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
           throw_sql_error(SqlState::duplicate_function, "{} already exists in schema \"{}\"",
                           descriptor.describe_signature(ddl.context.evaluation->catalog),
                           schema.name);
+        }
+        if constexpr (std::is_same_v<Descriptor, Routine>) {
+          preserve_standard_body(ddl, descriptor);
         }
         if constexpr (std::is_same_v<Descriptor, Relation>) {
           ddl.require_unused_class_name(schema.oid, descriptor.name);

@@ -50,6 +50,13 @@ void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 // Throws 0A000 if a RETURN or BEGIN ATOMIC body, which is stored as text, depends on `name`.
 // `oid` is that of the object or the column's relation, or zero for a schema.
 void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name);
+// Likewise if `new_name` could change what a name means in such a body, which reads the column.
+void require_renameable_column(DdlContext& ddl, const Relation& relation, ColumnIndex column,
+                               std::string_view new_name);
+// See RoutineRunner.
+void preserve_standard_body(DdlContext& ddl, Routine& routine);
+// The same for every routine, after a change of an enum's labels or of a row type.
+void preserve_body_literals(DdlContext& ddl);
 
 // Throws 0A000 if the source or destination of a move is temporary.
 void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid> schema_oids);

@@ -55,9 +55,14 @@ void QueryWriter::write_query(const ResolvedQuery& query, ResultNames result_nam
   const std::size_t outer_table_count = common_tables_.size();
   names_.open_level(query);
   write_with_clause(query);
-  if (query.set_operation) {
+  if (query.modification != nullptr) {
+    write_modification(query, result_names);
+  } else if (query.set_operation) {
     const ScopedAssignment outer_indent(indent_, indent_ - level_indent);
     write_set_operation(*query.set_operation, result_names);
+  } else if (!query.values.empty() && query.column_count == 0 && style_ != SqlStyle::version_3) {
+    // VALUES has no syntax for a row without columns.
+    write_text(fmt::format(" SELECT FROM generate_series(1, {})", query.values.size()));
   } else if (!query.values.empty()) {
     write_text(" VALUES ");
     write_separated(query.values, [&](const ResolvedList& row) {
@@ -208,7 +213,7 @@ void QueryWriter::write_targets(const ResolvedQuery& query, ResultNames result_n
         index < result_names.columns.size() ? result_names.columns[index].name : target.name;
     const std::string identifier = quote_identifier(name);
     const bool has_name =
-        find_reference(*target.value)
+        find_reference(*target.value) && target.value->kind != ResolvedKind::parameter
             ? target.value->kind != ResolvedKind::whole_row && text.ends_with("." + identifier)
             : !result_names.are_visible && name == "?column?";
     write_text(text, has_name ? "" : " AS " + identifier);

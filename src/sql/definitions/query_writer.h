@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sql/analysis/resolved_modification.h"
 #include "sql/definitions/expression_writer.h"
 #include "sql/definitions/range_names.h"
 
@@ -8,8 +9,10 @@ namespace quorate::sql {
 // Appends the SQL of one query to its output.
 class QueryWriter final : public ExpressionWriter {
  public:
-  QueryWriter(const ResolvedQuery& root, StatementContext& context, SqlStyle style)
-      : ExpressionWriter(context, style), names_(root, *context.catalog) {}
+  // `routine` is needed if `root` has parameters.
+  QueryWriter(const ResolvedQuery& root, StatementContext& context, SqlStyle style,
+              const Routine* routine = nullptr)
+      : ExpressionWriter(context, style), names_(root, *context.catalog), routine_(routine) {}
 
   struct ResultNames {
     // These replace the names of the leading result columns.
@@ -19,6 +22,7 @@ class QueryWriter final : public ExpressionWriter {
   };
 
   void write_query(const ResolvedQuery& query, ResultNames result_names);
+  void write_returned_value(const ResolvedQuery& query);
 
  private:
   // The clauses of a query are indented by this much.
@@ -27,7 +31,8 @@ class QueryWriter final : public ExpressionWriter {
   // query_writer.cc
   [[nodiscard]] std::optional<std::string> find_reference(
       const ResolvedExpression& expression) const override {
-    return names_.find_reference(expression);
+    return expression.kind == ResolvedKind::parameter ? format_parameter(expression.index)
+                                                      : names_.find_reference(expression);
   }
   void write_subquery_body(const ResolvedQuery& query) override { write_query(query, {{}, false}); }
   void write_window_reference(std::size_t window_index) override;
@@ -54,7 +59,19 @@ class QueryWriter final : public ExpressionWriter {
   void write_join(const FromItem& item, const JoinSource& join);
   void write_alias(const FromItem& item, std::string_view default_alias);
 
+  // write_statement.cc
+  [[nodiscard]] std::string format_parameter(std::size_t index) const;
+  void write_modification(const ResolvedQuery& query, ResultNames result_names);
+  void write_condition(std::string_view keyword, const ResolvedPtr& condition);
+  void write_inserted_rows(const ResolvedAction& action, const Relation& target);
+  void write_assignments(const ResolvedAction& action, const Relation& target);
+  void write_assigned_part(const ColumnAssignment& assignment, const Relation& target);
+  void write_assigned_value(const ResolvedPtr& value);
+  void write_conflict_clause(const ConflictClause& conflict, const Relation& target);
+  void write_merge_action(const ResolvedAction& action, const Relation& target);
+
   RangeNames names_;
+  const Routine* routine_;
   // The innermost one.
   const ResolvedQuery* query_ = nullptr;
   // Those of the enclosing levels.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analysis/resolved_modification.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/tree_equality.h"
 #include "sql/analysis/tree_traversal.h"
@@ -52,6 +53,9 @@ RangeNames::RangeNames(const ResolvedQuery& root, const Catalog& catalog) : cata
 
 void RangeNames::open_level(const ResolvedQuery& query) {
   aliases_.emplace_back();
+  if (query.modification != nullptr) {
+    name_target(*query.modification);
+  }
   for (const FromItem& item : query.from) {
     name_item(item, {});
   }
@@ -90,11 +94,29 @@ std::optional<std::string> RangeNames::find_reference(const ResolvedExpression& 
   return std::nullopt;
 }
 
-std::string RangeNames::reserve_alias(const std::string& preferred_name) {
-  std::string alias = make_unique_name(preferred_name, [&](const std::string& name) {
-    return std::ranges::any_of(
-        aliases_, [&](const std::set<std::string>& level) { return level.contains(name); });
+bool RangeNames::has_alias(const std::string& alias) const {
+  return std::ranges::any_of(aliases_, [&](const std::set<std::string>& level) {
+    return alias.empty() ? !level.empty() : level.contains(alias);
   });
+}
+
+void RangeNames::name_target(const Modification& modification) {
+  const auto name_row = [&](RangeId range, const std::string& alias) {
+    publish_columns(
+        items_[range] = {alias,
+                         list_source_columns({range, RelationSource{modification.target->oid}})});
+  };
+  if (modification.conflict) {
+    name_row(modification.excluded_range, *aliases_.back().insert("excluded").first);
+  }
+  const std::string alias = reserve_alias(modification.alias);
+  name_row(modification.old_range, alias);
+  name_row(modification.new_range, alias);
+}
+
+std::string RangeNames::reserve_alias(const std::string& preferred_name) {
+  std::string alias =
+      make_unique_name(preferred_name, [&](const std::string& name) { return has_alias(name); });
   aliases_.back().insert(alias);
   return alias;
 }

@@ -34,12 +34,15 @@ class RangeNames {
   void hide_join_inputs(const FromItem& join);
 
   [[nodiscard]] const ItemNames& get_names(RangeId range) const { return items_.at(range); }
+  // Whether a FROM item or a target of the open levels has the alias, or any alias if it is empty.
+  [[nodiscard]] bool has_alias(const std::string& alias = {}) const;
   // Nullopt unless `expression` is a column or a whole row.
   [[nodiscard]] std::optional<std::string> find_reference(
       const ResolvedExpression& expression) const;
 
  private:
   std::string reserve_alias(const std::string& preferred_name);
+  void name_target(const Modification& modification);
   // `required_names` are those of the enclosing USING clauses. Returns the item's columns.
   std::vector<NamedValue> name_item(const FromItem& item,
                                     const std::vector<NamedValue>& required_names);

@@ -4,6 +4,8 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/routine_runner.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
@@ -99,7 +101,9 @@ std::string format_routine_definition(const Routine& routine, StatementContext& 
     text += format_setting(name, value);
   }
   if (routine.has_standard_body) {
-    return text + routine.body + "\n";
+    return text +
+           SchemaSession::from_context(context).get_routine_runner().format_standard_body(routine) +
+           "\n";
   }
   std::string tag = "$" + kind_name;
   while (routine.body.find(tag) != std::string::npos) {

@@ -36,6 +36,13 @@ enum class SqlStyle : std::uint8_t {
 [[nodiscard]] std::string print_query(const ResolvedQuery& query, std::span<const Column> columns,
                                       StatementContext& context, SqlStyle style);
 
+// For the body of `routine`. The index of a parameter is its position in routine.parameters.
+[[nodiscard]] std::string print_statement(const ResolvedQuery& statement, const Routine& routine,
+                                          StatementContext& context);
+// The only result column of `query`.
+[[nodiscard]] std::string print_returned_value(const ResolvedQuery& query, const Routine& routine,
+                                               StatementContext& context);
+
 // Whether the search path finds the routine by its name and input types.
 [[nodiscard]] bool is_routine_visible(const Routine& routine, const StatementContext& context);
 // Quoted, and qualified unless it is visible.

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/analysis/analysis.h"
+#include "sql/analysis/statement_variables.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/query_lowering.h"
@@ -119,13 +120,15 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   }
   body->command = get_command_kind(*query_node);
 
-  AnalyzedStatement analyzed =
-      analyze_statement(*query_node, context,
-                        {.parameter_type_hints = options.parameter_type_hints,
-                         .allows_parameters = options.allows_parameters,
-                         .source_text = options.source_text,
-                         .literal_context = options.literal_context,
-                         .variables = options.variables.get()});
+  AnalyzedStatement analyzed = analyze_statement(
+      *query_node, context,
+      {.parameter_type_hints = options.parameter_type_hints,
+       .allows_parameters = options.allows_parameters,
+       .source_text = options.source_text,
+       .literal_context = options.literal_context,
+       .variables = options.variables.get(),
+       .bound_names =
+           options.variables != nullptr ? options.variables->bound_names.get() : nullptr});
   plan->parameter_types = std::move(analyzed.parameter_types);
   plan->has_session_literals = analyzed.has_session_literals;
   plan->literal_input_types = std::move(analyzed.literal_input_types);

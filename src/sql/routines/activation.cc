@@ -124,6 +124,10 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   const ScopedAssignment innermost(runtime_->activation, this);
   const ScopedAssignment depth(context.routine_depth, context.routine_depth + 1);
   const Routine& routine = routine_->routine;
+  if (transaction_end_ && !transaction_end_->is_commit &&
+      context.catalog->get_version() != ended_catalog_version_) [[unlikely]] {
+    reject_undone_values();
+  }
   transaction_end_.reset();
   if (!runtime_->host->has_own_settings(routine)) [[likely]] {
     allows_transaction_end_ = allows_transaction_end;
@@ -131,11 +135,18 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     return transaction_end_;
   }
 
+  run_as_routine(*runtime_, routine, [this] { run_with_handlers(); });
+  return std::nullopt;
+}
+
+void run_as_routine(RoutineRuntime& runtime, const Routine& routine,
+                    absl::FunctionRef<void()> action) {
+  StatementContext& context = runtime.context;
   const bool is_definer = routine.is_security_definer;
   const auto update_search_path = [&] {
     context.resolution_epoch = 0;
     if (is_definer) {
-      runtime_->host->update_search_path();
+      runtime.host->update_search_path();
     }
   };
   const absl::Cleanup restore_role = [&, role_oid = context.role_oid,
@@ -148,8 +159,7 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     context.role_oid = context.defining_role_oid = routine.access.owner;
   }
   update_search_path();
-  runtime_->host->run_with_settings(routine, [this] { run_with_handlers(); });
-  return std::nullopt;
+  runtime.host->run_with_settings(routine, action);
 }
 
 void Activation::run_with_handlers() {
@@ -213,7 +223,11 @@ bool Activation::try_enter_handler(const SqlError& error) {
       continue;
     }
     const instructions::EnterBlock& block = *scope->block;
+    const std::uint64_t catalog_version = context_->catalog->get_version();
     scope->roll_back();
+    if (context_->catalog->get_version() != catalog_version) [[unlikely]] {
+      reject_undone_values();
+    }
     // The error may come from a lagging snapshot, which the end of the statement finds out.
     context_->needs_read_validation |=
         context_->transaction->get_statement_effects().contains(Effect::write);
@@ -293,6 +307,7 @@ void Activation::execute(const instructions::EndTransaction& ending) {
     }
   }
   store_loop_rows();
+  ended_catalog_version_ = context_->catalog->get_version();
   transaction_end_ = ending;
   is_running_ = false;
 }

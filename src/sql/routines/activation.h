@@ -95,6 +95,8 @@ class Activation {
   void run_instructions();
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
+  // undone_labels.cc: throws 55P04 if a value has an enum label that a rollback has removed.
+  void reject_undone_values();
   void close_scopes(std::size_t remaining_count);
   [[nodiscard]] std::string describe_position() const;
   void execute(const instructions::Jump& jump);
@@ -200,6 +202,8 @@ class Activation {
   bool is_running_ = false;
   bool allows_transaction_end_ = false;
   TransactionEnd transaction_end_;
+  // That of the transaction that has ended.
+  std::uint64_t ended_catalog_version_ = 0;
   std::uint64_t row_count_ = 0;
   Value result_;
   std::shared_ptr<ValueLog> result_set_;

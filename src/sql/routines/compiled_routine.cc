@@ -13,6 +13,7 @@
 #include "sql/parser/nodes.h"
 #include "sql/routines/program_builder.h"
 #include "sql/routines/routine_runtime.h"
+#include "sql/routines/standard_body.h"
 
 namespace quorate::sql {
 namespace {
@@ -31,6 +32,7 @@ class RoutineCache {
     if (const auto entry = routines_.find(key); entry != routines_.end()) {
       for (const CompiledPointer& routine : entry->second) {
         if (std::ranges::equal(routine->argument_types, argument_types) &&
+            routine->uses_default_settings == context.evaluation->uses_default_settings &&
             routine->stamp.try_reuse(context)) {
           return routine;
         }
@@ -82,6 +84,7 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
     : routine(std::move(descriptor)),
       stamp(context),
       argument_types(call_types.begin(), call_types.end()),
+      uses_default_settings(context.evaluation->uses_default_settings),
       program(parse_routine(routine)),
       prepared_fragments_(program.fragments.size()) {
   const CatalogReadRecorder recorder(context, stamp.reads);
@@ -100,7 +103,17 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
     }
     ++index;
   }
-  resolve_types(trigger, context);
+  // Earlier releases resolve declarations in the caller's path, and an index may store the results.
+  if (RoutineRuntime& runtime = RoutineRuntime::from_context(*context.evaluation);
+      routine.language == RoutineLanguage::plpgsql && runtime.host->has_own_settings(routine) &&
+      context.catalog->has_version_5_rules()) {
+    run_as_routine(runtime, routine, [&] { resolve_types(trigger, context); });
+  } else {
+    resolve_types(trigger, context);
+  }
+  if (!routine.body_references.empty()) {
+    bound_names = load_bound_names(routine, context);
+  }
   if (trigger != nullptr) {
     trigger_oid = trigger->trigger.oid;
     transition_tables[trigger->trigger.old_table_name] =
@@ -168,7 +181,7 @@ const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex inde
                                                               StatementContext& context) {
   auto prepared = boost::make_local_shared<PreparedFragment>(
       program.fragments[index],
-      VariableSet{variable_types, values, program.name_conflict, &transition_tables},
+      VariableSet{variable_types, values, program.name_conflict, &transition_tables, bound_names},
       allows_expression, context);
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));

@@ -8,6 +8,8 @@
 
 namespace quorate::sql {
 
+class RoutineRuntime;
+
 // A routine's program with the types of one kind of call, and the plans that its calls have needed.
 // The fibers of one thread share it.
 class CompiledRoutine {
@@ -37,6 +39,8 @@ class CompiledRoutine {
   ResolutionStamp stamp;
   std::vector<Type> argument_types;
   Oid trigger_oid = 0;
+  // As in EvaluationContext. It decides the search path of the declarations.
+  bool uses_default_settings;
   Program program;
   std::vector<Type> variable_types;
   std::vector<VariableIndex> argument_variables;
@@ -47,6 +51,8 @@ class CompiledRoutine {
   // As the context of an error names it.
   std::string description;
   decltype(StatementVariables::tables) transition_tables;
+  // Set for a RETURN or BEGIN ATOMIC body, except while it is created.
+  std::shared_ptr<const BoundNames> bound_names;
 
  private:
   void resolve_types(const TriggerCall* trigger, StatementContext& context);
@@ -60,6 +66,10 @@ class CompiledRoutine {
 };
 
 using CompiledPointer = boost::local_shared_ptr<CompiledRoutine>;
+
+// Runs `action` with the role and the settings that a call of `routine` has.
+void run_as_routine(RoutineRuntime& runtime, const Routine& routine,
+                    absl::FunctionRef<void()> action);
 
 // Null unless `statement` is DO.
 [[nodiscard]] CompiledPointer try_compile_block(const PgQuery__Node& statement,

@@ -66,9 +66,16 @@ PreparedFragment::PreparedFragment(const SqlFragment& fragment, const VariableSe
   }
 }
 
+PreparedFragment::PreparedFragment(const SqlFragment& fragment, const VariableSet& variable_set,
+                                   StatementContext& context)
+    : stamp(context) {
+  bind_variables(fragment, variable_set, /*passes_all_variables=*/true, context);
+}
+
 void PreparedFragment::bind_variables(const SqlFragment& fragment, const VariableSet& variable_set,
                                       bool passes_all_variables, StatementContext& context) {
-  StatementVariables bound{.name_conflict = variable_set.name_conflict};
+  StatementVariables bound{.name_conflict = variable_set.name_conflict,
+                           .bound_names = variable_set.bound_names};
   if (variable_set.tables != nullptr) {
     bound.tables = *variable_set.tables;
   }
@@ -112,8 +119,9 @@ void PreparedFragment::bind_variables(const SqlFragment& fragment, const Variabl
 
 void PreparedFragment::try_lower_expression(const SqlFragment& fragment,
                                             StatementContext& context) {
-  const AnalyzedStatement analyzed =
-      analyze_statement(*fragment.parsed.node, context, {.variables = variables.get()});
+  const AnalyzedStatement analyzed = analyze_statement(
+      *fragment.parsed.node, context,
+      {.variables = variables.get(), .bound_names = variables->bound_names.get()});
   const ResolvedQuery& query = *analyzed.query;
   if (query.targets.size() != 1 || query.has_aggregates || query.has_window_calls ||
       query.has_set_calls) {

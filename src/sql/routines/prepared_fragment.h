@@ -20,6 +20,7 @@ struct VariableSet {
   NameConflict name_conflict = NameConflict::error;
   // May be null.
   const decltype(StatementVariables::tables)* tables = nullptr;
+  std::shared_ptr<const BoundNames> bound_names;
 };
 
 // An SqlFragment that is resolved for the types of its variables. It stays on one thread.
@@ -35,6 +36,10 @@ struct PreparedFragment {
   // With `allows_expression`, a SELECT of one plain value gets no plan. Throws SqlError.
   PreparedFragment(const SqlFragment& fragment, const VariableSet& variable_set,
                    bool allows_expression, StatementContext& context);
+
+  // Sets only `variables`, in which the index of a parameter is that of its variable.
+  PreparedFragment(const SqlFragment& fragment, const VariableSet& variable_set,
+                   StatementContext& context);
 
   [[nodiscard]] bool try_reuse(std::span<const Value> values, StatementContext& context) {
     return (shapes.empty() || have_same_shapes(values)) && stamp.try_reuse(context);

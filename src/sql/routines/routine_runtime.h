@@ -21,6 +21,8 @@ class RoutineRuntime final : public RoutineRunner {
   [[nodiscard]] Value call_function(const FunctionCall& call) override;
   [[nodiscard]] std::unique_ptr<RowGenerator> call_set_function(const FunctionCall& call) override;
   Value call_trigger(TriggerCall call) override;
+  void preserve_standard_body(Routine& routine, const Catalog& old_catalog) override;
+  [[nodiscard]] std::string format_standard_body(const Routine& routine) override;
   [[nodiscard]] int count_running_triggers() const override;
   void check_domain_value(const Value& value, Oid domain_oid) override;
   void validate_routine(Routine& routine) override;

@@ -1,10 +1,7 @@
 #include <algorithm>
-#include <set>
 
-#include "sql/analysis/analysis.h"
-#include "sql/definitions/stored_definition.h"
-#include "sql/parser/nodes.h"
 #include "sql/routines/activation.h"
+#include "sql/routines/standard_body.h"
 
 // What CREATE FUNCTION checks without running the body.
 
@@ -12,7 +9,14 @@ namespace quorate::sql {
 
 namespace {
 
-void validate_body(Routine& routine, StatementContext& context) {
+void validate_result(const CompiledRoutine& compiled, const RecordShape& columns,
+                     const StatementContext& context) {
+  if (!compiled.routine.result_type.is(types::void_type)) {
+    std::ignore = check_final_statement(compiled, columns, *context.evaluation);
+  }
+}
+
+void validate_body(const Routine& routine, StatementContext& context) {
   const std::vector<Type>& argument_types = routine.definition->parameter_types;
   if (std::ranges::any_of(argument_types, is_polymorphic_type)) {
     std::ignore = parse_routine(routine);
@@ -23,35 +27,24 @@ void validate_body(Routine& routine, StatementContext& context) {
     return;
   }
   const std::vector<Value> values(compiled.variable_types.size());
-  std::set<ObjectReference> references;
   RecordShape columns;
-  for (FragmentIndex index = 0; const SqlFragment& fragment : compiled.program.fragments) {
-    const PreparedPointer prepared =
-        compiled.prepare_fragment(index++, values, /*allows_expression=*/false, context);
-    columns = prepared->columns;
-    if (!routine.has_standard_body) {
-      continue;
-    }
-    if (!is_plannable_statement(*fragment.parsed.node)) {
-      throw_unsupported("a statement other than a query in BEGIN ATOMIC");
-    }
-    const QueryPtr query =
-        analyze_statement(*fragment.parsed.node, context, {.variables = prepared->variables.get()})
-            .query;
-    std::ranges::copy(collect_references(*query), std::inserter(references, references.end()));
+  for (FragmentIndex index = 0; index < compiled.program.fragments.size(); ++index) {
+    columns =
+        compiled.prepare_fragment(index, values, /*allows_expression=*/false, context)->columns;
   }
-  if (!routine.result_type.is(types::void_type)) {
-    std::ignore = check_final_statement(compiled, columns, *context.evaluation);
-  }
-  if (routine.has_standard_body) {
-    routine.body_references = store_references({references.begin(), references.end()});
-  }
+  validate_result(compiled, columns, context);
 }
 
 }  // namespace
 
 void RoutineRuntime::validate_routine(Routine& routine) {
-  if (routine.has_standard_body || !host->is_setting_off("check_function_bodies")) {
+  if (routine.has_standard_body) {
+    // It is not planned here, because a dump creates the index of an upsert later.
+    const RecordShape columns = bind_standard_body(routine, context);
+    validate_result({routine, routine.definition->parameter_types, nullptr, context}, columns,
+                    context);
+  }
+  if (!host->is_setting_off("check_function_bodies")) {
     host->run_with_settings(routine, [&] { validate_body(routine, context); });
   }
 }

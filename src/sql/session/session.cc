@@ -85,6 +85,7 @@ void Session::State::begin_work(std::optional<WallTime> statement_time) {
     environment.get_evaluation().statement_time = *statement_time;
   }
   if (!transaction.is_active()) {
+    environment.client_types.begin_transaction(effects.contains(Effect::schema_change));
     statement_count = 0;
     effects = {};
   }
@@ -315,6 +316,9 @@ void Session::describe_statement(std::string_view name) {
   if (plan) {
     check_block_state(session, *prepared.statement);
   }
+  if (prepared.statement->plan) {
+    record_described_types(session, *prepared.statement->plan);
+  }
   session.channel.send_parameter_description(prepared.statement->get_parameter_types());
   send_result_description(session, *prepared.statement, plan.get(), {});
   session.monitor.end_work();
@@ -322,8 +326,11 @@ void Session::describe_statement(std::string_view name) {
 
 void Session::describe_portal(std::string_view name) {
   const Portal& portal = resolve_portal(*state_, name);
-  send_result_description(*state_, *portal.statement, describe_result(*state_, portal).get(),
-                          portal.result_formats);
+  const std::shared_ptr<const Plan> plan = describe_result(*state_, portal);
+  if (plan) {
+    record_result_description(*state_, *plan);
+  }
+  send_result_description(*state_, *portal.statement, plan.get(), portal.result_formats);
 }
 
 void Session::execute_portal(std::string_view name, std::uint32_t max_row_count) {

@@ -7,6 +7,7 @@
 
 #include "sql/parser/tokens.h"
 #include "sql/session/prepared/literal_template.h"
+#include "sql/session/prepared/statement_types.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"
@@ -36,6 +37,7 @@ void run_planned_statement(SessionState& session, StatementPointer statement,
   portal.parameters = std::move(parameters);
   portal.source_hash = source_hash;
   if (const std::shared_ptr<const Plan> plan = describe_result(session, portal)) {
+    record_result_description(session, *plan);
     session.channel.send_row_description({plan->columns, {}});
   }
   run_portal(session, portal, 0);

@@ -228,6 +228,11 @@ void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement,
       throw_outdated_plan("cached plan must not change parameter type");
     }
   }
+  for (const Type type : statement->plan->parameter_types) {
+    if (client_types.is_rolled_back(type, *context_.catalog, context_)) {
+      throw_outdated_plan("cached plan must not change parameter type");
+    }
+  }
   StatementPointer replanned = find_or_create_plan(
       *statement, infers_parameter_types ? statement->type_hints : statement->plan->parameter_types,
       true);

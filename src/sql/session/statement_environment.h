@@ -8,6 +8,7 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/session/engine_state.h"
+#include "sql/session/prepared/client_types.h"
 #include "sql/session/prepared/compiled_statement.h"
 #include "sql/session/settings/settings.h"
 
@@ -76,6 +77,8 @@ class StatementEnvironment {
   [[nodiscard]] SchemaSession& get_schema() { return schema_; }
   [[nodiscard]] Engine::State& get_engine() { return engine_; }
   [[nodiscard]] EngineShard& get_shard() { return shard_; }
+
+  ClientTypes client_types;
 
  private:
   // Makes the transaction depend on the privileges whose absence shortened the search path.

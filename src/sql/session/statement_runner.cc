@@ -172,6 +172,9 @@ void run_utility(SessionState& session, Portal& portal) {
                                      .parameter_types = portal.statement->get_parameter_types(),
                                      .parameters = portal.parameters});
   });
+  if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) {
+    record_locked_tables(session, *node.lock_stmt);
+  }
   // The end of the frame may have waited for locks, or failed.
   session.send_command_complete(tag);
   if (environment.get_schema().has_post_commit_tasks()) {

@@ -1,16 +1,19 @@
 // The tables of pg_catalog that describe everything but relations.
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/routine.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/postgresql_objects.h"
 #include "sql/types/range.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -108,7 +111,7 @@ void scan_enum_labels(SystemScan& scan) {
   }
 }
 
-// An extension is listed, with an OID that pg_dump exports, while a relation needs it. The dump
+// An extension is listed, with an OID that pg_dump exports, while an object needs it. The dump
 // then restores into PostgreSQL.
 void scan_extensions(SystemScan& scan) {
   constexpr Oid plpgsql_extension_oid = 13559;
@@ -126,9 +129,33 @@ void scan_extensions(SystemScan& scan) {
                   overloads[0]->name.starts_with("uuid_");
     return true;
   };
+  const auto check_expression = [&](const StoredDefinition& definition) {
+    if (const ResolvedPtr expression =
+            definition.empty() ? nullptr
+                               : try_load_expression(definition, {}, {}, scan.context).expression) {
+      walk_expressions(*expression, check_node);
+    }
+  };
+  for (const auto& [oid, domain] : scan.catalog.get_domains()) {
+    check_type(domain->base_type);
+    check_expression(domain->default_expression);
+    std::ranges::for_each(domain->constraints, check_expression, &Constraint::check_expression);
+  }
+  for (const auto& [oid, routine] : scan.catalog.get_routines()) {
+    check_type(routine->result_type);
+    std::ranges::for_each(routine->parameters, check_type, &RoutineParameter::type);
+    std::ranges::for_each(routine->parameters, check_expression,
+                          &RoutineParameter::default_expression);
+    // A name may also be in the text of a dynamic statement.
+    const std::string body = convert_to_lower_case(routine->body);
+    needs_citext |= absl::StrContains(body, "citext");
+    needs_uuid |= absl::StrContains(body, "uuid_generate_v") ||
+                  absl::StrContains(body, "uuid_nil") || absl::StrContains(body, "uuid_ns_");
+  }
   for (const auto& entry : scan.catalog.get_relations()) {
     const Relation& relation = *entry.second;
     std::ranges::for_each(relation.columns, check_type, &Column::type);
+    std::ranges::for_each(relation.triggers, check_expression, &Trigger::condition);
     visit_definitions(
         relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
           const LoadedDefinition loaded = load_definition(relation, definition, site, scan.context);

@@ -239,6 +239,16 @@ void scan_object_dependencies(SystemScan& scan) {
     scan_type(oid, domain->schema_oid);
     for (const Constraint& check : domain->constraints) {
       scan.emit_row({pg_constraint_oid, check.oid, 0, pg_type_oid, oid, 0, 'a'});
+      // A parallel restore then adds the constraint after the rows, which it would abort or refuse.
+      for (const auto& [table_oid, table] : scan.catalog.get_relations()) {
+        if (!check.is_validated && table->kind == RelationKind::table &&
+            std::ranges::any_of(table->columns, [](const Column& column) {
+              // The domain may be a part of any user's type.
+              return column.type.get_declared_oid() >= first_user_oid;
+            })) {
+          scan.emit_row({pg_constraint_oid, check.oid, 0, pg_class_oid, table_oid, 0, 'n'});
+        }
+      }
     }
   }
   for (const auto& [oid, relation] : scan.catalog.get_relations()) {

@@ -65,7 +65,9 @@ void scan_procedure_row(SystemScan& scan, const Routine& routine) {
   std::vector<Value> settings;
   settings.reserve(routine.settings.size());
   for (const auto& [name, value] : routine.settings) {
-    settings.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+    // pg_dump would print no value for an empty list.
+    settings.push_back(Value::from_string(
+        fmt::format("{}={}", name, name == "search_path" && value.empty() ? "\"\"" : value)));
   }
   const auto parse_estimate = [](const std::string& text, double default_value) {
     return Value::from_double(text.empty() ? default_value
@@ -293,8 +295,11 @@ void register_user_routine_functions(FunctionRegistry& registry) {
       "pg_get_function_sqlbody", {types::oid}, types::text,
       [](const FunctionCall& call) {
         const Routine* routine = get_catalog(call).find_routine(get_oid(call, 0));
-        return make_nullable_text(routine != nullptr && routine->has_standard_body ? routine->body
-                                                                                   : "");
+        return make_nullable_text(routine != nullptr && routine->has_standard_body
+                                      ? call.context.get_service<SchemaSession>()
+                                            .get_routine_runner()
+                                            .format_standard_body(*routine)
+                                      : "");
       },
       stable_options);
   registry.add_function(

@@ -78,8 +78,10 @@ void add_identifier_types(DescriptorList& list) {
   identifier.is_object_identifier = true;
   list.add_type(identifier, types::oid, "oid", "oid", 4, 1028).is_preferred = true;
   identifier.text_format = &text::object_reference;
-  list.add_type(identifier, types::regproc, "regproc", "regproc", 4, 1008);
-  list.add_type(identifier, types::regprocedure, "regprocedure", "regprocedure", 4, 2207);
+  list.add_type(identifier, types::regproc, "regproc", "regproc", 4, 1008).depends_on_catalog =
+      true;
+  list.add_type(identifier, types::regprocedure, "regprocedure", "regprocedure", 4, 2207)
+      .depends_on_catalog = true;
   list.add_type(identifier, types::regoper, "regoper", "regoper", 4, 2208);
   list.add_type(identifier, types::regoperator, "regoperator", "regoperator", 4, 2209);
   identifier.depends_on_catalog = true;

@@ -185,7 +185,8 @@ class IntervalParser {
     const Int128 total =
         ((Int128{time.hours} * 60 + time.minutes) * 60 + time.seconds) * microseconds_per_second +
         time.microseconds;
-    if (total > std::numeric_limits<std::int64_t>::max()) {
+    // The minimum value is printed in this form.
+    if (total - (is_negative ? 1 : 0) > std::numeric_limits<std::int64_t>::max()) {
       return std::errc::result_out_of_range;
     }
     // As in PostgreSQL, this replaces the fraction of a day that follows the time.

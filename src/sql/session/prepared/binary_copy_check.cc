@@ -96,8 +96,13 @@ void check_named_statements(SessionState& session, const Relation& table,
 
 void check_table_descriptions(SessionState& session, const Relation& table,
                               std::span<const ColumnIndex> columns) {
+  const bool is_outdated = session.environment.client_types.take_outdated_table(
+      table, columns, session.environment.get_context());
   check_described_catalog(session, table, columns);
   check_named_statements(session, table, columns);
+  if (is_outdated) {
+    throw_description_conflict(session);
+  }
 }
 
 }  // namespace quorate::sql

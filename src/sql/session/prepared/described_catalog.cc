@@ -18,13 +18,19 @@ bool DescribedCatalog::try_advance(Transaction& transaction,
   const auto is_unchanged = [&transaction](const auto& entry) {
     return transaction.read_commit_sequence_number(entry.first) == entry.second;
   };
-  if (catalog != catalog_ && std::ranges::all_of(versions_, is_unchanged)) {
-    catalog_ = catalog;
+  if (catalogs_.empty() ||
+      (catalog != catalogs_[0] && std::ranges::all_of(versions_, is_unchanged))) {
+    catalogs_ = {catalog};
   }
-  return catalog == catalog_;
+  return catalog == catalogs_[0];
 }
 
-void DescribedCatalog::add_objects(Transaction& transaction, std::span<const std::string> keys) {
+void DescribedCatalog::add_objects(Transaction& transaction,
+                                   const std::shared_ptr<const Catalog>& catalog,
+                                   std::span<const std::string> keys) {
+  if (!try_advance(transaction, catalog) && catalog != catalogs_.back()) {
+    catalogs_.push_back(catalog);
+  }
   for (const std::string& key : keys) {
     if (!versions_.contains(key)) {
       versions_.emplace(key, transaction.read_commit_sequence_number(key));
@@ -38,10 +44,14 @@ bool DescribedCatalog::contains_objects(std::span<const std::string> keys) const
 }
 
 const Relation* DescribedCatalog::find_table(const Catalog& catalog, const Relation& table) const {
-  const Relation* described =
-      catalog_->find_relation({catalog.get_schema(table.schema_oid).name, table.name}, {});
-  return described != nullptr && versions_.contains(make_descriptor_key(described->oid)) ? described
-                                                                                         : nullptr;
+  for (const std::shared_ptr<const Catalog>& candidate : catalogs_) {
+    const Relation* described =
+        candidate->find_relation({catalog.get_schema(table.schema_oid).name, table.name}, {});
+    if (described != nullptr && versions_.contains(make_descriptor_key(described->oid))) {
+      return described;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace quorate::sql

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 #include <string>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -21,10 +22,14 @@ class DescribedCatalog {
   // Moves to `catalog`, which is that of `transaction`, and returns true, unless another
   // transaction has changed a described object.
   bool try_advance(Transaction& transaction, const std::shared_ptr<const Catalog>& catalog);
-  // `keys` are the catalog reads of a described statement.
-  void add_objects(Transaction& transaction, std::span<const std::string> keys);
+  // `keys` are the catalog reads of a described statement, and `catalog` is that of `transaction`.
+  void add_objects(Transaction& transaction, const std::shared_ptr<const Catalog>& catalog,
+                   std::span<const std::string> keys);
 
-  [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+  // Oldest first. A statement was described in the first one in which it is valid.
+  [[nodiscard]] std::span<const std::shared_ptr<const Catalog>> get_catalogs() const {
+    return catalogs_;
+  }
   [[nodiscard]] bool contains_objects(std::span<const std::string> keys) const;
   // The described relation that had the name which `table` has in `catalog`, or null.
   [[nodiscard]] const Relation* find_table(const Catalog& catalog, const Relation& table) const;
@@ -33,7 +38,7 @@ class DescribedCatalog {
   bool may_be_outdated = false;
 
  private:
-  std::shared_ptr<const Catalog> catalog_;
+  std::vector<std::shared_ptr<const Catalog>> catalogs_;
   // By catalog key: the commit that had last written it at its first description.
   absl::flat_hash_map<std::string, SequenceNumber> versions_;
 };

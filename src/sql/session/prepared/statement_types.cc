@@ -52,6 +52,11 @@ bool has_inferred_parameters(const CompiledStatement& statement) {
          std::ssize(statement.plan->parameter_types);
 }
 
+bool may_write(const CompiledStatement& statement) {
+  return statement.is_writing || statement.calls_writing_routine ||
+         statement.kind == StatementKind::call;
+}
+
 // Throws ConflictError if an acknowledged commit has changed the schema objects that `attempt` or
 // `statement` has read.
 void confirm_plan(SessionState& session, Transaction& attempt, const CompiledStatement& statement) {
@@ -93,9 +98,11 @@ bool restore_described_types(SessionState& session, const BindRequest& request,
     return false;
   }
   auto described = std::make_shared<CompiledStatement>(*statement);
-  described->catalog_version = catalog->get_catalog().get_version();
-  if (!try_planning(
-          [&] { described->plan = environment.infer_types(*statement, catalog->get_catalog()); })) {
+  const auto try_describe = [&](const std::shared_ptr<const Catalog>& candidate) {
+    described->catalog_version = candidate->get_version();
+    return try_planning([&] { described->plan = environment.infer_types(*statement, *candidate); });
+  };
+  if (std::ranges::none_of(catalog->get_catalogs(), try_describe)) {
     return false;
   }
   if (!has_binary_mismatch(request.parameter_formats, described->plan->parameter_types,
@@ -124,8 +131,14 @@ void record_description(SessionState& session, std::string_view name,
     session.described_catalog = std::make_unique<DescribedCatalog>();
   }
   DescribedCatalog& catalog = *session.described_catalog;
-  catalog.try_advance(transaction, environment.get_schema().get_uncertified_catalog());
-  catalog.add_objects(transaction, prepared.statement->plan->body->catalog_reads);
+  catalog.add_objects(transaction, environment.get_schema().get_uncertified_catalog(),
+                      prepared.statement->plan->body->catalog_reads);
+  const Plan& plan = *prepared.statement->plan;
+  const bool is_confirmed = selects_only_table_columns(*prepared.statement);
+  for (const ResultColumn& column : plan.columns) {
+    environment.client_types.record_table(*plan.body->catalog, column.table_oid,
+                                          environment.get_context(), is_confirmed);
+  }
   catalog.may_be_outdated |= name.empty() && prepared.may_have_outdated_types &&
                              selects_only_table_columns(*prepared.statement);
 }
@@ -221,8 +234,8 @@ void throw_description_conflict(SessionState& session) {
 }
 
 bool has_inferred_write_types(const CompiledStatement& statement) {
-  return statement.is_writing &&
-         (statement.plan->returns_rows || has_inferred_parameters(statement));
+  return (statement.is_writing && statement.plan->returns_rows) ||
+         (may_write(statement) && has_inferred_parameters(statement));
 }
 
 void infer_types(SessionState& session, const StatementPointer& statement, bool must_be_current,
@@ -231,7 +244,7 @@ void infer_types(SessionState& session, const StatementPointer& statement, bool 
                    {.is_for_write = statement->is_writing, .is_linearizable = must_be_current},
                    plan_statement);
   if (Transaction* attempt = session.transaction.find_query_attempt();
-      attempt != nullptr && must_be_current && statement->is_writing) {
+      attempt != nullptr && must_be_current && may_write(*statement)) {
     confirm_plan(session, *attempt, *statement);
   }
 }
@@ -305,6 +318,43 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
                       StatementPointer& statement) {
   session.environment.plan_statement(statement);
   return request.statement_name.empty() && restore_described_types(session, request, statement);
+}
+
+void record_described_types(SessionState& session, const Plan& plan) {
+  if (plan.body == nullptr) {
+    return;
+  }
+  ClientTypes& client_types = session.environment.client_types;
+  const StatementContext& context = session.environment.get_context();
+  for (const Type type : plan.parameter_types) {
+    client_types.record_type(type, *plan.body->catalog, context);
+  }
+  for (const ResultColumn& column : plan.columns) {
+    client_types.record_type(column.type, *plan.body->catalog, context);
+  }
+}
+
+void record_result_description(SessionState& session, const Plan& plan) {
+  record_described_types(session, plan);
+  Oid previous_oid = 0;
+  for (const ResultColumn& column : plan.columns) {
+    if (plan.body != nullptr && std::exchange(previous_oid, column.table_oid) != column.table_oid) {
+      session.environment.client_types.record_table(*plan.body->catalog, column.table_oid,
+                                                    session.environment.get_context());
+    }
+  }
+}
+
+void record_locked_tables(SessionState& session, const PgQuery__LockStmt& statement) {
+  StatementEnvironment& environment = session.environment;
+  const Catalog& catalog = *environment.get_schema().get_uncertified_catalog();
+  for (const Node* node : QUORATE_NODES(statement, relations)) {
+    const PgQuery__RangeVar& name = *node->range_var;
+    if (const Relation* table = catalog.find_relation({name.schemaname, name.relname},
+                                                      environment.get_context().search_path)) {
+      environment.client_types.record_table(catalog, table->oid, environment.get_context());
+    }
+  }
 }
 
 void release_described_catalog(SessionState& session) {

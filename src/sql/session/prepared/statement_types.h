@@ -6,11 +6,13 @@
 
 #include <string_view>
 
+#include "sql/parser/nodes.h"
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {
 
-// Whether the planned `statement` writes, and has a parameter or result type from the catalog.
+// Whether the planned `statement` writes, and has a parameter or result type from the catalog. For
+// the call of a routine that may write, only the parameters count.
 [[nodiscard]] bool has_inferred_write_types(const CompiledStatement& statement);
 
 // As run_with_catalog(). `plan_statement` gives `statement` a plan. With `must_be_current`, the
@@ -37,6 +39,11 @@ bool infer_bind_types(SessionState& session, const BindRequest& request,
                                                   StatementPointer statement);
 // Throws a ConflictError that reaches the client, which must describe its statement again.
 [[noreturn]] void throw_description_conflict(SessionState& session);
+// These tell ClientTypes about the Describe of a statement, the row description of a portal or a
+// simple query, and a LOCK TABLE that has succeeded.
+void record_described_types(SessionState& session, const Plan& plan);
+void record_result_description(SessionState& session, const Plan& plan);
+void record_locked_tables(SessionState& session, const PgQuery__LockStmt& statement);
 // Call when a transaction ends and will not be run again.
 void release_described_catalog(SessionState& session);
 

@@ -13,3 +13,11 @@ CREATE TRIGGER record_event BEFORE INSERT ON event FOR EACH ROW EXECUTE FUNCTION
 SET app.tenant = 0;
 INSERT INTO event SELECT generate_series(1, 3);
 SELECT * FROM event ORDER BY id;
+CREATE SCHEMA private;
+CREATE DOMAIN private.code AS varchar(5);
+CREATE FUNCTION check_code(value text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+    SET search_path = private, pg_temp AS $$ DECLARE checked code = value; BEGIN RETURN checked; END $$;
+CREATE ROLE guest;
+SET ROLE guest;
+CREATE DOMAIN pg_temp.code AS int;
+SELECT check_code('abc');

@@ -1,0 +1,56 @@
+"""A RETURN or BEGIN ATOMIC body that release 0.4.0 stored names what it named at its creation."""
+
+from outcomes import fetch_value
+from release_upgrades import start_release, upgrade_with_full_stop, wait_for_version_5_rules
+from sql_workloads import execute_all, run_client
+
+QUERY = "SELECT concat_ws(' ', count_orders(7), get_rates(), get_label(1), sum_aliased())"
+EXPECTED_TEXT = "1 12 generic 5"
+
+
+def test_inherited_body_keeps_its_objects(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE orders AS SELECT n AS id, n AS customer FROM generate_series(1, 10) n",
+        "CREATE SCHEMA archive",
+        "CREATE TABLE rates AS SELECT 1 AS unused, 1 AS rate",
+        "CREATE TABLE archive.rates AS SELECT 2 AS rate",
+        "CREATE FUNCTION describe(anyelement) RETURNS text LANGUAGE sql AS $$ SELECT 'generic' $$",
+        """CREATE FUNCTION count_orders(customer_id int) RETURNS bigint
+           RETURN (SELECT count(*) FROM orders WHERE customer = customer_id)""",
+        """CREATE FUNCTION get_rates() RETURNS text
+           RETURN concat((SELECT rate FROM rates), (TABLE archive.rates))""",
+        "CREATE FUNCTION get_label(n int) RETURNS text RETURN describe(n)",
+        """CREATE FUNCTION sum_aliased() RETURNS int RETURN (SELECT d
+           FROM ((SELECT 5, 5) pair CROSS JOIN rates CROSS JOIN (SELECT 5) last)
+           j (a, b, c, e, d))""",
+        "SELECT set_config('search_path', '', false)",
+        "CREATE FUNCTION public.get_one() RETURNS int RETURN 1",
+        "RESET search_path",
+        "ALTER TABLE orders ADD customer_id int",
+        "UPDATE orders SET customer_id = customer",
+        "CREATE FUNCTION describe(int) RETURNS text RETURN 'specific'",
+        "CREATE SCHEMA admin",
+        "CREATE TABLE admin.rates AS SELECT 3 AS rate",
+    )
+    upgrade_with_full_stop(cluster)
+    wait_for_version_5_rules(cluster)
+
+    connection = cluster.open_connection()
+    connection.execute("CREATE TEMPORARY TABLE rates AS SELECT 4 AS rate")
+    assert fetch_value(connection, QUERY) == EXPECTED_TEXT
+    dump = run_client(cluster, "pg_dump")
+    connection.execute("ALTER FUNCTION get_rates RESET ALL")
+    assert fetch_value(connection, QUERY) == EXPECTED_TEXT
+
+    execute_all(connection, "DROP SCHEMA public, archive, admin CASCADE", "CREATE SCHEMA public")
+    run_client(cluster, "psql", "-X", "-vON_ERROR_STOP=1", input_text=dump)
+    assert fetch_value(connection, QUERY.replace(", get_label(1)", "")) == "1 12 5"
+    # The text of that release's dumps relies on their SET clause.
+    execute_all(
+        connection,
+        "SET search_path = ''",
+        """CREATE FUNCTION public.get_old() RETURNS int SET search_path TO '$user', 'public'
+           RETURN (SELECT max(customer) FROM orders)""",
+    )
+    assert fetch_value(connection, "SELECT public.get_old()") == 10
