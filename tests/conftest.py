@@ -4,12 +4,14 @@ A case whose ID contains `control` leaves out the trigger of its test.
 """
 
 import contextlib
+import ctypes
 import fcntl
 import itertools
 import os
 import re
 import resource
 import shutil
+import subprocess
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any
@@ -18,6 +20,8 @@ import pytest
 from cluster import Cluster
 from dev_cluster import BASE_PORT, DevCluster, require_root
 from lock_sessions import LockSessions
+
+CLONE_NEWNET = 0x40000000
 
 
 def pytest_itemcollected(item):
@@ -98,6 +102,18 @@ def sessions(shared_cluster: Cluster) -> Iterator[LockSessions]:
     lock_sessions = LockSessions(shared_cluster)
     yield lock_sessions
     lock_sessions.close_connections()
+
+
+@pytest.fixture
+def private_network():
+    """Moves this thread, and the threads and processes it starts, to a new network namespace."""
+    require_root()
+    libc = ctypes.CDLL(None, use_errno=True)
+    with open("/proc/thread-self/ns/net") as original_namespace:
+        assert libc.unshare(CLONE_NEWNET) == 0, f"unshare: errno={ctypes.get_errno()}"
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        yield
+        assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture

@@ -18,6 +18,22 @@ const NodeStatus* find_cluster_node(const NodeStatus& status, const std::string&
   return nullptr;
 }
 
+// A status shows the latest view, which an interrupted command may have left uncommitted.
+NodeStatus fetch_committed_status(ClusterClient& client) {
+  NodeStatus status;
+  const auto is_committed = [&] {
+    const NodeStatus earlier_status = client.find_synced_node();
+    const bool has_barrier = client.call_node(earlier_status["name"], BarrierRequest{}).ok();
+    status = client.fetch_status(earlier_status["name"]);
+    return has_barrier && status["epoch"] == earlier_status["epoch"] &&
+           status["view_id"] == earlier_status["view_id"];
+  };
+  if (!wait_until(30s, is_committed)) {
+    throw OperationError("the cluster's latest view is not committed; repeat this command");
+  }
+  return status;
+}
+
 void require_cluster_node(const NodeStatus& status, const std::string& node_name) {
   if (find_cluster_node(status, node_name) == nullptr) {
     throw OperationError("--node={:?} is not part of the cluster", node_name);
@@ -80,7 +96,7 @@ void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
 void add_node(const Configuration& configuration, const std::string& node_name) {
   const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
   ClusterClient client(configuration);
-  const NodeStatus cluster_status = client.find_synced_node();
+  const NodeStatus cluster_status = fetch_committed_status(client);
   const NodeStatus* existing = find_cluster_node(cluster_status, node_name);
   if (existing != nullptr && (*existing)["weight"] != 0) {
     throw OperationError("--node={} is already part of the cluster; use `quorate node update`",
@@ -113,7 +129,7 @@ void add_node(const Configuration& configuration, const std::string& node_name) 
 void update_node(const Configuration& configuration, const std::string& node_name) {
   const NodeDescriptor descriptor = configuration.get_node(node_name).to_descriptor();
   ClusterClient client(configuration);
-  require_cluster_node(client.find_synced_node(), node_name);
+  require_cluster_node(fetch_committed_status(client), node_name);
   apply_change(client, {.node = descriptor});
   fmt::print("Node {} of cluster {} has site {}, weight {} and peer_address {}\n", node_name,
              configuration.cluster_name, descriptor.site, descriptor.weight,
@@ -130,7 +146,7 @@ void confirm_node(const Configuration& configuration, const std::string& node_na
 
 void remove_node(const Configuration& configuration, const std::string& node_name) {
   ClusterClient client(configuration);
-  require_cluster_node(client.find_synced_node(), node_name);
+  require_cluster_node(fetch_committed_status(client), node_name);
   apply_change(client, {.node = {.name = node_name}, .is_removal = true});
   fmt::print(
       "Removed node {} from cluster {}. Stop it, and delete its [[nodes]] table from the file.\n",

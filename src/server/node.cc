@@ -7,6 +7,7 @@
 #include "common/descriptor_reserve.h"
 #include "common/random.h"
 #include "group/quorum.h"
+#include "replication/batch_replay.h"
 #include "runtime/background_tasks.h"
 #include "runtime/scheduler_slice.h"
 #include "server/allocator.h"
@@ -320,9 +321,10 @@ void Node::stop_threads() {
   maintenance_thread_.stop();
 }
 
-// The files that the nodes have read differ after a node change, so they are only a fallback.
+// The files that the nodes have read differ after a node change, so they are only a fallback. The
+// latest view may lack this node although its removal never commits.
 std::int32_t Node::get_node_index() const {
-  const View view = replica_->get_status().view;
+  const View view = decode_applied_view(data_directory_.get_storage().get_applied_state());
   const ViewNode* node = view.find_node(make_node_id(node_.name));
   if (node != nullptr && node->index) {
     return *node->index;

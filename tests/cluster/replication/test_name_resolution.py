@@ -1,31 +1,14 @@
 """A slow look-up of one peer's name affects no other link."""
 
 import contextlib
-import ctypes
 import socket
 import struct
-import subprocess
 import threading
 import time
 
 import pytest
-from dev_cluster import require_root
 from node_operations import read_log_tail, restart_node, stop_node
 from outcomes import SUCCESS, poll_until
-
-CLONE_NEWNET = 0x40000000
-
-
-@pytest.fixture
-def private_network():
-    """Moves this thread, and the threads and processes it starts, to a new network namespace."""
-    require_root()
-    libc = ctypes.CDLL(None, use_errno=True)
-    with open("/proc/thread-self/ns/net") as original_namespace:
-        assert libc.unshare(CLONE_NEWNET) == 0, f"unshare: errno={ctypes.get_errno()}"
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-        yield
-        assert libc.setns(original_namespace.fileno(), CLONE_NEWNET) == 0
 
 
 @pytest.fixture
