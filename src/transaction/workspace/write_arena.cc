@@ -2,6 +2,11 @@
 
 #include <algorithm>
 
+#include <absl/base/config.h>
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+#include <sanitizer/asan_interface.h>
+#endif
+
 #include "runtime/fiber.h"
 #include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
@@ -31,6 +36,10 @@ void verify_spilled_region(const MemoryRegion& region) {
 
 // Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
 WriteArena::~WriteArena() {
+#ifdef ABSL_HAVE_ADDRESS_SANITIZER
+  // A B-tree poisons its unused slots, and is not destroyed before its arena.
+  __asan_unpoison_memory_region(initial_block_.data(), initial_block_.size());
+#endif
   if (!regions_.empty()) {
     post_to_reader_thread([regions = std::move(regions_)]() mutable { regions.clear(); });
   }

@@ -21,6 +21,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import (
+    SUCCESS,
     poll_until,
     try_execute,
 )
@@ -98,9 +99,16 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_do
         connection.pgconn.exec_(statement)
         return time.monotonic() - start_time
 
+    first_seen_times = {}
+
     def has_left_synced():
         # The memory tables are full after about 23,000 rows, and the node may then lag for 2 s.
+        request_time = time.monotonic()
         status = cluster.get_status(full_node)
+        if status["state"] == "synced":
+            position = status["applied_sequence_number"]
+            stall_s = request_time - first_seen_times.setdefault(position, time.monotonic())
+            assert stall_s < 10, f"the node is synced {stall_s:.1f} s after its applier stalled"
         assert status.get("applied_sequence_number", 0) < 50_000, "the applier has not stalled"
         assert status["state"] != "exited"
         return status["state"] not in ("synced", "unresponsive")
@@ -109,6 +117,8 @@ def test_write_is_answered_while_follower_cannot_flush(start_cluster, is_node_do
         wait_until(has_left_synced, "the full node leaves the state synced", WATCHDOG_TIMEOUT_S)
     max_latency_s = max(latencies_s)
     assert max_latency_s < 10, f"{max_latency_s=:.1f}, {cluster.get_states()=}"
+    outcome = cluster.try_execute(sequencer, "INSERT INTO t VALUES ('')")
+    assert is_node_down or outcome.sqlstate == SUCCESS, outcome
 
 
 @pytest.mark.parametrize(

@@ -166,10 +166,13 @@ class Oracle:
     def query_postgres(self, statement: Statement) -> Result:
         return execute_statement(self._connections[0].pgconn, statement)
 
+    def query_quorate(self, statement: Statement) -> Result:
+        return execute_statement(self._connections[1].pgconn, statement)
+
     def compare_statement(self, statement: Statement) -> Result | None:
         """Returns the result if the statement succeeded identically on both servers."""
         expected = self.query_postgres(statement)
-        actual = execute_statement(self._connections[1].pgconn, statement)
+        actual = self.query_quorate(statement)
         if statement.may_inherit_null_flag and expected.rows and (array := expected.rows[0][0]):
             expected.rows[0] = (recompute_null_flag(array),)
         if expected == actual:

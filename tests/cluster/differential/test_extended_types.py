@@ -164,6 +164,9 @@ def test_input_agrees(oracle, type_name):
             sqlstate or data_format or not re.search("inet|cidr|macaddr", type_name)
         ):
             oracle.compare_statement(statement)
+        else:
+            oracle.query_quorate(statement)
+            assert oracle.query_quorate(Statement("SELECT 1", "")).rows
 
     for _ in range(150):
         text = GENERATORS[type_name](random)

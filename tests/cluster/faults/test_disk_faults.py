@@ -55,6 +55,7 @@ def test_total_power_loss_keeps_every_acknowledged_commit(cluster, node_count):
     cluster.check_history()
 
 
+@pytest.mark.sanitizer
 def test_stale_nodes_wait_for_a_quorum_and_catch_up_incrementally(cluster):
     stale_nodes = cluster.list_site_nodes("east")
     for node in stale_nodes:

@@ -1,5 +1,6 @@
 import time
 
+import pytest
 from cluster import SITES, wait_until
 from fault_cluster import SCALE
 
@@ -57,6 +58,7 @@ def test_heavy_loss_around_the_sequencer_keeps_one_order(cluster):
     cluster.check_history()
 
 
+@pytest.mark.sanitizer
 def test_a_paused_sequencer_is_replaced_and_answers_nothing_stale(cluster):
     for _ in range(3 * SCALE):
         sequencer = cluster.find_sequencer()

@@ -44,7 +44,7 @@ def move_sequencer(cluster, target, candidates):
         for node in sequencers:
             restart_node(cluster, node)
             assert wait_for_state(cluster, node)
-    pytest.skip(f"{target=} did not become the sequencer")
+    pytest.fail(f"{target=} did not become the sequencer")
 
 
 @pytest.mark.parametrize("is_cut_during_add", [True, False], ids=["cut_during_add", "control"])

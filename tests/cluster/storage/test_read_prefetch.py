@@ -6,7 +6,7 @@ import shutil
 from collections.abc import Iterator
 
 import pytest
-from cluster import ADMIN_PASSWORD, Cluster, Node, wait_until
+from cluster import ADMIN_PASSWORD, Cluster, Node
 from wire_client import SYNC, WireClient, make_bind, make_execute, make_message, make_parse
 
 # A table's first block may be cached with the catalog.
@@ -45,8 +45,11 @@ def make_pipeline(parameters, statement: str = "") -> bytes:
     )
 
 
-def count_predicted_reads(node: Node, request: bytes) -> tuple[int, list[str]]:
-    """Runs `request` with empty caches, and requires the same replies with full ones."""
+def count_predicted_reads(node: Node, request: bytes) -> tuple[int, int, list[str]]:
+    """Runs `request` with empty caches, and requires the same replies with full ones.
+
+    Returns the number of predicted reads, the number of all reads, and the replies.
+    """
     node.stop_process()
     node.cluster.start_nodes([node])
     with WireClient.open_authenticated(node.get_connection_string(user="clerk")) as client:
@@ -54,22 +57,26 @@ def count_predicted_reads(node: Node, request: bytes) -> tuple[int, list[str]]:
             # A merge may have removed the file.
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        first_count = node.get_metrics()["quorate_storage_reads_total"]
         replies = client.exchange(request + SYNC)
+        total_count = node.get_metrics()["quorate_storage_reads_total"] - first_count
         read_count = node.get_metrics()["quorate_predicted_reads_total"]
         client.exchange(make_message("Q", b"DEALLOCATE ALL\0"))
         assert client.exchange(request + SYNC) == replies
-    return int(read_count), replies
+    return int(read_count), int(total_count), replies
 
 
 def require_predicted_reads(node: Node, request: bytes, expected_count: int) -> list[str]:
-    """Returns the replies. A background read of the first key's block lowers the count."""
-
-    def run_request() -> list[str]:
-        read_count, replies = count_predicted_reads(node, request)
+    """Returns the replies. A background read changes both counts, so a few attempts may miss."""
+    counts = []
+    for _ in range(20):
+        read_count, total_count, replies = count_predicted_reads(node, request)
         assert read_count <= expected_count
-        return replies if read_count == expected_count else []
-
-    return wait_until(run_request, f"{expected_count} reads are predicted")
+        # No block is read a second time.
+        if read_count == expected_count and total_count < 2 * len(KEYS) - 5:
+            return replies
+        counts.append((read_count, total_count))
+    pytest.fail(f"{expected_count=}, predicted and total reads: {counts}")
 
 
 REQUESTS = {
