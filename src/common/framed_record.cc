@@ -1,5 +1,7 @@
 #include "common/framed_record.h"
 
+#include <array>
+
 #include <xxhash.h>
 
 namespace quorate {
@@ -47,6 +49,16 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
                     max_format_version));
   }
   return std::move(body);
+}
+
+absl::Status overwrite_record(File& file, std::string_view prefix, std::string_view body) {
+  const std::array parts{prefix, body};
+  absl::Status status = file.write(0, parts);
+  if (status.ok() || !absl::IsDataLoss(file.read(0, file.get_size().value_or(0)).status())) {
+    return status;
+  }
+  QUORATE_RETURN_IF_ERROR(file.resize(0));
+  return file.write(0, parts);
 }
 
 }  // namespace quorate

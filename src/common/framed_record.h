@@ -24,6 +24,10 @@ absl::StatusOr<std::string> read_record_body(File& file, std::uint64_t offset,
                                              std::string_view path,
                                              std::uint32_t max_format_version = 1);
 
+// Writes a file's only record. If that fails at a bad sector, which the kernel must read to write a
+// part of it, empties the file and writes the record again.
+absl::Status overwrite_record(File& file, std::string_view prefix, std::string_view body);
+
 template <typename T>
 absl::StatusOr<T> decode_record_body(std::string_view body, std::uint64_t offset,
                                      std::string_view path) {

@@ -371,6 +371,10 @@ class Log::Implementation {
                                                           bool continues_log) {
     const std::string name = format_segment_name(header.id);
     if (!manifest_.is_next_segment_prepared) {
+      // The files may still call the segment prepared.
+      if (manifest_store_.has_failed()) {
+        QUORATE_RETURN_IF_ERROR(store_current_manifest());
+      }
       return spare_.create_segment_file(name);
     }
     QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(name, OpenMode::existing));
@@ -482,19 +486,18 @@ class Log::Implementation {
                                                                  SequenceNumber first_required) {
     const std::lock_guard manifest_lock(manifest_mutex_);
     std::unique_lock lock(state_mutex_);
-    std::vector<std::uint64_t> evicted_ids;
     for (std::uint64_t size = extents_.sum_segment_sizes();
          size > retention_bytes && extents_.is_oldest_segment_evictable(first_required);) {
       const Extent extent = extents_.remove_oldest_segment();
-      evicted_ids.push_back(extent.segment_id);
+      unlisted_ids_.push_back(extent.segment_id);
       size -= extent.end_offset;
     }
-    if (is_manifest_outdated_ || !evicted_ids.empty()) {
+    if (is_manifest_outdated_ || !unlisted_ids_.empty() || manifest_store_.has_failed()) {
       std::vector<Extent> extents = extents_.list_extents();
       lock.unlock();
       QUORATE_RETURN_IF_ERROR(store_manifest(std::move(extents)));
     }
-    return evicted_ids;
+    return std::exchange(unlisted_ids_, {});
   }
 
   void drop_cached_segments(std::uint64_t first_id, std::uint64_t active_id) {
@@ -560,6 +563,8 @@ class Log::Implementation {
   log_format::Manifest manifest_;
   // The next segment or the manifest may then be partly written.
   bool has_segment_start_failed_ = false;
+  // Evicted segments whose files stay until a manifest without them has been stored.
+  std::vector<std::uint64_t> unlisted_ids_;
   std::size_t checked_extent_count_ = 0;
 
   // Locked before state_mutex_.

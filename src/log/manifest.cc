@@ -68,14 +68,20 @@ absl::StatusOr<ManifestStore::LoadResult> ManifestStore::load(FileSystem& file_s
 
 absl::Status ManifestStore::store(const Manifest& manifest) {
   ++generation_;
-  for (const auto& [file, identity] : files_) {
-    if (failure_.ok()) {
-      failure_ = file->write_bytes(
-          0, frame_record(encode(generation_, identity, manifest), format_version));
-    }
+  if (absl::IsResourceExhausted(failure_)) {
+    failure_ = absl::OkStatus();
+  }
+  for (std::size_t count = 0; failure_.ok() && count < files_.size(); ++count) {
+    const auto& [file, identity] = files_.front();
+    const std::string body = encode(generation_, identity, manifest);
+    failure_ = overwrite_record(*file, make_record_prefix(body, format_version), body);
     if (failure_.ok()) {
       failure_ = file->sync();
       ++sync_count_;
+    }
+    // A file that may be torn stays the first to be written.
+    if (failure_.ok()) {
+      std::swap(files_.front(), files_.back());
     }
   }
   return failure_;

@@ -50,8 +50,10 @@ class ManifestStore {
 
   // Must be called once, before store(). With read_write, creates missing files.
   absl::StatusOr<LoadResult> load(FileSystem& file_system, AccessMode access_mode);
-  // After a failure, one file may be torn, so every later call fails too.
+  // After a failure other than a full disk, every later call fails too.
   absl::Status store(const Manifest& manifest);
+  // True if the last call has failed, so that the files may hold its manifest or an earlier one.
+  [[nodiscard]] bool has_failed() const { return !failure_.ok(); }
   absl::Status check_paths() const;
   // Thread-safe.
   [[nodiscard]] std::uint64_t get_sync_count() const { return sync_count_; }

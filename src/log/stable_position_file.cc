@@ -24,7 +24,8 @@ absl::Status StablePositionFile::write_position(LogPosition position) {
     QUORATE_DECLARE_OR_RETURN(file, file_system_.open_file(file_name, OpenMode::create_if_missing));
     file_ = std::move(file);
   }
-  QUORATE_RETURN_IF_ERROR(file_->write_bytes(0, frame_record(encode(position))));
+  const std::string body = encode(position);
+  QUORATE_RETURN_IF_ERROR(overwrite_record(*file_, make_record_prefix(body), body));
   written_position_ = position;
   return absl::OkStatus();
 }

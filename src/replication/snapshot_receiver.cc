@@ -88,12 +88,26 @@ void SnapshotReceiver::send_due_requests() {
     QUORATE_ASSERT(manifest_.state.position.sequence_number > after_sequence_number_,
                    "the checkpoint at position={} is not after sequence_number={}",
                    manifest_.state.position, after_sequence_number_);
-    phase_ = Phase::installing;
-    applier_.install_checkpoint(manifest_.state.position,
-                                [self = shared_from_this()](absl::Status status) {
-                                  self->finish_transfer(std::move(status));
-                                });
+    install_checkpoint();
   }
+}
+
+// Beginning a complete stream again verifies its files. On the apply thread, that would count as a
+// stall.
+void SnapshotReceiver::install_checkpoint() {
+  phase_ = Phase::installing;
+  parts_.thread.run_async(
+      parts_.background_executor,
+      [&storage = parts_.storage, manifest = manifest_] { return storage.begin_staging(manifest); },
+      [this, self = shared_from_this()](const absl::StatusOr<std::uint64_t>& offset) {
+        if (!offset.ok()) {
+          finish_transfer(offset.status());
+        } else if (!result_) {
+          applier_.install_checkpoint(manifest_.state.position, [self](absl::Status status) {
+            self->finish_transfer(std::move(status));
+          });
+        }
+      });
 }
 
 void SnapshotReceiver::record_reply() {

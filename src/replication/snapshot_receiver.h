@@ -68,6 +68,7 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   void check_donor();
   void request_chunks();
   void stage_received_chunks();
+  void install_checkpoint();
   void finish_transfer(absl::Status status);
 
   Dependencies parts_;

@@ -122,6 +122,9 @@ absl::StatusOr<std::uint64_t> StagingDirectory::begin(const CheckpointManifest& 
   const bool was_removed =
       !std::exchange(staged_sequence_number_, manifest.state.position.sequence_number);
   if (manifest_ == manifest && !was_removed && measure_written_size(manifest) == staged_size_) {
+    if (staged_size_ == index_.get_total_size()) {
+      verify_remaining_files(manifest);
+    }
     return staged_size_;
   }
   manifest_.reset();
@@ -204,6 +207,13 @@ void StagingDirectory::wait_for_verification() {
   }
 }
 
+void StagingDirectory::verify_remaining_files(const CheckpointManifest& manifest) {
+  wait_for_verification();
+  verification_status_.Update(
+      verify_files(engine_, path_, std::span(manifest.files).subspan(verified_file_count_)));
+  verified_file_count_ = manifest.files.size();
+}
+
 absl::StatusOr<StorageState> StagingDirectory::finish() {
   const std::scoped_lock lock(mutex_);
   // The caller now renames or removes the directory.
@@ -213,10 +223,8 @@ absl::StatusOr<StorageState> StagingDirectory::finish() {
     return absl::DataLossError(
         fmt::format("staged checkpoint is incomplete at staged_size={}", staged_size_));
   }
-  wait_for_verification();
+  verify_remaining_files(*manifest);
   absl::Status status = verification_status_;
-  status.Update(
-      verify_files(engine_, path_, std::span(manifest->files).subspan(verified_file_count_)));
   status.Update(remove_tree(path_ / manifest_file_name));
   status.Update(remove_tree(path_ / donor_file_name));
   status.Update(sync_path(path_));

@@ -26,7 +26,8 @@ class StagingDirectory {
         remover_(remover),
         verification_batch_size_(verification_batch_size) {}
 
-  // See the staging methods of Storage.
+  // See the staging methods of Storage. Repeating begin() for a complete stream verifies it, which
+  // leaves no such work for finish().
   absl::StatusOr<std::uint64_t> begin(const CheckpointManifest& manifest);
   absl::Status append_chunk(std::uint64_t offset, std::string_view chunk);
   absl::Status record_donor(NodeId donor) const;
@@ -51,6 +52,7 @@ class StagingDirectory {
   [[nodiscard]] std::optional<SequenceNumber> read_staged_sequence_number() const;
   void start_verification_if_due();
   void wait_for_verification();
+  void verify_remaining_files(const CheckpointManifest& manifest);
 
   std::filesystem::path path_;
   DatabaseEngine& engine_;

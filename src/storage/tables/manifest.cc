@@ -155,7 +155,7 @@ void ManifestFiles::write_copies(std::string body, std::size_t kept_size) {
       throw_if_error(file->write_bytes(0, prefix));
       written_size_ += prefix.size() + body.size() - kept_size;
     } else {
-      throw_if_error(file->write(0, std::array<std::string_view, 2>{prefix, body}));
+      throw_if_error(overwrite_record(*file, prefix, body));
       written_size_ += prefix.size() + body.size();
     }
     throw_if_error(file->sync());
