@@ -67,6 +67,13 @@ bool contains_position(const LogState& state, LogPosition position) {
       .contains(position);
 }
 
+Incarnation find_intact_incarnation(const Log& log) {
+  const LogRecovery& recovery = log.get_recovery();
+  return recovery.condition == LogCondition::intact
+             ? decode_durable_state(recovery.metadata).value_or(DurableState{}).incarnation
+             : Incarnation{};
+}
+
 absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
                                            RuntimeRecord runtime_record,
                                            Incarnation new_incarnation) {

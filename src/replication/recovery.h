@@ -26,6 +26,9 @@ struct RecoveredNode {
 // epoch, which may be earlier or later than the snapshot's.
 [[nodiscard]] bool contains_position(const LogState& state, LogPosition position);
 
+// Zero unless the log is intact, so that recover_node() may keep its incarnation.
+[[nodiscard]] Incarnation find_intact_incarnation(const Log& log);
+
 // Makes the log continue the storage's applied position, and reads the part that the storage lacks.
 // An intact log that starts after that position is kept, and the storage then awaits a checkpoint.
 // If the disk may have forgotten a promise or an acknowledgement, first stores `new_incarnation`.

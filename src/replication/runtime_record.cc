@@ -7,8 +7,6 @@
 namespace quorate {
 namespace {
 
-constexpr std::string_view file_name = "record";
-
 struct RecordBody {
   std::string_view kernel_boot_id;
   NodeId node;

@@ -18,6 +18,8 @@ class FileSystem;
 // record is always safe; an outdated one is not. Not thread-safe.
 class RuntimeRecord {
  public:
+  static constexpr std::string_view file_name = "record";
+
   // `directory` is backed by memory and outlives the record. If it is null, nothing is recorded.
   RuntimeRecord(FileSystem* directory, std::string kernel_boot_id, NodeId node);
 

@@ -131,10 +131,31 @@ class TableReader {
       }
       return text.empty() || text.find('\0') != std::string::npos
                  ? std::nullopt
-                 : std::optional((std::filesystem::absolute(path_).parent_path() / text / "")
-                                     .lexically_normal()
-                                     .parent_path());
+                 : std::optional(
+                       normalize_path(key, std::filesystem::absolute(path_).parent_path() / text));
     });
+  }
+
+  // Keeps symbolic links, unless `..` follows one.
+  [[nodiscard]] std::filesystem::path normalize_path(std::string_view key,
+                                                     const std::filesystem::path& path) const {
+    std::filesystem::path lexical_path = (path / "").lexically_normal().parent_path();
+    std::filesystem::path result;
+    std::error_code error;
+    for (const std::filesystem::path& component : path) {
+      if (component == ".." && std::filesystem::is_symlink(result, error)) {
+        result = std::filesystem::weakly_canonical(result, error);
+      }
+      result = (result / component / "").lexically_normal().parent_path();
+    }
+    // Releases before 0.5.0 used lexical_path, which may therefore hold the data.
+    if (std::filesystem::exists(lexical_path, error) &&
+        !std::filesystem::equivalent(lexical_path, result, error)) {
+      reject_value(key, fmt::format("`..` follows a symbolic link, so this names {}, but earlier "
+                                    "releases used {}; write the absolute path",
+                                    result.string(), lexical_path.string()));
+    }
+    return result;
   }
 
   void read_address(std::string_view key, HostAndPort& target) {

@@ -250,6 +250,7 @@ void DataDirectory::open_recovered_log(const RecoverableState& state) {
   }
   open_log(
       {.prepare_repair = [this](const LogRepair& repair) { return quarantine_log_files(repair); }});
+  forget_previous_log();
 }
 
 void DataDirectory::open_log(const LogOptions& options) {

@@ -71,6 +71,7 @@ class DataDirectory {
   // Whether opening the stores will convert them from the format of an earlier release.
   [[nodiscard]] bool needs_conversion() const;
   [[nodiscard]] bool has_stores() const;
+  void forget_previous_log() { log_location_.forget_previous_log(); }
   // Moves the log and the storage to quarantine. Precondition: they are not open.
   void quarantine_stores();
   // Deletes them instead.

@@ -1,7 +1,10 @@
 #include "server/log_location.h"
 
+#include <utility>
+
 #include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
 
 #include "server/errors.h"
 #include "server/small_files.h"
@@ -12,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* pairing_file_name = "log-location";
+constexpr const char* previous_pairing_file_name = "previous-log-location";
 constexpr const char* id_file_name = "id";
 constexpr const char* id_format = "%Y-%m-%dT%H:%M:%E9SZ";
 
@@ -34,25 +38,32 @@ bool has_damaged_log_id(const fs::path& directory) {
 }  // namespace
 
 LogLocation::LogLocation(const NodeConfiguration& node, FileSystem& data_files)
-    : data_directory_(node.data_directory), path_(node.get_log_path()), data_files_(data_files) {}
+    : data_directory_(node.data_directory),
+      path_(node.get_log_path()),
+      data_files_(data_files),
+      has_previous_log_(read_pairing(previous_pairing_file_name).has_value()) {}
 
 bool LogLocation::has_log() const {
   return has_files(path_);
 }
 
-std::optional<LogLocation::Pairing> LogLocation::read_pairing() const {
-  const std::string line = read_line(data_files_, pairing_file_name);
+std::optional<LogLocation::Pairing> LogLocation::read_pairing(const char* file_name) const {
+  const std::string line = read_line(data_files_, file_name);
   const std::pair<std::string, std::string> fields = absl::StrSplit(line, absl::MaxSplits(' ', 1));
   return line.empty() ? std::nullopt : std::optional(Pairing{fields.first, fields.second});
 }
 
-bool LogLocation::is_paired() const {
-  const std::optional<Pairing> pairing = read_pairing();
+bool LogLocation::has_log_of(const char* file_name) const {
+  const std::optional<Pairing> pairing = read_pairing(file_name);
   return pairing && has_log() && read_log_id(path_) == pairing->log_id;
 }
 
+bool LogLocation::is_paired() const {
+  return has_log_of(pairing_file_name);
+}
+
 void LogLocation::check_pairing() const {
-  const std::optional<Pairing> pairing = read_pairing();
+  const std::optional<Pairing> pairing = read_pairing(pairing_file_name);
   const fs::path previous_path = pairing ? pairing->path : data_directory_ / "log";
   if (has_files(previous_path) && !(has_log() && fs::equivalent(previous_path, path_))) {
     throw OperationError(
@@ -61,7 +72,7 @@ void LogLocation::check_pairing() const {
         previous_path.string(), path_.string());
   }
   if (pairing && has_log() && fs::exists(data_directory_ / "storage") && !is_paired() &&
-      !has_damaged_log_id(path_)) {
+      !has_log_of(previous_pairing_file_name) && !has_damaged_log_id(path_)) {
     const std::string log_id = read_log_id(path_);
     throw OperationError(
         "{}, from {:.32?}, is not the log that data_directory={} last used, from {:.32?}. Check "
@@ -72,9 +83,20 @@ void LogLocation::check_pairing() const {
 }
 
 void LogLocation::remove_pairing() {
-  if (read_pairing()) {
+  if (read_pairing(pairing_file_name)) {
     require_ok(data_files_.remove_file(pairing_file_name));
     require_ok(data_files_.sync_directory());
+  }
+}
+
+void LogLocation::forget_previous_log() {
+  if (!std::exchange(has_previous_log_, false)) {
+    return;
+  }
+  absl::Status status = data_files_.remove_file(previous_pairing_file_name);
+  status.Update(data_files_.sync_directory());
+  if (!status.ok()) {
+    spdlog::warn("cannot forget the previous log: error={:?}", get_message(status));
   }
 }
 
@@ -82,6 +104,13 @@ void LogLocation::record_pairing() {
   if (path_.parent_path() == data_directory_) {
     remove_pairing();
     return;
+  }
+  // Of several replacements in a row, only the first has a predecessor that holds entries.
+  if (read_pairing(pairing_file_name) && !is_paired() &&
+      (!has_previous_log_ || has_log_of(previous_pairing_file_name))) {
+    require_ok(data_files_.rename_file(pairing_file_name, previous_pairing_file_name));
+    require_ok(data_files_.sync_directory());
+    has_previous_log_ = true;
   }
   const bool is_id_damaged = has_damaged_log_id(path_);
   const auto log_files = require_value(open_posix_file_system(path_));
@@ -92,7 +121,7 @@ void LogLocation::record_pairing() {
     log_id = absl::FormatTime(id_format, absl::Now(), absl::UTCTimeZone());
     write_file_atomically(*log_files, id_file_name, log_id + "\n");
   }
-  if (const auto pairing = read_pairing();
+  if (const auto pairing = read_pairing(pairing_file_name);
       !pairing || pairing->log_id != log_id || pairing->path != path_) {
     write_file_atomically(data_files_, pairing_file_name,
                           fmt::format("{} {}\n", log_id, path_.string()));

@@ -23,8 +23,11 @@ class LogLocation {
   [[nodiscard]] bool is_paired() const;
   // Throws if the log is still where the previous configuration had it, or is not the storage's.
   void check_pairing() const;
-  // Makes the log, which it creates if it is missing, the data directory's.
+  // Makes the log, which it creates if it is missing, the data directory's. The log that it
+  // replaces is still accepted, because its disk may only be unmounted.
   void record_pairing();
+  // Ends that, once the new log receives a quorum's entries. Logs a failure instead of throwing.
+  void forget_previous_log();
 
  private:
   struct Pairing {
@@ -32,12 +35,14 @@ class LogLocation {
     std::filesystem::path path;
   };
 
-  [[nodiscard]] std::optional<Pairing> read_pairing() const;
+  [[nodiscard]] std::optional<Pairing> read_pairing(const char* file_name) const;
+  [[nodiscard]] bool has_log_of(const char* file_name) const;
   void remove_pairing();
 
   std::filesystem::path data_directory_;
   std::filesystem::path path_;
   FileSystem& data_files_;
+  bool has_previous_log_;
 };
 
 }  // namespace quorate

@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "group/quorum.h"
 #include "replication/batch_replay.h"
+#include "replication/recovery.h"
 #include "runtime/background_tasks.h"
 #include "runtime/scheduler_slice.h"
 #include "server/allocator.h"
@@ -46,6 +47,8 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
   }
   try {
     open_data_directory();
+    adopt_runtime_records(node, find_intact_incarnation(data_directory_.get_log()),
+                          runtime_directory_.get());
     open_replica();
     data_directory_.clear_flag(DirectoryFlag::discarded);
     start_services();
@@ -181,6 +184,9 @@ void Node::open_replica() {
   };
   hooks.handle_state_change = [this](NodeState state) {
     transaction_manager_->handle_state_change(state);
+    if (state == NodeState::catching_up || state == NodeState::synced) {
+      data_directory_.forget_previous_log();
+    }
   };
   hooks.abandon_waits = [this] { transaction_manager_->abandon_lock_waits(); };
   hooks.request_data_discard = [this] {

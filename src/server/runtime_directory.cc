@@ -1,6 +1,8 @@
 #include "server/runtime_directory.h"
 
 #include <fstream>
+#include <set>
+#include <tuple>
 
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
@@ -9,7 +11,10 @@
 #include <unistd.h>
 #include <xxhash.h>
 
+#include "common/codec.h"
+#include "replication/runtime_record.h"
 #include "server/errors.h"
+#include "storage/checkpoint_files.h"
 
 namespace quorate {
 namespace {
@@ -32,24 +37,59 @@ bool is_on_tmpfs(fs::path path) {
 }
 
 // Another user who could write to the directory could plant an outdated record.
-bool create_private_directory(const fs::path& path) {
+bool is_private_directory(const fs::path& path, uid_t user) {
   struct stat attributes{};
-  return is_on_tmpfs(path) && (::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) &&
-         ::lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
-         attributes.st_uid == ::geteuid() && (attributes.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  return ::lstat(path.c_str(), &attributes) == 0 && S_ISDIR(attributes.st_mode) &&
+         attributes.st_uid == user && (attributes.st_mode & (S_IWGRP | S_IWOTH)) == 0;
 }
 
-std::vector<std::string> list_default_parents() {
+bool create_private_directory(const fs::path& path) {
+  return is_on_tmpfs(path) && (::mkdir(path.c_str(), S_IRWXU) == 0 || errno == EEXIST) &&
+         is_private_directory(path, ::geteuid());
+}
+
+std::vector<std::string> list_default_parents(uid_t user) {
   if (const char* parent = std::getenv("QUORATE_RUNTIME_PARENT")) {
     return {fs::absolute(fs::path(".") / parent).lexically_normal()};
   }
-  return {"/run/quorate", fmt::format("/dev/shm/quorate-{}", ::geteuid())};
+  return {"/run/quorate", fmt::format("/dev/shm/quorate-{}", user)};
+}
+
+// Several clusters on one host may use the same node names.
+std::string make_entry_name(const NodeConfiguration& node, const fs::path& path) {
+  return fmt::format("{}-{:016x}", node.name, XXH3_64bits(path.c_str(), path.native().size()));
+}
+
+// The runtime directories of all clusters' nodes with this node's name. Root also sees those of the
+// user who owns the data directory.
+std::set<fs::path> list_runtime_directories(const NodeConfiguration& node) {
+  struct stat attributes{};
+  const uid_t owner =
+      ::stat(node.data_directory.c_str(), &attributes) == 0 ? attributes.st_uid : ::geteuid();
+  std::set<fs::path> paths;
+  for (const uid_t user : {::geteuid(), owner}) {
+    for (const std::string& parent : list_default_parents(user)) {
+      if (!is_private_directory(parent, user)) {
+        continue;
+      }
+      std::error_code error;
+      for (const fs::directory_entry& entry : fs::directory_iterator(parent, error)) {
+        if (entry.path().filename().native().starts_with(node.name + "-")) {
+          paths.insert(entry);
+        }
+      }
+    }
+  }
+  return paths;
 }
 
 // Otherwise every deleted cluster would occupy memory until the next reboot.
 void remove_orphaned_directories(const fs::path& parent) {
   std::error_code error;
   for (const fs::directory_entry& entry : fs::directory_iterator(parent, error)) {
+    if (entry.is_symlink(error) && entry.status(error).type() == fs::file_type::not_found) {
+      fs::remove(entry, error);
+    }
     const fs::path link = entry.path() / data_link_name;
     if (!fs::is_symlink(link, error) ||
         fs::status(link, error).type() != fs::file_type::not_found) {
@@ -64,6 +104,9 @@ void remove_orphaned_directories(const fs::path& parent) {
 }  // namespace
 
 std::unique_ptr<FileSystem> open_runtime_directory(const NodeConfiguration& node) {
+  const std::vector<std::string> parents = list_default_parents(::geteuid());
+  const auto parent = std::ranges::find_if(parents, create_private_directory);
+  std::error_code error;
   if (!node.runtime_directory.empty()) {
     if (!is_on_tmpfs(node.runtime_directory)) {
       throw OperationError(
@@ -71,10 +114,15 @@ std::unique_ptr<FileSystem> open_runtime_directory(const NodeConfiguration& node
           "record",
           node.runtime_directory.string());
     }
-    return require_value(open_posix_file_system(node.runtime_directory));
+    auto directory = require_value(open_posix_file_system(node.runtime_directory));
+    // The link leads a later process to this record, whatever its configuration.
+    if (parent != parents.end()) {
+      fs::create_directory_symlink(
+          node.runtime_directory, fs::path(*parent) / make_entry_name(node, node.runtime_directory),
+          error);
+    }
+    return directory;
   }
-  const std::vector<std::string> parents = list_default_parents();
-  const auto parent = std::ranges::find_if(parents, create_private_directory);
   if (parent == parents.end()) {
     spdlog::warn(
         "every start of this node is unconfirmed, as after a reboot, because it cannot create a "
@@ -83,15 +131,43 @@ std::unique_ptr<FileSystem> open_runtime_directory(const NodeConfiguration& node
     return nullptr;
   }
   remove_orphaned_directories(*parent);
-  // Several clusters on one host may use the same names.
-  const std::string& data_path = node.data_directory.native();
-  const fs::path path =
-      fs::path(*parent) /
-      fmt::format("{}-{:016x}", node.name, XXH3_64bits(data_path.data(), data_path.size()));
+  const fs::path path = fs::path(*parent) / make_entry_name(node, node.data_directory);
   auto directory = require_value(open_posix_file_system(path));
-  std::error_code error;
   fs::create_directory_symlink(node.data_directory, path / data_link_name, error);
   return directory;
+}
+
+void adopt_runtime_records(const NodeConfiguration& node, Incarnation incarnation,
+                           FileSystem* directory) {
+  if (!incarnation) {
+    return;
+  }
+  const std::string kernel_boot_id = read_kernel_boot_id();
+  RuntimeRecord own_record(directory, kernel_boot_id, make_node_id(node.name));
+  for (const fs::path& path : list_runtime_directories(node)) {
+    // Locking another cluster's directory could make the start of its node fail.
+    if (read_whole_file(path / RuntimeRecord::file_name).find(encode(incarnation)) ==
+        std::string::npos) {
+      continue;
+    }
+    // It fails for this process's own directory.
+    const auto other_directory = open_posix_file_system(path);
+    if (!other_directory.ok()) {
+      continue;
+    }
+    RuntimeRecord other_record(other_directory->get(), kernel_boot_id, make_node_id(node.name));
+    const std::optional<DurableProgress> other = other_record.read_progress();
+    if (!other || other->incarnation != incarnation) {
+      continue;
+    }
+    if (const std::optional<DurableProgress> own = own_record.read_progress();
+        !own || own->incarnation != incarnation ||
+        std::tie(own->promised_epoch, own->last_position) <
+            std::tie(other->promised_epoch, other->last_position)) {
+      require_ok(own_record.store_progress(other));
+    }
+    require_ok(other_record.store_progress(std::nullopt));
+  }
 }
 
 std::string read_kernel_boot_id() {

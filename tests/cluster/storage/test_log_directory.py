@@ -9,8 +9,12 @@ from dev_cluster import require_root
 from disk_damage import roll_back_in_place
 from node_operations import (
     get_data_directory,
+    read_log_tail,
     run_command,
     signal_until_exit,
+    start_node,
+    wait_for_state,
+    wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until
 from sql_workloads import select_ids
@@ -176,3 +180,22 @@ def test_inserts_are_refused_while_either_disk_is_nearly_full(start_cluster, get
     assert poll_until(lambda: insert_row() == "53100", 30)
     (directory / "filler").unlink()
     assert poll_until(lambda: insert_row() == SUCCESS, 30)
+
+
+def test_log_is_accepted_after_starts_without_its_disk(start_cluster):
+    """Without a quorum, the empty log that replaces it receives no entry."""
+    cluster = start_with_log_directory(start_cluster, 3)
+    cluster.run_dev("down")
+    directory = get_log_directory(cluster, 0)
+    unmounted_directory = directory.rename(cluster.directory / "unmounted")
+    for _ in range(2):
+        shutil.rmtree(directory, ignore_errors=True)
+        start_node(cluster, 0)
+        assert wait_for_state(cluster, 0, "non_primary")
+        signal_until_exit(cluster, 0)
+    shutil.rmtree(directory)
+    unmounted_directory.rename(directory)
+    for node in range(3):
+        start_node(cluster, node)
+    assert wait_until_synced(cluster, range(3)), read_log_tail(cluster, 0)
+    assert cluster.try_execute(0, "TABLE t").rows == [(1,)]
