@@ -1,5 +1,6 @@
 #include "group/confirmation.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace quorate {
@@ -21,6 +22,55 @@ void Confirmation::update_confirmation() {
       context_.disk.get_synced_state().last_sequence_number >= view.sequence_number) {
     confirm_process("a stable view admits it");
   }
+  missing_view_ = find_missing_view();
+}
+
+void Confirmation::update_peer_confirmation(NodeId node, Peer& peer) const {
+  const LogIndex& log = context_.disk.get_log();
+  const View& stable_view = log.get_stable_view();
+  const MemberStatus& status = peer.get_status();
+  if (peer.applies_restart_rule() || stable_view.epoch_history.empty() ||
+      !stable_view.has_member(node, peer.get_boot())) {
+    return;
+  }
+  // A log contains every stable entry whose position is at most its last.
+  const LogPosition position{stable_view.epoch_history.back().position.epoch,
+                             stable_view.sequence_number};
+  if (status.last_position >= position &&
+      status.durable_sequence_number >= position.sequence_number) {
+    peer.confirm_process();
+  }
+}
+
+std::optional<LogPosition> Confirmation::find_missing_view() const {
+  const View& latest_view = context_.get_latest_view();
+  if (!latest_view.is_sole_voter(context_.identity.node)) {
+    return std::nullopt;
+  }
+  const SequenceNumber last_sequence_number = context_.get_last_position().sequence_number;
+  std::optional<LogPosition> missing_view;
+  for (const auto& [node, view] : committed_views_) {
+    if (view.cluster_id == latest_view.cluster_id &&
+        (view.sequence_number > last_sequence_number ||
+         find_divergence({latest_view.epoch_history, last_sequence_number},
+                         {{view.epoch_opening}, view.sequence_number}))) {
+      const LogPosition position{view.epoch_opening.position.epoch, view.sequence_number};
+      missing_view = std::max(missing_view.value_or(position), position);
+    }
+  }
+  return missing_view;
+}
+
+void Confirmation::report_missing_view() {
+  if (!missing_view_ || context_.current_time < next_missing_view_report_time_) {
+    return;
+  }
+  next_missing_view_report_time_ = context_.current_time + quorum_wait_report_interval;
+  context_.effects.errors.push_back(fmt::format(
+      "the data directory was rolled back: another node holds the committed view at "
+      "position={}, which this node lacks. It serves no client until it has caught up. Put "
+      "back the current configuration file",
+      *missing_view_));
 }
 
 void Confirmation::update_quorum_wait(bool has_quorum,
@@ -35,6 +85,10 @@ void Confirmation::update_quorum_wait(bool has_quorum,
       return !status.is_disk_stalled &&
              status.last_position.sequence_number >= cluster_stable_sequence_number;
     });
+  }
+  // Neither an absent node nor the operator's confirmation would end that wait.
+  if (lacks_committed_view()) {
+    wait.reset();
   }
   if (wait != quorum_wait_) {
     quorum_wait_ = std::move(wait);

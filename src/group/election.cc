@@ -43,11 +43,16 @@ const View& Election::get_view() const {
 }
 
 bool Election::is_starting() const {
-  return !context_.last_quorum_time &&
-         context_.current_time - context_.start_time < context_.options.startup_timeout &&
-         !std::ranges::all_of(
-             context_.nodes.get_peers(),
-             [](const auto& entry) { return entry.second.is_reachable(); });
+  if (context_.last_quorum_time ||
+      context_.current_time - context_.start_time >= context_.options.startup_timeout) {
+    return false;
+  }
+  const bool may_lack_added_nodes =
+      (!confirmation_.is_confirmed() || context_.disk.get_state().is_restored) &&
+      context_.get_latest_view().is_sole_voter(context_.identity.node);
+  return may_lack_added_nodes ||
+         !std::ranges::all_of(context_.nodes.get_peers(),
+                              [](const auto& entry) { return entry.second.is_reachable(); });
 }
 
 bool Election::should_promise(const MemberStatus& peer_status) const {
@@ -56,6 +61,24 @@ bool Election::should_promise(const MemberStatus& peer_status) const {
          peer_status.last_position >= context_.get_last_position() &&
          peer_status.last_position.sequence_number >= vote_floor_.value_or(SequenceNumber{}) &&
          !is_starting();
+}
+
+bool Election::has_promise_quorum() const {
+  const MemberStatus& own_status = context_.nodes.get_own_status();
+  return satisfies_restart_rule([&](const MemberStatus& status) {
+    return status.durable_promised_epoch == own_status.durable_promised_epoch &&
+           status.promised_boot == own_status.promised_boot;
+  });
+}
+
+bool Election::has_reachable_quorum() const {
+  return satisfies_restart_rule([](const MemberStatus&) { return true; });
+}
+
+bool Election::satisfies_restart_rule(NodeTable::StatusPredicate predicate) const {
+  const Quorum quorum = context_.nodes.collect_votes(get_view(), predicate, predicate);
+  // A unanimous election has no voters, but neither has it absent nodes.
+  return quorum.is_complete() || quorum.list_absent_nodes().empty();
 }
 
 void Election::record_promise() {
@@ -120,7 +143,8 @@ bool Election::may_be_outdated_copy() const {
            observation->status->last_position > context_.get_last_position();
   };
   return context_.disk.get_state().is_restored && !file_view_.nodes.empty() &&
-         (!Quorum::from_selection(file_view_, is_in_view).is_complete() ||
+         (confirmation_.lacks_committed_view() ||
+          !Quorum::from_selection(file_view_, is_in_view).is_complete() ||
           std::ranges::any_of(file_view_.nodes, has_later_log));
 }
 

@@ -5,6 +5,7 @@
 
 #include <absl/status/status.h>
 
+#include "group/confirmation.h"
 #include "group/group_context.h"
 
 namespace quorate {
@@ -16,7 +17,8 @@ namespace quorate {
 // configuration and incarnations that are current.
 class Election {
  public:
-  explicit Election(GroupContext& context) : context_(context) {}
+  Election(GroupContext& context, const Confirmation& confirmation)
+      : context_(context), confirmation_(confirmation) {}
 
   // Makes the nodes of a new cluster the electorate, if all are reachable and empty.
   absl::Status set_seed_view(const View& seed_view);
@@ -30,9 +32,14 @@ class Election {
 
   // A voter's calls.
 
-  // True while this boot waits for absent nodes, and neither votes nor stands.
+  // True while this boot waits for absent nodes, and neither votes nor stands. A sole voter whose
+  // disk may be old also waits for nodes that were added later.
   [[nodiscard]] bool is_starting() const;
   [[nodiscard]] bool should_promise(const MemberStatus& peer_status) const;
+  // True if the promises that share this node's epoch and candidate satisfy the restart rule.
+  [[nodiscard]] bool has_promise_quorum() const;
+  // True if the reachable nodes do.
+  [[nodiscard]] bool has_reachable_quorum() const;
   // Sets the deadline of the promised epoch's election, with a randomized back-off.
   void record_promise();
   // Restarts that timeout while a working disk is writing a promise of the epoch. A new attempt
@@ -58,6 +65,7 @@ class Election {
   [[nodiscard]] bool has_timed_out() const { return context_.current_time >= deadline_; }
 
  private:
+  [[nodiscard]] bool satisfies_restart_rule(NodeTable::StatusPredicate predicate) const;
   [[nodiscard]] bool requires_unanimous_election() const;
   [[nodiscard]] bool is_electorate_complete(bool is_unanimous,
                                             NodeTable::StatusPredicate predicate) const;
@@ -68,6 +76,7 @@ class Election {
   [[nodiscard]] View make_elected_view(bool is_unanimous);
 
   GroupContext& context_;
+  const Confirmation& confirmation_;
   std::optional<View> seed_view_;
   View file_view_;
   bool has_reported_outdated_copy_ = false;

@@ -91,6 +91,9 @@ void GroupMember::handle_tick() {
   }
   evaluate_role();
   confirmation_.update_quorum_wait(has_quorum(), get_cluster_stable_sequence_number());
+  if (!has_live_sequencer()) {
+    confirmation_.report_missing_view();
+  }
 }
 
 void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message) {
@@ -112,6 +115,11 @@ void GroupMember::handle_message(NodeId sender, BootId sender_boot, const GroupM
     // A log that grew during an election would outrank the candidate's.
     log_.handle_live_batch(std::get<LiveBatch>(message));
   }
+}
+
+void GroupMember::handle_committed_view(NodeId sender, const CommittedView& view) {
+  confirmation_.record_committed_view(sender, view);
+  update_own_status();
 }
 
 void GroupMember::confirm_log_write() {
@@ -338,6 +346,7 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
   }
   const ViewNode* stable_node = get_log().get_stable_view().find_node(sender);
   peer.update_record(stable_node != nullptr ? stable_node->incarnation : Incarnation{});
+  confirmation_.update_peer_confirmation(sender, peer);
   failure_detector_.update_reachability();
   if (peer.is_reachable()) {
     handle_peer_role(sender, peer);
@@ -440,9 +449,10 @@ void GroupMember::update_own_status() {
       .distance = compute_distance(context_.nodes, election_.get_view()),
       .service = service_status_,
       .successor = handover_.get_successor(),
-      .supported_cluster_version = latest_cluster_version,
+      .supported_cluster_version = context_.identity.supported_cluster_version,
       .is_confirmed = is_confirmed(),
-      .file_nodes = is_confirmed() ? std::vector<NodeId>() : file_nodes_,
+      .file_nodes = is_confirmed() || confirmation_.lacks_committed_view() ? std::vector<NodeId>()
+                                                                           : file_nodes_,
       .requests_election = handover_.is_election_requested(),
   };
   // A voter that is catching up acknowledges nothing new. Reported positions are exact only while
@@ -474,6 +484,24 @@ void GroupMember::update_own_status() {
   }
 }
 
+MemberStatus GroupMember::make_status_for(const Peer& peer) const {
+  MemberStatus status = context_.nodes.get_own_status();
+  // A sole voter's exemption from the restart rule then serves only a peer that can repair its log.
+  if (confirmation_.lacks_committed_view() &&
+      !confirmation_.precedes_missing_view(peer.get_status().last_position)) {
+    status.file_nodes = file_nodes_;
+  }
+  // A peer that takes any majority for a quorum learns of a vote only once the quorum is complete.
+  if (!peer.applies_restart_rule()) {
+    status.acknowledged_position = log_.get_stable_acknowledged_position();
+    status.promised_boot = election_.has_promise_quorum() ? status.promised_boot : BootId{};
+    // Without a quorum this node acknowledges nothing to it, so it must not count it and serve
+    // reads.
+    status.is_disk_stalled |= failure_detector_.is_outdated() || !election_.has_reachable_quorum();
+  }
+  return status;
+}
+
 void GroupMember::send_heartbeats() {
   const MonotonicTime current_time = context_.current_time;
   // A new incarnation is announced only once a crash cannot bring the old one back.
@@ -491,7 +519,7 @@ void GroupMember::send_heartbeats() {
                    .send_time = current_time,
                    .wall_time = wall_time_,
                    .echo = peer.make_echo(current_time),
-                   .status = context_.nodes.get_own_status(),
+                   .status = make_status_for(peer),
                    .destination_record = peer.get_record(),
                    .epoch_end = log_.find_epoch_end_for(peer),
                    .stream_start = membership_.get_stream_start(node),

@@ -43,6 +43,8 @@ class GroupMember {
   void handle_tick();
   // Throws DecodeError for a malformed batch.
   void handle_message(NodeId sender, BootId sender_boot, const GroupMessage& message);
+  // The latest that `sender`, which need not be a peer, has shown.
+  void handle_committed_view(NodeId sender, const CommittedView& view);
   void record_log_write_progress() { context_.disk.record_write_progress(context_.current_time); }
   void confirm_log_write();
   // Whether the links currently report get_sequencer() as silent. If a quorum's do, they elect
@@ -169,6 +171,7 @@ class GroupMember {
   [[nodiscard]] EpochHistory select_epoch_history_for(const Peer& peer) const;
   void handle_peer_role(NodeId sender, const Peer& peer);
   void update_own_status();
+  [[nodiscard]] MemberStatus make_status_for(const Peer& peer) const;
   void send_heartbeats();
 
   // See MemberStatus::requests_election.
@@ -191,7 +194,7 @@ class GroupMember {
   FailureDetector failure_detector_{context_};
   ReplicatedLog log_;
   Confirmation confirmation_{context_};
-  Election election_{context_};
+  Election election_{context_, confirmation_};
   Membership membership_{context_};
   HandoverPolicy handover_{context_};
 

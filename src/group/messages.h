@@ -180,6 +180,16 @@ struct Heartbeat {
   }
 };
 
+// Identifies a node's stable view. It travels in handshakes, so it also reaches a node that refuses
+// the sender.
+struct CommittedView {
+  ClusterId cluster_id;
+  SequenceNumber sequence_number;
+  EpochOpening epoch_opening;
+
+  void serialize(auto& archive) { archive(cluster_id, sequence_number, epoch_opening); }
+};
+
 // One batch, from the sequencer that ordered it.
 struct LiveBatch {
   SharedBytes bytes;

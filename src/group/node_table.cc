@@ -42,8 +42,7 @@ bool NodeTable::is_reachable_with(NodeId node, StatusPredicate predicate) const 
 
 VoteKind NodeTable::classify_vote(const View& view, NodeId node, const MemberStatus& status,
                                   StatusPredicate has_answered) const {
-  // Release 0.3.0 does not report its restarts.
-  if (status.is_confirmed || status.supported_cluster_version < ClusterVersion::v4) {
+  if (status.is_confirmed) {
     return VoteKind::confirmed;
   }
   // No peer can vouch for a sole voter, but its disk may predate the other nodes in its file.

@@ -36,10 +36,14 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     acknowledgement_ = {.incarnation = heartbeat.status.incarnation};
   }
   record_lag(boot, heartbeat, current_time);
+  const bool was_confirmed = boot == boot_ && status_.is_confirmed;
   boot_ = boot;
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
+  if (status_.supported_cluster_version < ClusterVersion::v4) {
+    status_.is_confirmed = was_confirmed;
+  }
   delays_ = heartbeat.delays;
   accepts_sparse_acknowledgements_ = heartbeat.accepts_sparse_acknowledgements;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();

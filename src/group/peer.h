@@ -21,6 +21,9 @@ class Peer {
   // Records the accepted status. The record of an earlier incarnation stays until a stable view
   // names the new one: until then, that disk could return from a snapshot and still vote.
   void update_record(Incarnation named_incarnation);
+  // For a process that does not apply the restart rule, and so cannot report that it is confirmed.
+  // Lasts until the peer restarts.
+  void confirm_process() { status_.is_confirmed = true; }
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
   // `is_redundant`: the acknowledged entries were already stable.
   void record_acknowledgement_use(bool is_redundant) {
@@ -36,6 +39,10 @@ class Peer {
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
   // From the latest heartbeat, accepted or not.
   [[nodiscard]] ClusterVersion get_supported_version() const { return heard_supported_version_; }
+  // False for release 0.3.0, which takes any majority for a quorum.
+  [[nodiscard]] bool applies_restart_rule() const {
+    return heard_supported_version_ >= ClusterVersion::v4;
+  }
   // Zero until a heartbeat is accepted.
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }

@@ -1,10 +1,12 @@
 #include "replication/peer_directory.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include <spdlog/spdlog.h>
 
+#include "common/codec.h"
 #include "transport/packet.h"
 
 namespace quorate {
@@ -56,6 +58,25 @@ void PeerDirectory::update_peers(const View& applied_view, bool is_current) {
     }
   }
   parts_.network.set_peers(std::move(addresses));
+}
+
+void PeerDirectory::exchange_committed_views() {
+  const View& view = parts_.group.get_log().get_stable_view();
+  if (!view.epoch_history.empty() &&
+      std::exchange(shown_view_sequence_number_, view.sequence_number) != view.sequence_number) {
+    parts_.network.set_handshake_payload(
+        encode(CommittedView{view.cluster_id, view.sequence_number, view.epoch_history.back()}));
+  }
+  for (const auto& [sender, payload] : parts_.network.take_handshake_payloads()) {
+    try {
+      // A node whose directory is empty withdraws what it has shown.
+      parts_.group.handle_committed_view(
+          sender, payload.empty() ? CommittedView{} : decode<CommittedView>(payload));
+    } catch (const DecodeError& error) {
+      spdlog::error("ignoring a malformed handshake payload: sender={} error=\"{}\"",
+                    parts_.group.get_node_name(sender), error.what());
+    }
+  }
 }
 
 bool PeerDirectory::discover_peers() {

@@ -28,6 +28,8 @@ class PeerDirectory {
 
   // `is_current` says whether the node is synced.
   void update_peers(const View& applied_view, bool is_current);
+  // Shows the stable view to the nodes that this one dials, and passes theirs to the group.
+  void exchange_committed_views();
 
  private:
   // Returns true if it has added a peer.
@@ -41,6 +43,7 @@ class PeerDirectory {
   std::map<NodeId, PeerAddress> peer_addresses_;
   // Its keys, by the time at which they were last in a view; the least recent first.
   std::vector<NodeId> peer_order_;
+  SequenceNumber shown_view_sequence_number_;
   // The view whose addresses peer_addresses_ reflects.
   View addressed_view_;
   // The applied configuration to which the network's peers are restricted, if they are.

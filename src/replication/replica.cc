@@ -15,7 +15,8 @@ GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& 
                        RecoveredNode& recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
            .boot = generate_identifier<BootId>(random),
-           .random_seed = random()},
+           .random_seed = random(),
+           .supported_cluster_version = options.supported_cluster_version},
           options.group,
           std::move(recovered.state),
           std::move(recovered.log),
@@ -57,6 +58,7 @@ Replica::Implementation::Implementation(const ReplicaOptions& options,
 
 void Replica::Implementation::start() {
   group_.set_file_nodes(options_.nodes);
+  peer_directory_.exchange_committed_views();
   update_peers();
   environment_.network.set_receiver([this](NodeId sender, const SharedBytes& bytes) {
     run_event([&] { handle_message(sender, bytes); });
@@ -101,6 +103,7 @@ void Replica::Implementation::handle_tick() {
   if (environment_.network.take_removal_notice()) {
     node_state_.handle_removal_notice();
   }
+  peer_directory_.exchange_committed_views();
   log_writer_.report_write_progress();
   group_.handle_tick();
   start_disk_maintenance();

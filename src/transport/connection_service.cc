@@ -132,9 +132,12 @@ class AsioConnectionService final : public ConnectionService {
     });
   }
 
-  void dial(PeerAddress peer) override {
-    asio::post(io_context_,
-               [this, peer = std::move(peer)] { spawn_task(io_context_, agree_on_key(peer)); });
+  void dial(PeerAddress peer, std::string payload) override {
+    Hello hello = hello_;
+    hello.payload = std::move(payload);
+    asio::post(io_context_, [this, peer = std::move(peer), hello = std::move(hello)] {
+      spawn_task(io_context_, agree_on_key(peer, hello));
+    });
   }
 
   void open_streams(const PeerAddress& peer) override {
@@ -213,7 +216,7 @@ class AsioConnectionService final : public ConnectionService {
                                                          std::move(connection)));
   }
 
-  asio::awaitable<void> agree_on_key(PeerAddress peer) {
+  asio::awaitable<void> agree_on_key(PeerAddress peer, Hello local_hello) {
     std::list<const TlsConnection*>& dials = dials_by_peer_[peer.id];
     if (std::ranges::count_if(dials, &TlsConnection::has_connected) >=
         max_connected_dial_count_per_peer) {
@@ -223,7 +226,8 @@ class AsioConnectionService final : public ConnectionService {
     dials.push_back(connection.get());
     const absl::Cleanup remove_entry = [&] { dials.remove(connection.get()); };
     try {
-      const Hello hello = co_await connection->connect(peer.name, peer.address, hello_, &resolver_);
+      const Hello hello =
+          co_await connection->connect(peer.name, peer.address, local_hello, &resolver_);
       listener_.handle_dial_success(peer, export_agreement(*connection, hello));
     } catch (const ConnectionError& error) {
       if (connection->has_received_hello_reply() && absl::IsPermissionDenied(error.get_status())) {
@@ -234,9 +238,12 @@ class AsioConnectionService final : public ConnectionService {
   }
 
   static KeyAgreement export_agreement(TlsConnection& connection, const Hello& remote_hello) {
-    return {connection.export_packet_key(), remote_hello.boot_id,
+    return {connection.export_packet_key(),
+            remote_hello.boot_id,
             to_socket_address(connection.get_remote_endpoint()),
-            connection.get_common_cluster_version(), remote_hello.peer_address};
+            connection.get_common_cluster_version(),
+            remote_hello.peer_address,
+            remote_hello.payload};
   }
 
   asio::awaitable<void> accept_connections() {

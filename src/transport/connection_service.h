@@ -22,6 +22,8 @@ struct KeyAgreement {
   ClusterVersion remote_cluster_version = latest_cluster_version;
   // The peer_address in the remote node's own file. Empty from an earlier release.
   std::string announced_address;
+  // Of the remote node's Hello.
+  std::string payload;
 };
 
 enum class PeerAdmission : std::uint8_t {
@@ -65,7 +67,7 @@ class ConnectionService {
 
   virtual void start() = 0;
   // Starts one handshake, unless two with that peer are connected and still in progress.
-  virtual void dial(PeerAddress peer) = 0;
+  virtual void dial(PeerAddress peer, std::string payload) = 0;
   // Starts to connect the transfer streams to `peer`, unless they exist or have just failed.
   virtual void open_streams(const PeerAddress& peer) = 0;
   // Returns false unless those streams are connected.

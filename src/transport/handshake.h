@@ -29,13 +29,15 @@ struct Hello {
   // this identifier.
   std::uint64_t stream_group_id = 0;
   std::uint8_t stream_index = 0;
+  // See Network::set_handshake_payload(). Only to a node that supports cluster version 4.
+  std::string payload;
 
   void serialize(auto& archive) {
     archive(protocol_version, boot_id);
     if (archive.has_trailing_fields(!peer_address.empty())) {
       archive(peer_address, site);
       serialize_trailing_tagged_fields(archive, tag_field<1>(stream_group_id),
-                                       tag_field<2>(stream_index));
+                                       tag_field<2>(stream_index), tag_field<3>(payload));
     }
   }
 };

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -79,6 +80,11 @@ class Network {
   // True if, since the previous call, a peer that had accepted this process has refused it as a
   // node outside its configuration.
   virtual bool take_removal_notice() { return false; }
+  // Later dials carry `payload`, of at most 1 KiB.
+  virtual void set_handshake_payload(const std::string& /*payload*/) {}
+  // The latest from each node of this cluster that has dialed since the previous call, whether it
+  // is in set_peers() or not.
+  virtual std::map<NodeId, std::string> take_handshake_payloads() { return {}; }
   // Later handshakes with a release that does not support `version` fail, and tell it why.
   virtual void set_cluster_version(ClusterVersion /*version*/) {}
   virtual void set_receiver(Receiver receiver) = 0;

@@ -135,6 +135,16 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   bool take_removal_notice() override { return has_removal_notice_.exchange(false); }
 
+  void set_handshake_payload(const std::string& payload) override {
+    const std::lock_guard lock(mutex_);
+    handshake_payload_ = payload;
+  }
+
+  std::map<NodeId, std::string> take_handshake_payloads() override {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(received_payloads_, {});
+  }
+
   void set_cluster_version(ClusterVersion version) override { cluster_version_ = version; }
 
   void set_receiver(Receiver receiver) override {
@@ -223,6 +233,7 @@ class UdpPeerNetwork final : public PeerNetwork,
 
   PeerAdmission accept_key(const PeerAddress& peer, const KeyAgreement& agreement) override {
     const std::lock_guard lock(mutex_);
+    received_payloads_[peer.id] = agreement.payload;
     const bool can_discover = is_discovery_enabled_ && !peer.address.empty();
     const auto position = shared_peers_.find(peer.id);
     if (position == shared_peers_.end()) {
@@ -497,6 +508,11 @@ class UdpPeerNetwork final : public PeerNetwork,
     return is_sent;
   }
 
+  std::string get_handshake_payload() const {
+    const std::lock_guard lock(mutex_);
+    return handshake_payload_;
+  }
+
   void maintain_links(MonotonicTime now) {
     for (auto& [peer, link] : links_) {
       const bool is_neighbor = protocol_.get_routes().is_neighbor(peer);
@@ -509,9 +525,11 @@ class UdpPeerNetwork final : public PeerNetwork,
         link.last_error.clear();
       }
       if (link.keys.begin_dial_if_due(is_neighbor, now)) {
-        connections_->dial(link.address);
+        const std::string payload = get_handshake_payload();
+        connections_->dial(link.address, payload);
         if (!link.discovered_address.empty()) {
-          connections_->dial({peer, link.address.name, link.address.site, link.discovered_address});
+          connections_->dial({peer, link.address.name, link.address.site, link.discovered_address},
+                             payload);
         }
       }
       const NodeId next_hop = protocol_.get_routes().get_next_hop(peer);
@@ -608,6 +626,8 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::optional<std::vector<PeerAddress>> new_peers_;
   bool has_peer_list_ = false;
   std::vector<PeerAddress> discovered_peers_;
+  std::string handshake_payload_;
+  std::map<NodeId, std::string> received_payloads_;
   std::vector<OutboundMessage> outbox_;
   bool is_cycle_posted_ = false;
 

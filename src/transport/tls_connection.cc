@@ -118,6 +118,9 @@ std::string TlsConnection::encode_hello(Hello hello) {
   if (get_common_cluster_version() < ClusterVersion::v3) {
     hello.peer_address.clear();
   }
+  if (get_common_cluster_version() < ClusterVersion::v4) {
+    hello.payload.clear();
+  }
   return encode(hello);
 }
 

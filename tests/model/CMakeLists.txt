@@ -31,3 +31,17 @@ foreach(rule RULE_IN_ELECTIONS RULE_IN_STABILITY STABLE_VIEW BOOT_IN_VIEW EPOCH_
   add_model_test(WITHOUT_${rule} restart_rule fails ${three_nodes} -DWITHOUT_${rule})
 endforeach()
 add_model_test(WITHOUT_JOINT_QUORUM restart_rule fails ${added_node} -DWITHOUT_JOINT_QUORUM)
+
+# Node 0, which is rolled back, and another node each run release 0.3.0 alone, and then together.
+foreach(mask 1 2)
+  add_model_test(rollback_old_release_${mask} restart_rule holds ${three_nodes}
+                 -DOLD_RELEASE_NODES=${mask})
+endforeach()
+add_model_test(rollback_old_release_quorum restart_rule fails ${three_nodes} -DOLD_RELEASE_NODES=3)
+add_model_test(WITHOUT_WITHHELD_VOTES restart_rule fails ${three_nodes} -DOLD_RELEASE_NODES=2
+               -DWITHOUT_WITHHELD_VOTES)
+
+add_model_test(sole_voter sole_voter holds)
+foreach(rule STOP COMPARISON CONTACT)
+  add_model_test(WITHOUT_${rule} sole_voter fails -DWITHOUT_${rule})
+endforeach()

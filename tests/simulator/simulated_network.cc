@@ -14,6 +14,7 @@ namespace {
 
 // One lost heartbeat is a false alarm.
 constexpr Duration silence_timeout = std::chrono::milliseconds(180);
+constexpr Duration dial_interval = std::chrono::milliseconds(250);
 // The headers of IPv4 and UDP, and the encryption.
 constexpr std::size_t datagram_overhead_byte_count = 28 + cipher_overhead_byte_count;
 
@@ -27,6 +28,15 @@ bool has_base_message_version(const SharedBytes& message) {
          !std::holds_alternative<BoundedFetchRequest>(content);
 }
 
+SharedBytes mark_sender_confirmed(const SharedBytes& message) {
+  Envelope envelope = decode_message(message);
+  if (auto* heartbeat = std::get_if<Heartbeat>(std::get_if<GroupMessage>(&envelope.message))) {
+    heartbeat->status.supported_cluster_version = latest_cluster_version;
+    heartbeat->status.is_confirmed = heartbeat->has_tagged_fields = true;
+  }
+  return encode_message(envelope.sender_boot, std::move(envelope.message));
+}
+
 }  // namespace
 
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node_index,
@@ -35,7 +45,8 @@ SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node
       node_index_(node_index),
       executor_(executor),
       message_version_(network.scheduler_.get_random().draw_percent(10) ? base_message_version
-                                                                        : latest_message_version) {
+                                                                        : latest_message_version),
+      next_dial_time_(network.scheduler_.get_time() + dial_interval) {
   network_.endpoints_[node_index_] = this;
   if (network.carries_packets_) {
     const NodeDescriptor node = Configuration{NodeSet().set(node_index)}.make_descriptors().front();
@@ -94,6 +105,22 @@ std::uint32_t SimulatedNetwork::Endpoint::get_message_version(NodeId peer) const
   const auto version = peer_message_versions_.find(peer);
   return version == peer_message_versions_.end() ? base_message_version
                                                  : std::min(version->second, message_version_);
+}
+
+std::map<NodeId, std::string> SimulatedNetwork::Endpoint::take_handshake_payloads() {
+  std::map<NodeId, std::string> payloads;
+  if (network_.scheduler_.get_time() < next_dial_time_) {
+    return payloads;
+  }
+  next_dial_time_ = network_.scheduler_.get_time() + dial_interval;
+  for (const Endpoint* sender : network_.endpoints_) {
+    if (sender != nullptr && sender != this && sender->peers_[node_index_] &&
+        !network_.is_link_cut(sender->node_index_, node_index_) &&
+        !network_.is_link_cut(node_index_, sender->node_index_)) {
+      payloads[network_.node_ids_[sender->node_index_]] = sender->payload_;
+    }
+  }
+  return payloads;
 }
 
 void SimulatedNetwork::Endpoint::set_peers(std::vector<PeerAddress> peers) {
@@ -183,7 +210,10 @@ void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
   }
   endpoint->executor_.dispatch(
       [endpoint, sender_id = node_ids_[sender], message = std::move(message)]() mutable {
-        endpoint->receiver_(sender_id, decompress_message(std::move(message)));
+        message = decompress_message(std::move(message));
+        endpoint->receiver_(sender_id, endpoint->applies_restart_rule_
+                                           ? std::move(message)
+                                           : mark_sender_confirmed(message));
       });
 }
 

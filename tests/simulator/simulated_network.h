@@ -50,6 +50,11 @@ class SimulatedNetwork {
       return transport_ ? transport_->get_delays() : NodeDelays();
     }
     [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
+    void set_handshake_payload(const std::string& payload) override { payload_ = payload; }
+    // Every process that has this one as a peer dials it at intervals.
+    std::map<NodeId, std::string> take_handshake_payloads() override;
+    // Makes every peer appear confirmed, so that the process takes any majority for a quorum.
+    void disable_restart_rule() { applies_restart_rule_ = false; }
 
    private:
     friend SimulatedNetwork;
@@ -65,6 +70,9 @@ class SimulatedNetwork {
     std::map<NodeId, std::uint32_t> peer_message_versions_;
     std::map<NodeId, Duration> arrival_times_;
     NodeSet peers_;
+    std::string payload_;
+    Duration next_dial_time_;
+    bool applies_restart_rule_ = true;
     Receiver receiver_;
     // Null unless the links carry packets.
     std::unique_ptr<SimulatedTransport> transport_;

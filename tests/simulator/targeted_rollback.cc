@@ -28,7 +28,8 @@ void TargetedRollback::run_faults() {
   set_partition(stale_nodes);
   // A paused sequencer does not notice that it is deposed.
   set_paused(stale_nodes, random.draw_percent(50));
-  if (!configuration.is_quorum(~stale_nodes)) {
+  // Before cluster version 4, a configuration change takes one step, which the rule does not cover.
+  if (!configuration.is_quorum(~stale_nodes) && environment_.parameters.old_release_nodes.none()) {
     const auto stale_indexes = list_node_indexes(stale_nodes);
     const std::size_t removed_index = random.draw_element(stale_indexes);
     configuration.nodes.reset(removed_index);
@@ -83,13 +84,17 @@ void TargetedRollback::roll_back_sole_voter() {
   if (!operator_.is_voting_quorum(other_nodes)) {
     return;
   }
-  set_partition(other_nodes);
+  const bool restores_file = environment_.parameters.restores_configuration_file;
+  set_partition(restores_file ? NodeSet() : other_nodes);
   node.crash(random.draw_percent(60));
   if (random.draw_percent(50)) {
     fault_injector_.roll_back_disk(node);
   } else {
     operator_.record_disk_loss(0);
     fault_injector_.restore_backup(node, false);
+  }
+  if (restores_file) {
+    node.start(environment_.parameters.configuration);
   }
   scheduler.run_for(4s);
 }

@@ -1,11 +1,13 @@
 """The only intact copy of an acknowledged commit is never truncated."""
 
+import os
 import re
 import shutil
 import signal
 from types import SimpleNamespace
 
 import pytest
+from cluster import get_release_directory
 from dev_cluster import require_root
 from disk_damage import flip_bit, roll_back_in_place
 from log_segments import read_segment_payload, to_file_offset
@@ -20,6 +22,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import poll_until
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
 from volume import Volume
@@ -160,3 +163,40 @@ def test_commit_survives_rollback_to_new_inodes(start_cluster, tmp_path):
     assert not wait_until_synced(cluster, [rolled_back_node, stale_node], timeout_s=5)
     start_node(cluster, intact_node)
     wait_for_row(cluster)
+
+
+@pytest.mark.parametrize("is_log_evicted", [True, False], ids=["evicted_log", "control"])
+def test_rollback_is_detected_during_upgrade(start_cluster, tmp_path, is_log_evicted):
+    """Nodes 0 and 2 commit a row. Node 0 is rolled back, and only node 2 runs this release."""
+    settings = {"memory_budget_mib": 256, "log_retention_size": "1MiB"}
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, **settings)
+    cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY, label text)")
+    cluster.execute_setup("CREATE TABLE bulk (body bytea)")
+    upgrade_nodes(cluster, [2])
+    signal_until_exit(cluster, 1)
+    assert wait_until_synced(cluster, [0, 2]), cluster.get_states()
+    data_directory = copy_data_directory(cluster, 0, tmp_path / "snapshot")
+    insert_row(cluster, 2)
+    for node in (2, 0):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    roll_back_in_place(data_directory, tmp_path / "snapshot")
+    drop_runtime_record(data_directory)
+    for node in (0, 1):
+        start_node(cluster, node, get_release_directory(PREVIOUS_RELEASE))
+    assert wait_until_synced(cluster, [0, 1], 60), cluster.get_states()
+    if is_log_evicted:
+        connection = cluster.open_connection(0)
+        for _ in range(100):
+            connection.execute("INSERT INTO bulk VALUES (%b)", [os.urandom(1 << 20)])
+        key = "first_retained_sequence_number"
+        assert poll_until(lambda: all(cluster.get_status(node)[key] > 1 for node in (0, 1)), 90)
+
+    start_node(cluster, 2)
+
+    def is_divergence_logged():
+        return DIVERGENCE_ERROR.search(get_log_path(cluster, 2).read_text())
+
+    assert poll_until(
+        lambda: is_divergence_logged() or cluster.get_status(2)["state"] == "synced", 60
+    )
+    assert is_divergence_logged() or select_ids(cluster, 2) == [1]

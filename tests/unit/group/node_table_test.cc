@@ -55,8 +55,10 @@ TEST_F(NodeTableTest, ConfirmationInLaterEpochDoesNotCoverAcknowledgement) {
   EXPECT_EQ(deliver_heartbeat(), 0);
 }
 
-TEST_F(NodeTableTest, PreviousReleaseCountsAsConfirmed) {
+TEST_F(NodeTableTest, PreviousReleaseCountsOnceThisNodeHasConfirmedIt) {
   peer_status.supported_cluster_version = ClusterVersion::v3;
+  EXPECT_EQ(deliver_heartbeat(), 0);
+  nodes.get_peers().at(NodeId{2}).confirm_process();
   EXPECT_EQ(deliver_heartbeat(), 100);
 }
 
