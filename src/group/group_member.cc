@@ -73,8 +73,7 @@ void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) 
 void GroupMember::handle_tick() {
   failure_detector_.record_tick();
   failure_detector_.update_reachability();
-  context_.nodes.record_reference_time(context_.get_latest_view(), wall_time_,
-                                       context_.current_time);
+  context_.nodes.record_reference_time(context_.get_latest_view(), get_clock_reading());
   DiskQueue& disk = context_.disk;
   if (context_.current_time >= next_record_time_) {
     next_record_time_ = context_.current_time + context_.options.peer_record_interval;
@@ -232,8 +231,7 @@ absl::Status GroupMember::propose_configuration(const std::vector<NodeDescriptor
 }
 
 ClusterTime GroupMember::estimate_cluster_time() const {
-  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), wall_time_,
-                                              context_.current_time);
+  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), get_clock_reading());
 }
 
 SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {

@@ -170,6 +170,10 @@ class GroupMember {
   [[nodiscard]] bool detect_divergence(NodeId sender, const Heartbeat& heartbeat);
   [[nodiscard]] EpochHistory select_epoch_history_for(const Peer& peer) const;
   void handle_peer_role(NodeId sender, const Peer& peer);
+  [[nodiscard]] ClockReading get_clock_reading() const {
+    return {wall_time_, context_.current_time,
+            context_.current_time - context_.options.suspicion_timeout};
+  }
   void update_own_status();
   [[nodiscard]] MemberStatus make_status_for(const Peer& peer) const;
   void send_heartbeats();

@@ -101,48 +101,73 @@ Quorum NodeTable::collect_acknowledgements(const View& view, Epoch epoch,
   return {view, get_vote};
 }
 
-std::vector<WallTime> NodeTable::list_clock_times(const View& view, WallTime own_time,
-                                                  MonotonicTime current_time) const {
-  std::vector<WallTime> times;
+std::vector<NodeTable::NodeTime> NodeTable::list_clock_times(const View& view,
+                                                             const ClockReading& now,
+                                                             MonotonicTime cutoff_time) const {
+  std::vector<NodeTime> times;
   std::size_t weighted_count = 0;
   for (const ViewNode& node : view.nodes) {
     if (node.descriptor.weight == 0) {
       continue;
     }
     ++weighted_count;
-    if (observe_node(node.id)) {
-      times.push_back(node.id == identity_.node
-                          ? own_time
-                          : peers_.at(node.id).estimate_wall_time(own_time, current_time));
+    if (node.id == identity_.node) {
+      times.push_back({now.wall_time});
+      if (reference_offset_) {
+        times.back().reference_time =
+            WallTime(now.monotonic_time.time_since_epoch() + *reference_offset_);
+      }
+    } else if (const auto peer = peers_.find(node.id);
+               peer != peers_.end() && peer->second.is_reachable() &&
+               peer->second.has_answered_since(cutoff_time)) {
+      times.push_back({peer->second.estimate_wall_time(now.wall_time, now.monotonic_time),
+                       peer->second.estimate_reference_time(now.monotonic_time)});
     }
   }
   if (2 * times.size() <= weighted_count) {
     return {};
   }
-  std::ranges::sort(times);
+  std::ranges::sort(times, {}, &NodeTime::time);
   return times;
 }
 
-void NodeTable::record_reference_time(const View& view, WallTime own_time,
-                                      MonotonicTime current_time) {
-  if (const std::vector times = list_clock_times(view, own_time, current_time); times.size() >= 3) {
-    reference_offset_ =
-        times[(times.size() - 1) / 2].time_since_epoch() - current_time.time_since_epoch();
+void NodeTable::record_reference_time(const View& view, const ClockReading& now) {
+  const std::vector times = list_clock_times(view, now, now.min_answered_time);
+  if (times.size() < 3) {
+    return;
+  }
+  const WallTime median = find_medians(times).earliest;
+  reference_offset_ = median.time_since_epoch() - now.monotonic_time.time_since_epoch();
+  for (auto& [node, peer] : peers_) {
+    if (peer.has_answered_since(now.min_answered_time)) {
+      peer.record_reference_time(median, now.monotonic_time);
+    }
   }
 }
 
-ClusterTime NodeTable::estimate_cluster_time(const View& view, WallTime own_time,
-                                             MonotonicTime current_time) const {
-  const std::vector<WallTime> times = list_clock_times(view, own_time, current_time);
+ClusterTime NodeTable::find_medians(const std::vector<NodeTime>& times) {
   if (times.empty()) {
     return {};
   }
-  if (times.size() == 2 && reference_offset_) {
-    const WallTime time = std::clamp(WallTime(current_time.time_since_epoch() + *reference_offset_),
-                                     times[0], times[1]);
-    return {time, time};
+  // A step changes only a node's wall clock, but a drift or a jump also its monotonic clock. So
+  // only one of the two references is sure to be right.
+  if (times.size() == 2 && times[0].reference_time && times[1].reference_time) {
+    const auto [earliest, latest] =
+        std::minmax({times[0].reference_time.value(), times[1].reference_time.value()});
+    return {std::clamp(earliest, times[0].time, times[1].time),
+            std::clamp(latest, times[0].time, times[1].time)};
   }
-  return {times[(times.size() - 1) / 2], times[times.size() / 2]};
+  return {times[(times.size() - 1) / 2].time, times[times.size() / 2].time};
+}
+
+// A time that is too late does harm only as `earliest`. After a pause, `latest` must advance.
+ClusterTime NodeTable::estimate_cluster_time(const View& view, const ClockReading& now) const {
+  const ClusterTime time = find_medians(list_clock_times(view, now, now.min_answered_time));
+  return time.earliest != WallTime()
+             ? time
+             : ClusterTime{
+                   .latest =
+                       find_medians(list_clock_times(view, now, MonotonicTime::min())).latest};
 }
 
 }  // namespace quorate

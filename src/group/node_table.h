@@ -25,6 +25,15 @@ struct ClusterTime {
   WallTime latest;
 };
 
+// This node's clocks.
+struct ClockReading {
+  WallTime wall_time;
+  MonotonicTime monotonic_time;
+  // Between heartbeats, this node's monotonic clock advances a peer's time. It may have jumped
+  // unless the peer has answered a heartbeat that was sent after this.
+  MonotonicTime min_answered_time;
+};
+
 // The latest status of every node, this node's own included, for counting quorums.
 class NodeTable {
  public:
@@ -69,19 +78,26 @@ class NodeTable {
   // `epoch`.
   [[nodiscard]] Quorum collect_acknowledgements(const View& view, Epoch epoch,
                                                 const Acknowledgement& own_acknowledgement) const;
-  [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, WallTime own_time,
-                                                  MonotonicTime current_time) const;
+  [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, const ClockReading& now) const;
   // Remembers the median while three clocks are reachable, to decide between two later.
-  void record_reference_time(const View& view, WallTime own_time, MonotonicTime current_time);
+  void record_reference_time(const View& view, const ClockReading& now);
 
  private:
+  struct NodeTime {
+    WallTime time;
+    // The last median of three or more clocks, advanced by that node's monotonic clock.
+    std::optional<WallTime> reference_time;
+  };
+
   [[nodiscard]] bool is_reachable_with(NodeId node, StatusPredicate predicate) const;
   // The kind of the vote that the process with `status` casts as a voter.
   [[nodiscard]] VoteKind classify_vote(const View& view, NodeId node, const MemberStatus& status,
                                        StatusPredicate has_answered) const;
-  // Those of the reachable nodes with weight, sorted. Empty unless they are a majority.
-  [[nodiscard]] std::vector<WallTime> list_clock_times(const View& view, WallTime own_time,
-                                                       MonotonicTime current_time) const;
+  // Those of the reachable nodes with weight that have answered since `cutoff_time`, sorted. Empty
+  // unless they are a majority.
+  [[nodiscard]] std::vector<NodeTime> list_clock_times(const View& view, const ClockReading& now,
+                                                       MonotonicTime cutoff_time) const;
+  [[nodiscard]] static ClusterTime find_medians(const std::vector<NodeTime>& times);
 
   GroupIdentity identity_;
   std::map<NodeId, Peer> peers_;

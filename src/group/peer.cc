@@ -107,7 +107,7 @@ void Peer::handle_acknowledgement(const Acknowledgement& acknowledgement) {
 }
 
 bool Peer::update_reachability(MonotonicTime cutoff_time, MonotonicTime current_time) {
-  const bool is_reachable = echoed_time_ && *echoed_time_ > cutoff_time;
+  const bool is_reachable = has_answered_since(cutoff_time);
   if (is_reachable == is_reachable_) {
     return false;
   }
@@ -131,6 +131,17 @@ WallTime Peer::estimate_wall_time(WallTime own_time, MonotonicTime current_time)
   const WallTime latest_time(current_time.time_since_epoch() + highest_wall_time_offset_ +
                              get_round_trip_time() / 2);
   return std::clamp(own_time, earliest_time, latest_time);
+}
+
+void Peer::record_reference_time(WallTime reference_time, MonotonicTime current_time) {
+  reference_boot_ = heard_boot_;
+  reference_offset_ = reference_time.time_since_epoch() - estimate_monotonic_time(current_time);
+}
+
+std::optional<WallTime> Peer::estimate_reference_time(MonotonicTime current_time) const {
+  return reference_boot_ == heard_boot_
+             ? std::optional(WallTime(estimate_monotonic_time(current_time) + reference_offset_))
+             : std::nullopt;
 }
 
 void Peer::record_round_trip(Duration round_trip_time, MonotonicTime current_time) {

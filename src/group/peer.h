@@ -58,6 +58,13 @@ class Peer {
   // Adds a heartbeat's transit as far as `own_time` confirms it: up to half the round trip, plus
   // the delay by which it exceeds the shortest transit.
   [[nodiscard]] WallTime estimate_wall_time(WallTime own_time, MonotonicTime current_time) const;
+  // True if the peer has answered a heartbeat that was sent after `time`.
+  [[nodiscard]] bool has_answered_since(MonotonicTime time) const {
+    return echoed_time_ && *echoed_time_ > time;
+  }
+  // The peer's monotonic clock advances `reference_time` from now on, until the peer restarts.
+  void record_reference_time(WallTime reference_time, MonotonicTime current_time);
+  [[nodiscard]] std::optional<WallTime> estimate_reference_time(MonotonicTime current_time) const;
   // True if the peer became unreachable or restarted after `time`.
   [[nodiscard]] bool was_lost_after(MonotonicTime time) const {
     return loss_time_ && *loss_time_ > time;
@@ -72,6 +79,9 @@ class Peer {
 
   // Call it before the accepted heartbeat replaces the status.
   void record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime current_time);
+  [[nodiscard]] Duration estimate_monotonic_time(MonotonicTime current_time) const {
+    return (heard_send_time_ + (current_time - heard_receive_time_)).time_since_epoch();
+  }
   void record_round_trip(Duration round_trip_time, MonotonicTime current_time);
 
   // The latest heartbeat, accepted or not.
@@ -98,6 +108,9 @@ class Peer {
   // The same for the heartbeat with the shortest transit. It is discarded once a round trip shows
   // that the peer's clock is behind it.
   Duration highest_wall_time_offset_{0};
+  // The reference time minus the monotonic time of the process reference_boot_.
+  Duration reference_offset_{0};
+  BootId reference_boot_;
 
   bool is_reachable_ = false;
   std::optional<MonotonicTime> loss_time_;
