@@ -8,7 +8,7 @@
 
 **Fix.** Every later analysis sees only the relations, columns, types and routines in `body_references`, which release 0.4.0 already stored, so its bodies are repaired too. Creation edits the text: it qualifies each name, and replaces each literal that depends on the session. From cluster version 5 on, no path is pinned. A rename of an enum label or of the routine, and a change of a row type, edit the text again. `LIKE` resolves its copy among the routines of the source.
 
-**Rejected.** Executing the printed tree: it shows implicit casts, and an explicit one truncates. Stored trees: modifications have no codec, and the old bodies would still need the references. Hiding every unreferenced column: an alias list counts columns that nothing reads, so those are recorded now, and a join's list in an old body hides nothing.
+**Rejected.** Executing the printed tree: it shows implicit casts, and an explicit one truncates. Stored trees: modifications have no codec, and the old bodies would still need the references. Hiding every unreferenced column: an alias list counts columns that nothing reads, so those are recorded now, and a join's list in an old body hides nothing. Analyzing as the administrator, to skip the schemas' privileges: a composite literal runs the checks of its domains, so those are read as the routine's owner.
 
 **Cost.** A column that a body reads only through `*` cannot take a name that the body mentions. One that an alias list or a `ROW` covers cannot be dropped. `*` no longer includes later columns, except where it is the result of a routine that returns that row type, which PostgreSQL breaks. A body of release 0.4.0 keeps its pinned path for its callees, since that cannot be told from a user's clause, and its time literals still follow the caller: create it again.
 

@@ -51,7 +51,6 @@ auto run_with_bound_names(StatementContext& context, const AnalysisOptions& opti
   const std::vector<std::string> schema_names =
       options.bound_names->expand_search_path(*context.catalog);
   const ScopedAssignment search_path(context.search_path, schema_names);
-  const ScopedAssignment role(context.role_oid, administrator_role_oid);
   return analyze();
 }
 

@@ -52,9 +52,15 @@ struct AnalysisOptions {
   const StoredTextRules* stored_text_rules = nullptr;
   // Set for a statement of a routine.
   const StatementVariables* variables = nullptr;
-  // If set, it replaces the search path, and names need no privilege on their schemas.
+  // If set, it replaces the search path.
   const BoundNames* bound_names = nullptr;
+  // Filling it reads composite literals, whose domains may call users' functions.
   NameRecord* name_record = nullptr;
+
+  // Whether the text is that of a stored definition, whose author had the privileges on its names.
+  [[nodiscard]] bool is_stored() const {
+    return stored_text_rules != nullptr || bound_names != nullptr;
+  }
 };
 
 struct ProcedureCall {

@@ -104,7 +104,7 @@ BoundNameScope::BoundNameScope(StatementContext& context, const BoundNames* boun
 
 std::vector<const Routine*> list_bound_routines(QualifiedName name, const BoundNames* bound_names,
                                                 const StatementContext& context) {
-  if (bound_names == nullptr) {
+  if (bound_names == nullptr || !bound_names->binds_routines) {
     return context.catalog->list_routines(name, context.search_path);
   }
   std::vector<const Routine*> routines;

@@ -19,6 +19,8 @@ namespace quorate::sql {
 struct BoundNames {
   // Users' relations, types and routines.
   std::set<Oid> oids;
+  // Otherwise a call may resolve to any overload.
+  bool binds_routines = true;
   // Nullopt binds no column.
   std::optional<std::set<std::pair<Oid, std::size_t>>> columns;
   // Whether `columns` has those that only the alias list of a join names.

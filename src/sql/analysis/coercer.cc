@@ -143,7 +143,7 @@ ResolvedPtr Coercer::infer_parameter_type(const ResolvedPtr& parameter, Type typ
 
 Type Coercer::resolve_type(const PgQuery__TypeName& type_name) {
   try {
-    if (options_.stored_text_rules == nullptr) {
+    if (!options_.is_stored()) {
       if (const std::optional<Oid> schema_oid = require_type_usage(type_name, context_)) {
         result_.used_schema_oids.insert(*schema_oid);
       }
@@ -277,7 +277,7 @@ Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast
     }
   }
   const ScopedAssignment role(context_.role_oid,
-                              rules != nullptr && is_object_name_type(cast.target_type)
+                              options_.is_stored() && is_object_name_type(cast.target_type)
                                   ? administrator_role_oid
                                   : context_.role_oid);
   try {

@@ -126,17 +126,13 @@ ResolvedPtr reanalyze_expression(const ResolvedExpression& expression, const Rel
   const std::string text =
       print_expression(expression, {.name = site.table->name, .columns = old_table.columns},
                        context, SqlStyle::portable);
-  // Its author had the privileges for the names that it uses.
-  const ScopedAssignment role(context.role_oid, administrator_role_oid);
-  AnalysisOptions options = make_definition_options(context, {});
-  BoundNames bound_names;
   // Only a change of a column's type may select other overloads.
-  if (site.table->oid != old_table.oid) {
-    for (const ObjectReference& object : collect_references(expression, old_table)) {
-      bound_names.oids.insert(object.oid);
-    }
-    options.bound_names = &bound_names;
+  BoundNames bound_names{.binds_routines = site.table->oid != old_table.oid};
+  for (const ObjectReference& object : collect_references(expression, old_table)) {
+    bound_names.oids.insert(object.oid);
   }
+  AnalysisOptions options = make_definition_options(context, {});
+  options.bound_names = &bound_names;
   return analyze_standalone_expression(*parse_expression(text).node, site, context, options);
 }
 

@@ -305,10 +305,23 @@ void preserve_standard_body(DdlContext& ddl, Routine& routine) {
 }
 
 void preserve_body_literals(DdlContext& ddl) {
-  for (const auto& entry : ddl.editor.get_old_catalog().get_routines()) {
+  const Catalog& old_catalog = ddl.editor.get_old_catalog();
+  const auto changed_oids = ddl.editor.get_changed_oids();
+  const auto has_changed_type = [&](const ObjectReference& object) {
+    const std::optional<Type> type =
+        object.column ? std::nullopt : old_catalog.find_type(object.oid);
+    return type && std::ranges::any_of(changed_oids, [&](Oid oid) {
+             return contains_type(old_catalog, *type, oid);
+           });
+  };
+  for (const auto& entry : old_catalog.get_routines()) {
+    ddl.check_limits();
     const Routine* current = ddl.catalog.find_routine(entry.first);
     if (current == nullptr || !current->has_standard_body ||
-        current->body.find_first_of("'$") == std::string::npos) {
+        std::ranges::none_of(
+            list_references({}, current->body_references,
+                            {current->oid, DefinitionSite::Kind::routine}, ddl.context),
+            has_changed_type)) {
       continue;
     }
     Routine edited = *current;

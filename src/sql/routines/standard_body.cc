@@ -8,6 +8,7 @@
 #include "sql/analysis/resolved_modification.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/definitions/sql_printer.h"
@@ -34,8 +35,10 @@ struct AnalyzedBody {
   NameRecord names;
 };
 
-// A new body has no body_references yet, and uses context.search_path.
-AnalyzedBody analyze_body(const Routine& routine, StatementContext& context) {
+// A new body has no body_references yet, and uses context.search_path. With `records_names`, it may
+// run code of the routine's owner.
+AnalyzedBody analyze_body(const Routine& routine, StatementContext& context,
+                          bool records_names = true) {
   const CompiledRoutine compiled(routine, routine.definition->parameter_types, nullptr, context);
   const std::vector<Value> values(compiled.variable_types.size());
   AnalyzedBody body;
@@ -46,10 +49,11 @@ AnalyzedBody analyze_body(const Routine& routine, StatementContext& context) {
     }
     const PreparedFragment prepared(
         fragment, {compiled.variable_types, values, compiled.program.name_conflict}, context);
-    const AnalyzedStatement analyzed = analyze_statement(node, context,
-                                                         {.variables = prepared.variables.get(),
-                                                          .bound_names = compiled.bound_names.get(),
-                                                          .name_record = &body.names});
+    const AnalyzedStatement analyzed =
+        analyze_statement(node, context,
+                          {.variables = prepared.variables.get(),
+                           .bound_names = compiled.bound_names.get(),
+                           .name_record = records_names ? &body.names : nullptr});
     for (const Oid oid : analyzed.used_schema_oids) {
       require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),
                         Privilege::usage);
@@ -60,9 +64,10 @@ AnalyzedBody analyze_body(const Routine& routine, StatementContext& context) {
 }
 
 // Nullopt if the body is invalid, as after an earlier release has renamed one of its enum labels.
-std::optional<AnalyzedBody> try_analyze_body(const Routine& routine, StatementContext& context) {
+std::optional<AnalyzedBody> try_analyze_body(const Routine& routine, StatementContext& context,
+                                             bool records_names) {
   try {
-    return analyze_body(routine, context);
+    return analyze_body(routine, context, records_names);
   } catch (const SqlError& error) {
     if (!is_definition_error(error)) {
       throw;
@@ -237,11 +242,12 @@ void RoutineRuntime::preserve_standard_body(Routine& routine, const Catalog& old
   if (old_routine == nullptr || !routine.has_standard_body || routine.body != old_routine->body) {
     return;
   }
+  const MaintenanceScope maintenance(context, old_routine->access.owner);
   std::map<int, std::string> old_literals;
   std::optional<AnalyzedBody> body;
   {
     const ScopedAssignment catalog(context.catalog, &old_catalog);
-    body = try_analyze_body(*old_routine, context);
+    body = try_analyze_body(*old_routine, context, /*records_names=*/true);
     if (!body) {
       return;
     }
@@ -269,7 +275,8 @@ void RoutineRuntime::preserve_standard_body(Routine& routine, const Catalog& old
 }
 
 std::string RoutineRuntime::format_standard_body(const Routine& routine) {
-  const std::optional<AnalyzedBody> body = try_analyze_body(routine, context);
+  const std::optional<AnalyzedBody> body =
+      try_analyze_body(routine, context, /*records_names=*/false);
   if (!body) {
     return routine.body;
   }
