@@ -48,6 +48,7 @@ std::optional<Message> MessageReader::extract_message(Framing framing) {
     return std::nullopt;
   }
   const Message message{type, {buffer_.get() + begin_ + type_size + 4, length - 4}};
+  last_type_ = type;
   begin_ += type_size + length;
   previewed_size_ -= std::min(previewed_size_, type_size + length);
   return message;

@@ -47,6 +47,10 @@ class MessageReader {
   // Returns the next buffered command that has been neither read nor previewed, without consuming
   // it. It does not pass a Parse message, which changes the meaning of later ones.
   std::optional<Message> preview_message();
+  // Whether the last message is an Execute, and no Sync is buffered right after it.
+  [[nodiscard]] bool may_continue_pipeline() const {
+    return last_type_ == 'E' && (begin_ == end_ || buffer_[begin_] != 'S');
+  }
   void prefetch_buffer() const { prefetch_bytes(buffer_.get(), 4 * cache_line_size); }
   [[nodiscard]] std::size_t get_capacity() const { return capacity_; }
   [[nodiscard]] bool has_buffered_bytes() const { return begin_ != end_; }
@@ -67,6 +71,7 @@ class MessageReader {
   std::size_t end_ = 0;
   // Of the unconsumed bytes.
   std::size_t previewed_size_ = 0;
+  char last_type_ = 0;
   std::function<void(std::size_t)> check_memory_;
 };
 

@@ -8,6 +8,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
+#include "sql/catalog/privileges.h"
 
 // Calls of users' functions and procedures.
 
@@ -225,6 +226,9 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
     return {std::move(arguments)};
   }
   if (!name.schema.empty()) {
+    // A plan checks it again for each role, but a stored definition does not.
+    require_privilege(*context_.catalog, context_.role_oid,
+                      context_.catalog->get_schema(chosen->routine->schema_oid), Privilege::usage);
     coercer_.record_used_schema(chosen->routine->schema_oid);
   } else if (options_.name_record != nullptr) {
     options_.name_record->schema_oids[call.location] = chosen->routine->schema_oid;

@@ -52,6 +52,9 @@ Type resolve_relation_type(std::span<const std::string> relation_name, std::stri
       {relation_name.size() > 1 ? relation_name[relation_name.size() - 2] : std::string_view(),
        relation_name.back()},
       context.search_path);
+  if (relation_name.size() > 1) {
+    require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(relation.schema_oid), Privilege::usage);
+  }
   if (column_name.empty()) {
     return relation.get_row_type();
   }

@@ -375,6 +375,8 @@ struct Relation {
   std::vector<Trigger> triggers;
   // After DISABLE TRIGGER ALL, changes of this table neither check foreign keys nor cascade.
   bool ignores_foreign_keys = false;
+  // The exceptions: the keys from or to this table that were added since. Cluster version 5.
+  std::vector<Oid> enforced_foreign_key_oids;
   // Only shown: the relation is replicated and durable like any other.
   bool is_unlogged = false;
   // Temporary tables only.
@@ -428,7 +430,7 @@ struct Relation {
                                        tag_field<30>(attributes.key_names),
                                        tag_field<31>(attributes.no_inherit_oids),
                                        tag_field<50>(triggers), tag_field<51>(ignores_foreign_keys),
-                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action));
+                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

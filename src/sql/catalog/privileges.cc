@@ -137,10 +137,8 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Routine& rout
 }
 
 void require_assumed_role(const StatementContext& context) {
-  // A referential action is part of a write that was checked.
-  if (context.assuming_role_oid != 0 && context.calling_role_oid == 0 &&
-      context.defining_role_oid == 0 &&
-      !is_member_of_role(*context.catalog, context.assuming_role_oid, context.role_oid)) {
+  if (context.assuming_role_oid != 0 &&
+      !is_member_of_role(*context.catalog, context.assuming_role_oid, context.assumed_role_oid)) {
     throw SqlError(SqlState::insufficient_privilege,
                    "permission denied: the session user is no longer a member of the current role");
   }

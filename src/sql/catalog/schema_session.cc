@@ -129,6 +129,9 @@ RoutineRunner& SchemaSession::get_routine_runner() const {
 }
 
 std::vector<Oid> SchemaSession::list_routine_oids(const RoutineReference& reference) const {
+  if (const Schema* schema = context_.catalog->find_schema(reference.schema_name)) {
+    require_privilege(*context_.catalog, context_.role_oid, *schema, Privilege::usage);
+  }
   std::vector<Oid> oids;
   for (const Routine* routine : context_.catalog->list_routines(
            {reference.schema_name, reference.name}, context_.search_path)) {

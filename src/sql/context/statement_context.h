@@ -42,6 +42,8 @@ struct StatementContext {
   Oid role_oid = 0;
   // The role that became role_oid through SET ROLE, or zero.
   Oid assuming_role_oid = 0;
+  // The argument of that SET ROLE, which role_oid may no longer be.
+  Oid assumed_role_oid = 0;
   // Nonzero while a referential action has replaced role_oid with a table's owner: the role that
   // runs the statement.
   Oid calling_role_oid = 0;

@@ -235,6 +235,23 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
   }
 }
 
+// DISABLE TRIGGER ALL affects only the keys that the table had then.
+void enable_new_foreign_key(DdlContext& ddl, Oid table_oid, Oid constraint_oid) {
+  const Relation& table = ddl.catalog.get_relation(table_oid);
+  if (!table.ignores_foreign_keys) {
+    return;
+  }
+  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v5) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state,
+                   fmt::format("table \"{}\" has disabled foreign keys, so a new one requires "
+                               "cluster version 5", table.name))
+        .with_hint("Run ENABLE TRIGGER ALL, or upgrade every node first.");
+  }
+  ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
+    edited.enforced_foreign_key_oids.push_back(constraint_oid);
+  });
+}
+
 }  // namespace
 
 ConstraintClause make_table_constraint_clause(const PgQuery__Constraint& syntax) {
@@ -285,6 +302,10 @@ void add_checked_constraint(DdlContext& ddl, Oid table_oid, Constraint constrain
       skips_validation ? PendingValidation::none : PendingValidation::drop_on_failure;
   ddl.editor.edit_relation(table_oid,
                            [&](Relation& table) { table.constraints.push_back(constraint); });
+  if (constraint.kind == ConstraintKind::foreign_key) {
+    enable_new_foreign_key(ddl, table_oid, constraint.oid);
+    enable_new_foreign_key(ddl, constraint.referenced_table_oid, constraint.oid);
+  }
   if (!skips_validation) {
     complete_pending_change(ddl, table_oid, constraint.oid);
   }

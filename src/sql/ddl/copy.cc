@@ -102,6 +102,7 @@ class CopyLoader {
     if (continues_in_bulk) {
       row_count += load_remaining_rows();
     }
+    pipeline.end_operations();
     modifications.finish_statement(context_);
     return row_count;
   }

@@ -87,6 +87,9 @@ const Routine& resolve_trigger_function(const DdlContext& ddl, NodeList name_par
   const QualifiedName name = get_name(name_parts);
   for (const Routine* routine : ddl.catalog.list_routines(name, ddl.context.search_path)) {
     if (routine->list_input_type_oids().empty()) {
+      if (!name.schema.empty()) {
+        require_privilege(ddl.catalog, ddl.context.role_oid, ddl.catalog.get_schema(routine->schema_oid), Privilege::usage);
+      }
       require_privilege(ddl.catalog, ddl.context.role_oid, *routine);
       require_rule(routine->result_type.is(types::trigger), SqlState::invalid_object_definition,
                    fmt::format("function {} must return type trigger", name.name));
@@ -237,6 +240,7 @@ bool try_set_trigger_mode(DdlContext& ddl, const Relation& table,
                    SqlState::insufficient_privilege,
                    "permission denied: only a superuser can disable or enable foreign keys");
       edited.ignores_foreign_keys = entry->second == TriggerMode::disabled;
+      edited.enforced_foreign_key_oids.clear();
     }
   });
   return true;

@@ -97,6 +97,7 @@ class ModifyOperator final : public Operator {
       instance.get_context().needs_read_validation = true;
     }
     instance.get_context().needs_read_validation |= !has_changed_row_;
+    pipeline_->end_operations();
     return false;
   }
 

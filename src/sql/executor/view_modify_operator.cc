@@ -42,6 +42,8 @@ class ViewModifyOperator final : public Operator {
       }
     }
     instance.get_context().needs_read_validation |= !has_changed_row_;
+    instance.modifications.end_operation(modify_.table->oid, get_trigger_event(modify_.command), {},
+                                         instance.get_context());
     return false;
   }
 

@@ -70,6 +70,8 @@ class ClientChannel {
   // returns false or a statement is parsed. No message is passed twice. Throws SqlError for a
   // malformed one.
   virtual void preview_binds(absl::FunctionRef<bool(const BindRequest&)> visit) = 0;
+  // Whether later statements may still join the implicit transaction of the running one.
+  [[nodiscard]] virtual bool may_continue_pipeline() const = 0;
 
   // The number of bytes output so far, flushed or not.
   [[nodiscard]] virtual std::uint64_t get_output_position() const = 0;

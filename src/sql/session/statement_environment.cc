@@ -76,6 +76,7 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
     context_.role_oid = settings_->get_current_role_oid();
   }
   context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;
+  context_.assumed_role_oid = settings_->role_oid;
   context_.memory_limit = settings_->statement_memory_limit;
   context_.max_worker_count = settings_->max_worker_count;
   if (!previous || previous->search_path != settings_->search_path ||
@@ -271,6 +272,7 @@ StatementPointer StatementEnvironment::find_or_create_plan(const CompiledStateme
        .statement_text = source.kind == StatementKind::query ? source.text : std::string_view()});
   statement->text = source.text;
   statement->query_id = source.query_id;
+  statement->has_nested_password = source.has_nested_password;
   statement->type_hints.assign(type_hints.begin(), type_hints.end());
   statement->kind = source.kind;
   statement->is_parameterized_utility = source.is_parameterized_utility;

@@ -292,6 +292,7 @@ class ActionRunner {
       }
       return true;
     });
+    pipeline_.end_operations();
   }
 
  private:

@@ -33,6 +33,21 @@ StatementTriggers& StatementModifications::get_triggers(StatementContext& contex
   return *triggers_;
 }
 
+void StatementModifications::end_operation(Oid relation_oid, TriggerEvent event,
+                                           std::span<const ColumnIndex> updated_columns,
+                                           StatementContext& context) {
+  if (get_triggers(context).end_operation(relation_oid, event, updated_columns)) {
+    queue_trigger_events(1, context);
+  }
+}
+
+void StatementModifications::queue_trigger_events(std::size_t count,
+                                                  const StatementContext& context) {
+  for (; count > 0; --count) {
+    events_->push_event({.kind = ForeignKeyEvent::Kind::trigger}, context);
+  }
+}
+
 void StatementModifications::record_nested_writes(const Transaction& transaction) {
   if (const WritePosition position = transaction.get_write_position();
       position.write_count != own_write_end_.write_count) {
@@ -45,9 +60,6 @@ void StatementModifications::finish_statement(StatementContext& context) {
     return;
   }
   process_foreign_key_events(*events_, *this, context);
-  if (triggers_) {
-    triggers_->finish_operations();
-  }
   if (context.is_in_block) {
     context.transaction->get_locks().lock_referenced_rows();
   }
@@ -62,6 +74,14 @@ void ModificationPipeline::begin_operation(TriggerEvent event,
     updated_columns_.assign(updated_columns.begin(), updated_columns.end());
   }
   statement_.get_triggers(context_).begin_operation(plan_.triggers, event, updated_columns);
+  begun_events_.push_back(event);
+}
+
+void ModificationPipeline::end_operations() {
+  // Those of MERGE and of ON CONFLICT end in the reverse order of their start.
+  for (; !begun_events_.empty(); begun_events_.pop_back()) {
+    statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
+  }
 }
 
 inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
@@ -207,18 +227,18 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
 }
 
 void ModificationPipeline::record_change(std::span<const Value> old_row, std::span<Value> new_row) {
+  StatementTriggers::QueuedEventCounts trigger_counts;
+  if (plan_.triggers != nullptr) [[unlikely]] {
+    trigger_counts = statement_.get_triggers(context_).record_change(
+        {*plan_.table, updated_columns_, old_row, new_row});
+    statement_.queue_trigger_events(trigger_counts.before_foreign_keys, context_);
+  }
   // As in PostgreSQL, where triggers enforce them.
   if ((!plan_.incoming_foreign_keys.empty() || !plan_.outgoing_foreign_keys.empty()) &&
       !context_.is_replica) {
     queue_foreign_key_events(old_row, new_row);
   }
-  if (plan_.triggers != nullptr) [[unlikely]] {
-    for (std::size_t count = statement_.get_triggers(context_).record_change(
-             {*plan_.table, updated_columns_, old_row, new_row});
-         count > 0; --count) {
-      statement_.events_->push_event({.kind = ForeignKeyEvent::Kind::trigger}, context_);
-    }
-  }
+  statement_.queue_trigger_events(trigger_counts.after_foreign_keys, context_);
 }
 
 void ModificationPipeline::queue_foreign_key_events(std::span<const Value> old_row,

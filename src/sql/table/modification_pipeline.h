@@ -31,6 +31,9 @@ class StatementModifications {
   void finish_statement(StatementContext& context);
 
   [[nodiscard]] StatementTriggers& get_triggers(StatementContext& context);
+  // See StatementTriggers::end_operation().
+  void end_operation(Oid relation_oid, TriggerEvent event,
+                     std::span<const ColumnIndex> updated_columns, StatementContext& context);
 
   // The tables whose referenced keys the statement may change or delete, if that is known.
   std::vector<Oid> changed_parent_oids;
@@ -38,6 +41,7 @@ class StatementModifications {
  private:
   friend class ModificationPipeline;
 
+  void queue_trigger_events(std::size_t count, const StatementContext& context);
   // Call it before an update or a delete.
   void record_nested_writes(const Transaction& transaction);
 
@@ -62,6 +66,8 @@ class ModificationPipeline {
 
   // Call it before the first change of each kind, even if there may be none.
   void begin_operation(TriggerEvent event, std::span<const ColumnIndex> updated_columns = {});
+  // Call it after the last change. The pipeline may then begin other operations.
+  void end_operations();
 
   // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
   // routine has changed the row since it was read.
@@ -102,6 +108,7 @@ class ModificationPipeline {
   RowWriter writer_;
   // Empty without triggers.
   std::vector<ColumnIndex> updated_columns_;
+  std::vector<TriggerEvent> begun_events_;
   bool is_row_skipped_ = false;
 };
 

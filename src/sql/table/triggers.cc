@@ -10,6 +10,9 @@
 namespace quorate::sql {
 namespace {
 
+constexpr std::int64_t statement_event_index = -1;
+constexpr std::string_view foreign_key_trigger_prefix = "RI_ConstraintTrigger_";
+
 Value make_record(const TriggerPlan& plan, std::span<const Value> row) {
   if (row.empty()) {
     return {};
@@ -74,15 +77,8 @@ std::shared_ptr<const TriggerPlan> create_trigger_plan(const Relation& relation,
 void StatementTriggers::begin_operation(const std::shared_ptr<const TriggerPlan>& plan,
                                         TriggerEvent event,
                                         std::span<const ColumnIndex> updated_columns) {
-  for (Operation& operation : operations_) {
-    if (operation.plan->relation->oid == plan->relation->oid && operation.event == event) {
-      for (const ColumnIndex column : updated_columns) {
-        if (std::ranges::count(operation.updated_columns, column) == 0) {
-          operation.updated_columns.push_back(column);
-        }
-      }
-      return;
-    }
+  if (find_open_operation(plan->relation->oid, event) != nullptr) {
+    return;
   }
   const auto create_table = [&](std::string Trigger::* name) {
     return std::ranges::any_of(plan->relation->triggers,
@@ -92,42 +88,49 @@ void StatementTriggers::begin_operation(const std::shared_ptr<const TriggerPlan>
                ? std::make_shared<ValueLog>()
                : nullptr;
   };
-  operations_.push_back({operations_.size(),
-                         plan,
-                         event,
-                         {updated_columns.begin(), updated_columns.end()},
-                         create_table(&Trigger::old_table_name),
-                         create_table(&Trigger::new_table_name)});
-  fire_statement_triggers(operations_.back(), TriggerTiming::before);
+  Operation& operation = operations_.emplace_back(
+      Operation{next_operation_id_++, plan, event, create_table(&Trigger::old_table_name),
+                create_table(&Trigger::new_table_name)});
+  for (const TriggerPlan::BoundTrigger& bound : plan->triggers) {
+    if (is_selected(bound, operation, TriggerTiming::before, {*plan->relation, updated_columns})) {
+      call_trigger(operation, *bound.trigger, {}, {});
+    }
+  }
+}
+
+StatementTriggers::Operation* StatementTriggers::find_open_operation(Oid relation_oid,
+                                                                     TriggerEvent event) {
+  const auto operation = std::ranges::find_if(operations_, [&](const Operation& candidate) {
+    return candidate.plan->relation->oid == relation_oid && candidate.event == event &&
+           !candidate.is_closed;
+  });
+  return operation != operations_.end() ? &*operation : nullptr;
 }
 
 StatementTriggers::Operation& StatementTriggers::get_operation(const Change& change) {
   const TriggerEvent event = change.old_row.empty()   ? TriggerEvent::insert
                              : change.new_row.empty() ? TriggerEvent::remove
                                                       : TriggerEvent::update;
-  const auto operation = std::ranges::find_if(operations_, [&](const Operation& candidate) {
-    return candidate.plan->relation->oid == change.relation.oid && candidate.event == event;
-  });
-  QUORATE_ASSERT(operation != operations_.end(), "{} of relation {} precedes begin_operation()",
+  Operation* operation = find_open_operation(change.relation.oid, event);
+  QUORATE_ASSERT(operation != nullptr, "{} of relation {} precedes begin_operation()",
                  get_keywords(event), change.relation.oid);
   return *operation;
 }
 
-// `change` is null for statement triggers.
+// `change` has no row for statement triggers.
 bool StatementTriggers::is_selected(const TriggerPlan::BoundTrigger& bound,
                                     const Operation& operation, TriggerTiming timing,
-                                    const Change* change) const {
+                                    const Change& change) const {
+  const bool has_row = !change.old_row.empty() || !change.new_row.empty();
   const Trigger& trigger = *bound.trigger;
-  if (trigger.timing != timing || trigger.is_for_each_row != (change != nullptr) ||
+  if (trigger.timing != timing || trigger.is_for_each_row != has_row ||
       !trigger.has_event(operation.event) ||
       (trigger.mode != TriggerMode::always &&
        trigger.mode != (context_.is_replica ? TriggerMode::replica : TriggerMode::origin))) {
     return false;
   }
   if (operation.event == TriggerEvent::update && !bound.columns.empty() &&
-      std::ranges::find_first_of(
-          bound.columns, change != nullptr ? change->updated_columns : operation.updated_columns) ==
-          bound.columns.end()) {
+      std::ranges::find_first_of(bound.columns, change.updated_columns) == bound.columns.end()) {
     return false;
   }
   if (!bound.condition) {
@@ -135,33 +138,30 @@ bool StatementTriggers::is_selected(const TriggerPlan::BoundTrigger& bound,
   }
   const std::ptrdiff_t column_count = std::ssize(operation.plan->relation->columns);
   std::vector<Value> rows(2 * column_count);
-  if (change != nullptr) {
-    std::ranges::copy(change->new_row, rows.begin());
-    std::ranges::copy(change->old_row, rows.begin() + column_count);
-  }
+  std::ranges::copy(change.new_row, rows.begin());
+  std::ranges::copy(change.old_row, rows.begin() + column_count);
   return bound.condition->evaluate(rows, *context_.evaluation).is_true();
 }
 
-Value StatementTriggers::call_trigger(const Operation& operation, const Trigger& trigger,
-                                      Value old_row, Value new_row) {
+Value StatementTriggers::call_trigger(Operation& operation, const Trigger& trigger, Value old_row,
+                                      Value new_row) {
+  operation.is_closed |= !trigger.old_table_name.empty() || !trigger.new_table_name.empty();
   return SchemaSession::from_context(context_).get_routine_runner().call_trigger(
       {*operation.plan->relation, trigger, operation.event, std::move(old_row), std::move(new_row),
        operation.old_rows, operation.new_rows});
 }
 
-void StatementTriggers::fire_statement_triggers(const Operation& operation, TriggerTiming timing) {
-  for (const TriggerPlan::BoundTrigger& bound : operation.plan->triggers) {
-    if (is_selected(bound, operation, timing, nullptr)) {
-      call_trigger(operation, *bound.trigger, {}, {});
-    }
-  }
+void StatementTriggers::queue_event(Operation& operation, std::int64_t trigger_index) {
+  queue_.append_value(Value::from_integer(operation.id), context_);
+  queue_.append_value(Value::from_integer(trigger_index), context_);
+  ++operation.queued_event_count;
 }
 
 bool StatementTriggers::fire_row_triggers(TriggerTiming timing, const Change& change) {
-  const Operation& operation = get_operation(change);
+  Operation& operation = get_operation(change);
   const TriggerPlan& plan = *operation.plan;
   for (const TriggerPlan::BoundTrigger& bound : plan.triggers) {
-    if (!is_selected(bound, operation, timing, &change)) {
+    if (!is_selected(bound, operation, timing, change)) {
       continue;
     }
     // Generated columns are computed after the triggers.
@@ -183,8 +183,8 @@ bool StatementTriggers::fire_row_triggers(TriggerTiming timing, const Change& ch
   return true;
 }
 
-std::size_t StatementTriggers::record_change(const Change& change) {
-  const Operation& operation = get_operation(change);
+StatementTriggers::QueuedEventCounts StatementTriggers::record_change(const Change& change) {
+  Operation& operation = get_operation(change);
   const TriggerPlan& plan = *operation.plan;
   if (operation.old_rows != nullptr) {
     operation.old_rows->append_value(make_record(plan, change.old_row), context_);
@@ -192,43 +192,70 @@ std::size_t StatementTriggers::record_change(const Change& change) {
   if (operation.new_rows != nullptr) {
     operation.new_rows->append_value(make_record(plan, change.new_row), context_);
   }
-  std::size_t queued_count = 0;
+  QueuedEventCounts counts;
   for (std::int64_t index = 0; index < std::ssize(plan.triggers); ++index) {
-    if (is_selected(plan.triggers[index], operation, TriggerTiming::after, &change)) {
-      queue_.append_value(Value::from_integer(static_cast<std::int64_t>(operation.index)),
-                          context_);
-      queue_.append_value(Value::from_integer(index), context_);
+    if (is_selected(plan.triggers[index], operation, TriggerTiming::after, change)) {
+      queue_event(operation, index);
       queue_.append_value(make_record(plan, change.old_row), context_);
       queue_.append_value(make_record(plan, change.new_row), context_);
-      ++queued_count;
+      ++(plan.triggers[index].trigger->name < foreign_key_trigger_prefix
+             ? counts.before_foreign_keys
+             : counts.after_foreign_keys);
     }
   }
-  return queued_count;
+  return counts;
+}
+
+bool StatementTriggers::end_operation(Oid relation_oid, TriggerEvent event,
+                                      std::span<const ColumnIndex> updated_columns) {
+  Operation* operation = find_open_operation(relation_oid, event);
+  if (operation == nullptr) {
+    return false;
+  }
+  const TriggerPlan& plan = *operation->plan;
+  operation->after_statement_triggers.clear();
+  for (const TriggerPlan::BoundTrigger& bound : plan.triggers) {
+    if (is_selected(bound, *operation, TriggerTiming::after, {*plan.relation, updated_columns})) {
+      operation->after_statement_triggers.push_back(bound.trigger);
+    }
+  }
+  if (operation->after_statement_triggers.empty()) {
+    return false;
+  }
+  queue_event(*operation, statement_event_index);
+  ++operation->queued_statement_event_count;
+  return true;
 }
 
 void StatementTriggers::fire_queued_trigger() {
   const auto read_next = [this] { return queue_.read_value(queue_position_++); };
-  const Operation& operation = operations_[read_next().get_integer()];
-  const Trigger& trigger = *operation.plan->triggers[read_next().get_integer()].trigger;
-  Value old_row = read_next();
-  Value new_row = read_next();
-  if (SchemaSession& session = SchemaSession::from_context(context_);
-      trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
-    defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
-                  session);
-  } else {
-    call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
+  const auto iterator = std::ranges::find(operations_, read_next().get_integer(), &Operation::id);
+  Operation& operation = *iterator;
+  if (const std::int64_t index = read_next().get_integer(); index != statement_event_index) {
+    const Trigger& trigger = *operation.plan->triggers[index].trigger;
+    Value old_row = read_next();
+    Value new_row = read_next();
+    if (SchemaSession& session = SchemaSession::from_context(context_);
+        trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
+      defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
+                    session);
+    } else {
+      call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
+    }
+  } else if (--operation.queued_statement_event_count == 0) {
+    for (const Trigger* trigger : operation.after_statement_triggers) {
+      call_trigger(operation, *trigger, {}, {});
+    }
+  }
+  if (--operation.queued_event_count == 0 && operation.is_closed) {
+    operations_.erase(iterator);
   }
 }
 
 void StatementTriggers::finish_operations() {
-  // The operations of MERGE and of ON CONFLICT end in the reverse order of their start.
-  for (std::size_t begin = 0, end = 0; begin < operations_.size(); begin = end) {
-    while (end < operations_.size() && operations_[end].plan == operations_[begin].plan) {
-      ++end;
-    }
-    for (std::size_t index = end; index-- > begin;) {
-      fire_statement_triggers(operations_[index], TriggerTiming::after);
+  for (const Operation& operation : operations_) {
+    if (end_operation(operation.plan->relation->oid, operation.event)) {
+      fire_queued_trigger();
     }
   }
 }

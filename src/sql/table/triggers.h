@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -42,18 +42,32 @@ struct TriggerPlan {
                                                                      StatementContext& context);
 
 // Fires the triggers of one statement, including those of its referential actions. Not thread-safe.
+//
+// A query is the statement, one of its WITH queries, or the action for one referenced row. Queries
+// share an Operation, and so its statement triggers and transition tables, until a trigger has
+// received one of those tables. The next query then starts another.
 class StatementTriggers {
  public:
   // One kind of change of one relation.
   struct Operation {
-    std::size_t index;
+    std::int64_t id;
     std::shared_ptr<const TriggerPlan> plan;
     TriggerEvent event;
-    // All that the statement assigns.
-    std::vector<ColumnIndex> updated_columns;
     // Null unless a trigger has that transition table.
     std::shared_ptr<ValueLog> old_rows;
     std::shared_ptr<ValueLog> new_rows;
+    // Its transition tables accept no more rows.
+    bool is_closed = false;
+    std::size_t queued_event_count = 0;
+    // Only the last of these fires `after_statement_triggers`.
+    std::size_t queued_statement_event_count = 0;
+    std::vector<const Trigger*> after_statement_triggers;
+  };
+  // PostgreSQL enforces foreign keys by triggers, and fires all triggers in the order of their
+  // names.
+  struct QueuedEventCounts {
+    std::size_t before_foreign_keys = 0;
+    std::size_t after_foreign_keys = 0;
   };
   // A row has every column. `old_row` is empty for an insert, and `new_row` for a delete.
   struct Change {
@@ -65,30 +79,37 @@ class StatementTriggers {
 
   explicit StatementTriggers(StatementContext& context) : context_(context) {}
 
-  // Call it before the changes. The first call for an operation fires its BEFORE STATEMENT
+  // Call it before a query's changes. The first call for an operation fires its BEFORE STATEMENT
   // triggers.
   void begin_operation(const std::shared_ptr<const TriggerPlan>& plan, TriggerEvent event,
                        std::span<const ColumnIndex> updated_columns = {});
   // Fires the BEFORE or INSTEAD OF row triggers, which may change the new row. Returns false if one
   // has returned NULL.
   [[nodiscard]] bool fire_row_triggers(TriggerTiming timing, const Change& change);
-  // Returns how many AFTER row triggers the change has queued.
-  [[nodiscard]] std::size_t record_change(const Change& change);
+  // Queues the AFTER row triggers.
+  [[nodiscard]] QueuedEventCounts record_change(const Change& change);
+  // Call it after a query's changes. Queues the AFTER STATEMENT triggers, in place of any that the
+  // operation has queued before. Returns whether it has queued an event.
+  [[nodiscard]] bool end_operation(Oid relation_oid, TriggerEvent event,
+                                   std::span<const ColumnIndex> updated_columns = {});
   void fire_queued_trigger();
-  // Fires the AFTER STATEMENT triggers.
+  // For TRUNCATE, which has no other events: ends each operation, and fires its triggers.
   void finish_operations();
 
  private:
+  [[nodiscard]] Operation* find_open_operation(Oid relation_oid, TriggerEvent event);
   [[nodiscard]] Operation& get_operation(const Change& change);
   [[nodiscard]] bool is_selected(const TriggerPlan::BoundTrigger& bound, const Operation& operation,
-                                 TriggerTiming timing, const Change* change) const;
-  void fire_statement_triggers(const Operation& operation, TriggerTiming timing);
-  Value call_trigger(const Operation& operation, const Trigger& trigger, Value old_row,
-                     Value new_row);
+                                 TriggerTiming timing, const Change& change) const;
+  void queue_event(Operation& operation, std::int64_t trigger_index);
+  Value call_trigger(Operation& operation, const Trigger& trigger, Value old_row, Value new_row);
 
   StatementContext& context_;
-  std::deque<Operation> operations_;
-  // For each queued trigger: the indexes of its operation and of itself, and both rows.
+  // A closed one is removed after its last event.
+  std::list<Operation> operations_;
+  std::int64_t next_operation_id_ = 0;
+  // For each event: the identifier of its operation, and either -1 for the statement triggers, or
+  // the index of a row trigger and both rows.
   ValueLog queue_;
   std::size_t queue_position_ = 0;
 };

@@ -59,9 +59,15 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
   if (changes_rows) {
     plan.triggers = create_trigger_plan(table, context);
   }
-  if (changes_rows && !table.ignores_foreign_keys) {
+  if (changes_rows) {
     plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
     plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
+    const auto is_disabled = [&](const ForeignKey& foreign_key) {
+      return table.ignores_foreign_keys &&
+             std::ranges::count(table.enforced_foreign_key_oids, foreign_key.constraint->oid) == 0;
+    };
+    std::erase_if(plan.outgoing_foreign_keys, is_disabled);
+    std::erase_if(plan.incoming_foreign_keys, is_disabled);
   }
   return std::make_shared<const WritePlan>(std::move(plan));
 }

@@ -43,6 +43,14 @@ def test_nested_input_in_deep_recursion_ends_no_node(node, name):
     assert node.is_live()
 
 
+@pytest.mark.sanitizer
+def test_nested_jsonpath_subscripts_end_no_node(node):
+    with node.open_connection() as connection:
+        path = "$[" * 990 + "0" + "]" * 990
+        outcome = try_execute(connection, "SELECT '[0]'::jsonb @? %s::jsonpath", [path])
+    assert outcome.sqlstate in ("00000", "54001"), outcome.message
+
+
 def test_threads_have_enough_stack_without_stack_limit(create_cluster):
     cluster = create_cluster(node_count=1)
     cluster.nodes[0].command_prefix = ["prlimit", "--stack=unlimited"]

@@ -63,6 +63,10 @@ class ProcedureRunner {
   }
 
   void end_transaction() {
+    // The last part belongs to the pipeline. Without one, it commits here, where it can run again.
+    if (!ending_ && session_.channel.may_continue_pipeline()) {
+      return session_.restart_point.discard_point();
+    }
     const std::shared_ptr<const Settings> settings = session_.environment.share_settings();
     if (!ending_ || ending_->is_commit) {
       commit_transaction(session_);

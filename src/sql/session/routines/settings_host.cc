@@ -2,6 +2,7 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/privileges.h"
 
 namespace quorate::sql {
 
@@ -33,7 +34,13 @@ void SettingsHost::apply_routine_settings(Settings& settings, const Routine& rou
                        ", public, pg_temp");
   }
   for (const auto& [name, value] : routine.settings) {
-    assign_setting(settings, convert_to_lower_case(name), value);
+    const std::string lower_name = convert_to_lower_case(name);
+    if (const SettingDefinition* definition = find_setting_definition(lower_name);
+        definition != nullptr && definition->access == SettingAccess::superuser &&
+        !is_superuser(*context_.catalog, context_.role_oid)) {
+      throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"", name);
+    }
+    assign_setting(settings, lower_name, value);
   }
 }
 

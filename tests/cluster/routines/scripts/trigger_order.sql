@@ -1,0 +1,54 @@
+CREATE FUNCTION report_event() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN
+    RAISE NOTICE '% % % % items=%', TG_NAME, TG_LEVEL, TG_OP, TG_TABLE_NAME,
+      (SELECT count(*) FROM items);
+    RETURN NULL;
+  END $$
+CREATE FUNCTION report_old_rows() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN
+    RAISE NOTICE '% %', TG_TABLE_NAME, (SELECT array_agg(id ORDER BY id) FROM old_rows);
+    RETURN NULL;
+  END $$
+CREATE TABLE orders (id int PRIMARY KEY)
+CREATE TABLE items (id int PRIMARY KEY, order_id int REFERENCES orders ON DELETE CASCADE)
+CREATE TABLE parts (id int PRIMARY KEY, item_id int REFERENCES items ON DELETE CASCADE)
+INSERT INTO orders VALUES (1), (2)
+INSERT INTO items VALUES (1, 1), (2, 1), (3, 2)
+INSERT INTO parts VALUES (1, 1), (2, 3)
+CREATE TRIGGER "Early" AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION report_event()
+CREATE TRIGGER late AFTER DELETE ON orders FOR EACH ROW EXECUTE FUNCTION report_event()
+CREATE TRIGGER whole AFTER DELETE ON orders EXECUTE FUNCTION report_event()
+CREATE TRIGGER late AFTER DELETE ON items FOR EACH ROW EXECUTE FUNCTION report_event()
+CREATE TRIGGER whole AFTER DELETE ON items REFERENCING OLD TABLE old_rows
+  EXECUTE FUNCTION report_old_rows()
+CREATE TRIGGER whole AFTER DELETE ON parts EXECUTE FUNCTION report_event()
+DELETE FROM orders
+CREATE FUNCTION add_order() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN INSERT INTO orders VALUES (new.order_id); RETURN NULL; END $$
+CREATE TRIGGER "AddOrder" AFTER INSERT ON items FOR EACH ROW EXECUTE FUNCTION add_order()
+INSERT INTO items VALUES (4, 4)
+ALTER TRIGGER "AddOrder" ON items RENAME TO add_order
+INSERT INTO items VALUES (5, 5)
+CREATE TRIGGER each_kind AFTER INSERT OR UPDATE ON orders EXECUTE FUNCTION report_event()
+INSERT INTO orders VALUES (4) ON CONFLICT (id) DO UPDATE SET id = 4
+WITH added AS (INSERT INTO orders VALUES (6)) DELETE FROM parts
+CREATE TABLE folders (id int PRIMARY KEY, parent_id int REFERENCES folders ON DELETE CASCADE)
+INSERT INTO folders VALUES (1, NULL), (2, 1), (3, 1), (4, 2), (5, 4)
+CREATE TRIGGER whole AFTER DELETE ON folders REFERENCING OLD TABLE old_rows
+  EXECUTE FUNCTION report_old_rows()
+DELETE FROM folders WHERE id = 1
+CREATE TABLE regions (id int PRIMARY KEY)
+CREATE TABLE depots (id int PRIMARY KEY)
+CREATE TABLE customers (id int PRIMARY KEY, region_id int REFERENCES regions, depot_id int)
+ALTER TABLE customers DISABLE TRIGGER ALL
+CREATE TABLE invoices (customer_id int REFERENCES customers)
+ALTER TABLE customers ADD FOREIGN KEY (depot_id) REFERENCES depots
+INSERT INTO customers VALUES (1, 9, NULL)
+INSERT INTO customers VALUES (2, NULL, 9)
+INSERT INTO invoices VALUES (1)
+DELETE FROM customers
+ALTER TABLE customers DISABLE TRIGGER ALL
+INSERT INTO customers VALUES (2, NULL, 9)
+DELETE FROM customers
+ALTER TABLE customers ENABLE TRIGGER ALL
+INSERT INTO customers VALUES (3, 9, NULL)
