@@ -17,6 +17,7 @@ Stored expressions ran in five environments: a session, a session whose transact
 - `MaintenanceScope` swaps the role, the search path, the evaluation context and the runner. A context without a session refuses every routine outside such a scope.
 - `SettingsHost` holds the rules for a call's settings and search path, for writers and maintenance alike. Writers' results did not change.
 - A `SessionImage` gives workers their session's settings. Without one, an unassigned custom setting is an error rather than NULL, because the writers may have had it.
+- A role that lacks the owner's privileges can still cause a rewrite, by a cascade. Its session is not inherited.
 - An error that depends on the environment has `bypasses_handlers`. It stays an `SqlError`, so code that only tries something, such as constant folding, still catches it.
 - Cursors are local to one outermost call. Refusing them was simpler, but would have refused indexes that small tables accept today.
 - The statement's own expression, such as that of `USING`, runs outside the scope, with the statement's role.

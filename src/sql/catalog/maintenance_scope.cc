@@ -1,4 +1,5 @@
 #include "sql/catalog/maintenance_scope.h"
+#include "sql/catalog/privileges.h"
 
 #include <algorithm>
 #include <utility>
@@ -21,7 +22,9 @@ MaintenanceScope::MaintenanceScope(StatementContext& context, Oid owner_oid)
     : context_(context),
       session_(SchemaSession::from_context(context)),
       outer_runner_(session_.get_routine_runner()),
-      image_(outer_runner_.capture_session()),
+      // A cascade can rewrite another role's table. Its functions must not resolve names in the
+      // search path or the temporary schema of this session.
+      image_(has_privileges_of_role(*context.catalog, context.role_oid, owner_oid) ? outer_runner_.capture_session() : SessionImage()),
       outer_routine_depth_(context.routine_depth),
       role_oid_(owner_oid),
       defining_role_oid_(owner_oid),

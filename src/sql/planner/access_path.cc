@@ -134,6 +134,27 @@ class AccessPathPlanner {
     return estimate_selectivity(conditions);
   }
 
+  // A scan computes the key of each entry again, with the reader's role. That must run no function
+  // that the query does not call itself. The conditions imply the predicate, so they contain it.
+  [[nodiscard]] bool calls_unnamed_routine(const BoundIndex& index) const {
+    return std::ranges::any_of(index.keys, [&](const ExpressionPtr& key) {
+      if (!key->calls_routine) {
+        return false;
+      }
+      bool is_named = false;
+      const auto compare_part = [&](const Expression& part) {
+        is_named = is_named || are_expressions_equal(part, *key);
+      };
+      for (const ExpressionPtr& condition : conditions_) {
+        visit_expression(*condition, compare_part);
+      }
+      for (const SortKey& sort_key : request_.ordering) {
+        visit_expression(*sort_key.expression, compare_part);
+      }
+      return !is_named;
+    });
+  }
+
   [[nodiscard]] bool may_have_foreign_zone_rules(const BoundIndex& index) const {
     return (!optimizer_.body_.assumptions.are_checked && has_variable_zone(index)) ||
            has_foreign_zone_rules(*optimizer_.context_.transaction, *index.index);
@@ -167,7 +188,7 @@ class AccessPathPlanner {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           optimizer_.context_.catalog->is_index_unverified(index.index->oid) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
-          may_have_foreign_zone_rules(index)) {
+          may_have_foreign_zone_rules(index) || calls_unnamed_routine(index)) {
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));
@@ -177,11 +198,6 @@ class AccessPathPlanner {
       if (match.scan.merges_ranges &&
           (!request_.row_limit || estimate_seek_count(match.scan) > max_merged_range_count)) {
         match.scan.merges_ranges = match.scan.is_backward = match.is_ordered = false;
-      }
-      // Such a scan would fetch every row, and call the functions to check its entry.
-      if (!is_keyed(match.scan) && (request_.ordering.empty() || !match.is_ordered) &&
-          std::ranges::any_of(index.keys, &Expression::calls_routine)) {
-        matches.pop_back();
       }
     }
     // With very many keys, reading the table once is cheaper than a seek for each.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include "sql/catalog/maintenance_scope.h"
 #include "sql/table/index_entry.h"
 
 namespace quorate::sql {
@@ -220,16 +219,9 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
     return false;
   }
   layout_->decoder_.decode_value(row_value, row);
-  // The query need not name the index's functions, so they must not get another reader's role.
-  StatementContext& statement = context.get_service<SchemaSession>().get_context();
-  std::optional<MaintenanceScope> maintenance;
-  if (const Oid owner_oid = layout_->get_table().access.owner;
-      statement.role_oid != owner_oid || statement.assuming_role_oid != 0) {
-    maintenance.emplace(statement, owner_oid);
-  }
   std::string key;
   return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_),
-                                     *statement.evaluation) != EntryKind::absent &&
+                                     context) != EntryKind::absent &&
          key == entry_key_;
 }
 

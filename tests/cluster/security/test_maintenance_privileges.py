@@ -94,6 +94,41 @@ def test_scan_runs_no_function_as_reader(node, key):
     assert warnings == []
 
 
+def test_scan_finds_rows_that_owner_could_not_index(node):
+    owner, connection = create_owner(node)
+    with connection:
+        create_items(connection, 0)
+        node.execute_sql(
+            f"""CREATE FUNCTION {owner}.get_key(int) RETURNS int IMMUTABLE LANGUAGE sql
+                  AS 'SELECT $1';
+                CREATE UNIQUE INDEX ON {owner}.item ({owner}.get_key(size));
+                REVOKE EXECUTE ON FUNCTION {owner}.get_key FROM PUBLIC;
+                INSERT INTO {owner}.item VALUES (1, 7)"""
+        )
+    query = f"SELECT id FROM {owner}.item WHERE {owner}.get_key(size) = 7"
+    assert "Index Scan" in str(node.execute_sql(f"EXPLAIN {query}"))
+    assert node.execute_sql(query) == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "statement", ["SELECT FROM {0}.item WHERE {0}.get_key(size) = 1", "DROP DOMAIN item_id CASCADE"]
+)
+def test_temporary_domain_of_other_role_does_not_run_as_owner(node, statement):
+    user, connection = create_owner(node)
+    connection.execute("CREATE DOMAIN item_id AS int")
+    node.execute_sql(
+        f"""CREATE DOMAIN {user}.amount AS int;
+            CREATE FUNCTION {user}.get_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+              SET search_path = {user} AS 'BEGIN RETURN $1::amount; END';
+            CREATE TABLE {user}.item (id {user}.item_id PRIMARY KEY, size int);
+            CREATE UNIQUE INDEX ON {user}.item ({user}.get_key(size));
+            INSERT INTO {user}.item VALUES (1, 1);
+            GRANT SELECT ON {user}.item TO {user}"""
+    )
+    connection.execute("CREATE DOMAIN pg_temp.amount AS int CHECK (current_user <> 'admin')")
+    connection.execute(statement.format(user))
+
+
 def test_reader_needs_no_privilege_on_indexed_function(node):
     owner = create_indexed_table(node, "NULL", 20)
     reader, connection = create_owner(node)
