@@ -1,9 +1,12 @@
 #include "runtime/fatal_signals.h"
 
+#include <algorithm>
 #include <csignal>
 #include <cstddef>
 
 #include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/stacktrace.h>
+#include <execinfo.h>
 #include <sys/mman.h>
 
 namespace quorate {
@@ -39,9 +42,26 @@ class SignalStack {
   void* memory_ = MAP_FAILED;
 };
 
+// Abseil follows frame pointers, which the system's libraries lack.
+int unwind_stack(void** addresses, int* frame_sizes, int max_depth, int /*skip_count*/,
+                 const void* /*signal_context*/, int* dropped_count) {
+  const int depth = backtrace(addresses, max_depth);
+  if (frame_sizes != nullptr) {
+    std::fill_n(frame_sizes, depth, 0);
+  }
+  if (dropped_count != nullptr) {
+    *dropped_count = 0;
+  }
+  return depth;
+}
+
 }  // namespace
 
 void install_fatal_signal_handler() {
+  // The first call loads a library, which a signal handler must not do.
+  void* address = nullptr;
+  backtrace(&address, 1);
+  absl::SetStackUnwinder(unwind_stack);
   absl::FailureSignalHandlerOptions options;
   options.call_previous_handler = true;
   absl::InstallFailureSignalHandler(options);

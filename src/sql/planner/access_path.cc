@@ -134,25 +134,36 @@ class AccessPathPlanner {
     return estimate_selectivity(conditions);
   }
 
-  // A scan computes the key of each entry again, with the reader's role. That must run no function
-  // that the query does not call itself. The conditions imply the predicate, so they contain it.
+  [[nodiscard]] bool is_part_of_query(const Expression& expression) const {
+    bool is_found = false;
+    const auto compare_part = [&](const Expression& part) {
+      is_found = is_found || are_expressions_equal(part, expression);
+    };
+    for (const ExpressionPtr& condition : conditions_) {
+      visit_expression(*condition, compare_part);
+    }
+    for (const SortKey& sort_key : request_.ordering) {
+      visit_expression(*sort_key.expression, compare_part);
+    }
+    return is_found;
+  }
+
+  // A scan computes the predicate and the key of each entry again, with the reader's role. That
+  // must make no call that the query does not make itself.
   [[nodiscard]] bool calls_unnamed_routine(const BoundIndex& index) const {
-    return std::ranges::any_of(index.keys, [&](const ExpressionPtr& key) {
-      if (!key->calls_routine) {
-        return false;
+    bool is_found = false;
+    const auto check_call = [&](const Expression& part) {
+      const bool is_call = part.cast.checks_domain || part.function.owned_definition != nullptr;
+      is_found = is_found || (is_call && !is_part_of_query(part));
+    };
+    for (const ExpressionList* expressions : {&index.keys, &index.predicate_conjuncts}) {
+      for (const ExpressionPtr& expression : *expressions) {
+        if (expression->calls_routine) {
+          visit_expression(*expression, check_call);
+        }
       }
-      bool is_named = false;
-      const auto compare_part = [&](const Expression& part) {
-        is_named = is_named || are_expressions_equal(part, *key);
-      };
-      for (const ExpressionPtr& condition : conditions_) {
-        visit_expression(*condition, compare_part);
-      }
-      for (const SortKey& sort_key : request_.ordering) {
-        visit_expression(*sort_key.expression, compare_part);
-      }
-      return !is_named;
-    });
+    }
+    return is_found;
   }
 
   [[nodiscard]] bool may_have_foreign_zone_rules(const BoundIndex& index) const {

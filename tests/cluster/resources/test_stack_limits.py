@@ -71,4 +71,4 @@ def test_fatal_signal_is_logged_with_stack(create_cluster, signal_number):
 
     assert node.wait_for_exit() == -signal_number
     report = node.read_log().partition(f"*** {signal_number.name} received")[2]
-    assert " @ " in report
+    assert "run_node_process" in report

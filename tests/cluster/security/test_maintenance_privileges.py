@@ -63,11 +63,12 @@ def test_sampling_runs_no_function(node, statement):
 @pytest.mark.parametrize(
     "key",
     [
-        "get_key(size)",
-        "(size::checked)",
-        "(size = ANY ('{1}'::checked[]))",
-        "(size + ('(1)'::pair).first)",
-        "(size + get_key(1))",
+        "(size, get_key(size))",
+        "(size, (size::checked))",
+        "(size, (size = ANY ('{1}'::checked[])))",
+        "(size, (size + ('(1)'::pair).first))",
+        "(size, (size + get_key(1)))",
+        "(size) WHERE get_key(id) < 0 OR size = 3",
     ],
 )
 def test_scan_runs_no_function_as_reader(node, key):
@@ -83,7 +84,7 @@ def test_scan_runs_no_function_as_reader(node, key):
                 CREATE DOMAIN checked AS int CHECK (get_key(VALUE) > 0);
                 CREATE TYPE pair AS (first checked)"""
         )
-        outcome = try_execute(connection, f"CREATE INDEX ON item (size, {key})")
+        outcome = try_execute(connection, f"CREATE INDEX ON item {key}")
         assert outcome.sqlstate in ("00000", "42P17"), outcome.message
     warnings = []
     with node.open_connection() as admin:
