@@ -227,8 +227,9 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   }
   if (!name.schema.empty()) {
     // A plan checks it again for each role, but a stored definition does not.
-    require_privilege(*context_.catalog, context_.role_oid,
-                      context_.catalog->get_schema(chosen->routine->schema_oid), Privilege::usage);
+    if (options_.bound_names == nullptr) {
+      require_privilege(*context_.catalog, context_.role_oid, context_.catalog->get_schema(chosen->routine->schema_oid), Privilege::usage);
+    }
     coercer_.record_used_schema(chosen->routine->schema_oid);
   } else if (options_.name_record != nullptr) {
     options_.name_record->schema_oids[call.location] = chosen->routine->schema_oid;

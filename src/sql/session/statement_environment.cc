@@ -96,6 +96,14 @@ void StatementEnvironment::attach_transaction(Transaction& transaction) {
   certify_skipped_schemas();
 }
 
+void StatementEnvironment::detach_transaction() {
+  context_.transaction = nullptr;
+  if (search_paths_.size() > 1) [[unlikely]] {
+    context_.search_path = search_paths_.at(search_path_key_);
+    std::erase_if(search_paths_, [&](const auto& entry) { return entry.first != search_path_key_; });
+  }
+}
+
 std::string_view StatementEnvironment::get_role_name(Oid role_oid) const {
   const Role* role = catalog_ ? catalog_->find_role(role_oid) : nullptr;
   return role != nullptr ? std::string_view(role->name) : std::string_view();
@@ -105,11 +113,11 @@ void StatementEnvironment::update_search_path() {
   const Oid role_oid = context_.defining_role_oid != 0 ? context_.defining_role_oid
                                                        : settings_->get_current_role_oid();
   context_.resolution_epoch = 0;
-  search_path_.clear();
+  std::vector<std::string> schema_names;
   search_path_key_.clear();
   skipped_schema_oids_.clear();
-  const auto add_schema = [this](std::string_view name) {
-    search_path_key_.append(search_path_.emplace_back(name)).push_back('\0');
+  const auto add_schema = [&](std::string_view name) {
+    search_path_key_.append(schema_names.emplace_back(name)).push_back('\0');
   };
   if (has_temporary_schema() &&
       std::ranges::count(settings_->search_path, temporary_schema_alias) == 0) {
@@ -128,7 +136,7 @@ void StatementEnvironment::update_search_path() {
       add_schema(name);
     }
   }
-  context_.search_path = search_path_;
+  context_.search_path = search_paths_.try_emplace(search_path_key_, std::move(schema_names)).first->second;
   certify_skipped_schemas();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -27,7 +28,7 @@ class StatementEnvironment {
   void update_search_path();
   // Makes statements run in `transaction`, and loads its catalog. Call it before each statement.
   void attach_transaction(Transaction& transaction);
-  void detach_transaction() { context_.transaction = nullptr; }
+  void detach_transaction();
 
   // Returns its name. The node drops the schema after its release, or the end of the session.
   const std::string& reserve_temporary_schema();
@@ -92,7 +93,7 @@ class StatementEnvironment {
   std::shared_ptr<const Settings> settings_;
   std::uint64_t catalog_version_ = 0;
   std::shared_ptr<const std::string> temporary_schema_name_;
-  // The names of search_path_, each followed by a zero byte.
+  // The names of the search path, each followed by a zero byte.
   std::string search_path_key_;
   // The schemas of the setting on which the current role lacks USAGE.
   std::vector<Oid> skipped_schema_oids_;
@@ -100,7 +101,9 @@ class StatementEnvironment {
   StatementContext context_;
   SchemaSession schema_;
   std::shared_ptr<const Catalog> catalog_;
-  std::vector<std::string> search_path_;
+  // By search_path_key_, every path since the last transaction. A caller may still refer to one
+  // that a routine has replaced.
+  std::map<std::string, std::vector<std::string>> search_paths_;
 };
 
 }  // namespace quorate::sql
