@@ -42,7 +42,9 @@ class ProtocolChannel final : public sql::ClientChannel {
   void send_copy_data(std::string_view data) override;
   void end_copy_out() override { send_empty_message('c'); }
   void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
-  [[nodiscard]] bool may_continue_pipeline() const override { return reader_.may_continue_pipeline(); }
+  [[nodiscard]] bool may_continue_pipeline() const override {
+    return reader_.may_continue_pipeline();
+  }
 
   [[nodiscard]] std::uint64_t get_output_position() const override {
     return flushed_position_ + output_.size();

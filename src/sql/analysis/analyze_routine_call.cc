@@ -5,10 +5,10 @@
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
-#include "sql/catalog/privileges.h"
 
 // Calls of users' functions and procedures.
 
@@ -228,7 +228,9 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   if (!name.schema.empty()) {
     // A plan checks it again for each role, but a stored definition does not.
     if (options_.bound_names == nullptr) {
-      require_privilege(*context_.catalog, context_.role_oid, context_.catalog->get_schema(chosen->routine->schema_oid), Privilege::usage);
+      require_privilege(*context_.catalog, context_.role_oid,
+                        context_.catalog->get_schema(chosen->routine->schema_oid),
+                        Privilege::usage);
     }
     coercer_.record_used_schema(chosen->routine->schema_oid);
   } else if (options_.name_record != nullptr) {

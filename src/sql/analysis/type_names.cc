@@ -53,7 +53,8 @@ Type resolve_relation_type(std::span<const std::string> relation_name, std::stri
        relation_name.back()},
       context.search_path);
   if (relation_name.size() > 1) {
-    require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(relation.schema_oid), Privilege::usage);
+    require_privilege(*context.catalog, context.role_oid,
+                      context.catalog->get_schema(relation.schema_oid), Privilege::usage);
   }
   if (column_name.empty()) {
     return relation.get_row_type();

@@ -426,11 +426,11 @@ struct Relation {
                                     commit_action != CommitAction::preserve_rows ||
                                     attributes != ElementAttributes{})) {
       archive(pending_expiry);
-      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
-                                       tag_field<30>(attributes.key_names),
-                                       tag_field<31>(attributes.no_inherit_oids),
-                                       tag_field<50>(triggers), tag_field<51>(ignores_foreign_keys),
-                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids));
+      serialize_trailing_tagged_fields(
+          archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
+          tag_field<31>(attributes.no_inherit_oids), tag_field<50>(triggers),
+          tag_field<51>(ignores_foreign_keys), tag_field<52>(is_unlogged),
+          tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids));
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

@@ -1,10 +1,11 @@
 #include "sql/catalog/maintenance_scope.h"
-#include "sql/catalog/privileges.h"
 
 #include <algorithm>
 #include <utility>
 
 #include <absl/cleanup/cleanup.h>
+
+#include "sql/catalog/privileges.h"
 
 namespace quorate::sql {
 namespace {
@@ -24,7 +25,9 @@ MaintenanceScope::MaintenanceScope(StatementContext& context, Oid owner_oid)
       outer_runner_(session_.get_routine_runner()),
       // A cascade can rewrite another role's table. Its functions must not resolve names in the
       // search path or the temporary schema of this session.
-      image_(has_privileges_of_role(*context.catalog, context.role_oid, owner_oid) ? outer_runner_.capture_session() : SessionImage()),
+      image_(has_privileges_of_role(*context.catalog, context.role_oid, owner_oid)
+                 ? outer_runner_.capture_session()
+                 : SessionImage()),
       outer_routine_depth_(context.routine_depth),
       role_oid_(owner_oid),
       defining_role_oid_(owner_oid),

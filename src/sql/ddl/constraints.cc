@@ -244,7 +244,8 @@ void enable_new_foreign_key(DdlContext& ddl, Oid table_oid, Oid constraint_oid) 
   if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v5) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
                    fmt::format("table \"{}\" has disabled foreign keys, so a new one requires "
-                               "cluster version 5", table.name))
+                               "cluster version 5",
+                               table.name))
         .with_hint("Run ENABLE TRIGGER ALL, or upgrade every node first.");
   }
   ddl.editor.edit_relation(table_oid, [&](Relation& edited) {

@@ -88,7 +88,8 @@ const Routine& resolve_trigger_function(const DdlContext& ddl, NodeList name_par
   for (const Routine* routine : ddl.catalog.list_routines(name, ddl.context.search_path)) {
     if (routine->list_input_type_oids().empty()) {
       if (!name.schema.empty()) {
-        require_privilege(ddl.catalog, ddl.context.role_oid, ddl.catalog.get_schema(routine->schema_oid), Privilege::usage);
+        require_privilege(ddl.catalog, ddl.context.role_oid,
+                          ddl.catalog.get_schema(routine->schema_oid), Privilege::usage);
       }
       require_privilege(ddl.catalog, ddl.context.role_oid, *routine);
       require_rule(routine->result_type.is(types::trigger), SqlState::invalid_object_definition,

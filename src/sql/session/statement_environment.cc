@@ -100,7 +100,8 @@ void StatementEnvironment::detach_transaction() {
   context_.transaction = nullptr;
   if (search_paths_.size() > 1) [[unlikely]] {
     context_.search_path = search_paths_.at(search_path_key_);
-    std::erase_if(search_paths_, [&](const auto& entry) { return entry.first != search_path_key_; });
+    std::erase_if(search_paths_,
+                  [&](const auto& entry) { return entry.first != search_path_key_; });
   }
 }
 
@@ -136,7 +137,8 @@ void StatementEnvironment::update_search_path() {
       add_schema(name);
     }
   }
-  context_.search_path = search_paths_.try_emplace(search_path_key_, std::move(schema_names)).first->second;
+  context_.search_path =
+      search_paths_.try_emplace(search_path_key_, std::move(schema_names)).first->second;
   certify_skipped_schemas();
 }
 

@@ -220,8 +220,8 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
   }
   layout_->decoder_.decode_value(row_value, row);
   std::string key;
-  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_),
-                                     context) != EntryKind::absent &&
+  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), context) !=
+             EntryKind::absent &&
          key == entry_key_;
 }
 

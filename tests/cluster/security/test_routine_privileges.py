@@ -73,7 +73,9 @@ def test_set_clause_needs_privilege_at_call(node, security, expected):
     assert try_execute(connection, "SELECT load_rows()").sqlstate == expected
 
 
-@pytest.mark.parametrize("body", ["UPDATE private.salary SET amount = 1", "SELECT setval('{}.s', 5)"])
+@pytest.mark.parametrize(
+    "body", ["UPDATE private.salary SET amount = 1", "SELECT setval('{}.s', 5)"]
+)
 def test_definer_function_cannot_write_after_user_left_role(node, body):
     user, connection = create_owner(node)
     node.execute_sql(

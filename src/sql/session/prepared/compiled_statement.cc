@@ -140,7 +140,8 @@ namespace {
 
 // The role statement may be in a routine's body, or in the text of a dynamic statement.
 bool may_set_password(const std::string& text) {
-  static const RE2 role_statement(R"((?is)(create|alter)(\s|\\[nrt]|/\*.*\*/|--.*\n)+(role|user|group)\b)");
+  static const RE2 role_statement(
+      R"((?is)(create|alter)(\s|\\[nrt]|/\*.*\*/|--.*\n)+(role|user|group)\b)");
   return strcasestr(text.c_str(), "password") != nullptr && RE2::PartialMatch(text, role_statement);
 }
 

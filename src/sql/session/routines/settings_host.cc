@@ -1,8 +1,8 @@
 #include "sql/session/routines/settings_host.h"
 
 #include "sql/catalog/catalog.h"
-#include "sql/catalog/routine.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/routine.h"
 
 namespace quorate::sql {
 
@@ -38,7 +38,8 @@ void SettingsHost::apply_routine_settings(Settings& settings, const Routine& rou
     if (const SettingDefinition* definition = find_setting_definition(lower_name);
         definition != nullptr && definition->access == SettingAccess::superuser &&
         !is_superuser(*context_.catalog, context_.role_oid)) {
-      throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"", name);
+      throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",
+                      name);
     }
     assign_setting(settings, lower_name, value);
   }

@@ -223,7 +223,8 @@ void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStm
   const auto is_permitted = [&](std::string_view name) {
     const SettingDefinition* definition = find_setting_definition(convert_to_lower_case(name));
     return definition == nullptr || definition->access != SettingAccess::superuser ||
-           is_superuser(session.environment.get_catalog(), session.environment.get_context().role_oid);
+           is_superuser(session.environment.get_catalog(),
+                        session.environment.get_context().role_oid);
   };
   if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_RESET_ALL) {
     std::erase_if(role_settings, [&](const auto& entry) { return is_permitted(entry.first); });
