@@ -15,7 +15,7 @@
 | The stream's window could not fall below 128 KiB, which overflows the buffer of a slow link. The constant delay of that full buffer passed for a longer route, and its loss raised the parity | After an overflow at that minimum, the stream sends single packets, like a transfer. Heavy loss never raises the base delay, and loss behind a long queue does not count for parity |
 | Discarding the messages for an unreachable peer reset its queue's limit to 64 MiB | The limit stays |
 
-The changes were measured only together. On a machine with 32 cores and a load of 80, the released programs failed 1 of 12 runs of that test, and the others took 54 to 77 s, of which 20 s are fixed waits and 22 s the minimum for the transfer. With the changes and a load of 140, 12 runs took 50 to 53 s.
+The changes were measured only together. On a machine with 32 cores and a load of 80, the released programs failed 1 of 12 runs of that test, and the others took 54 to 77 s, of which 20 s are fixed waits and 22 s the minimum for the transfer. With the changes and a load of 140, 12 runs took 50 to 53 s, and 20 later ones at a load of up to 114 took 49 to 54 s. None failed.
 
 **Rejected.** A lower minimum window on every link: a busy host's scheduling delays look like a queue, and would reduce it too. Heavy loss alone as the sign of a slow link: random loss would collapse the window.
 

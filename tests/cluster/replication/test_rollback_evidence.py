@@ -142,6 +142,7 @@ def grown_cluster(create_cluster, tmp_path):
     return cluster
 
 
+@pytest.mark.sanitizer
 def test_former_sole_voter_catches_up(grown_cluster):
     first_node = grown_cluster.nodes[0]
     grown_cluster.start_nodes([first_node])
@@ -156,7 +157,7 @@ def start_before_contact(cluster):
     try:
         first_node.start_process()
         wait_until(first_node.is_live, "the first node runs")
-        return poll_until(lambda: first_node.get_status()["state"] == "synced", ELECTION_TIMEOUT_S)
+        return poll_until(lambda: first_node.get_status()["state"] == "synced", 60)
     finally:
         for node in added_nodes:
             node.send_signal(signal.SIGCONT)
