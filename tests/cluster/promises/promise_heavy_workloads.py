@@ -5,7 +5,7 @@ from random import Random
 
 from promise_long_workloads import read_equal_results
 from promise_record import Client
-from promise_workloads import SNAPSHOT_LEVELS
+from promise_workloads import ISOLATION_LEVELS
 
 # A joiner's transfer must last long enough to be interrupted, and still outpace the log.
 HEAVY_SETTINGS = {
@@ -81,7 +81,7 @@ def write_spilled_partition(
     """Updates a partition, rolls back a deletion in it, and reads its own writes."""
     part = generator.randrange(SPILLED_PARTITION_COUNT)
     with client.record_operation("spill", "write") as operation:
-        client.begin_block(generator.choice(SNAPSHOT_LEVELS))
+        client.begin_block(generator.choice(ISOLATION_LEVELS))
         client.execute_sql(
             f"UPDATE spilled_rows SET n = n + 1 WHERE part = {part};"
             f"INSERT INTO spilled_writes VALUES ({operation.identifier}, {part});"

@@ -1,5 +1,6 @@
-"""A workload and checks for what READ COMMITTED blocks read under a lock. See docs/locks.md."""
+"""Workloads and checks for what READ COMMITTED blocks read under a lock. See docs/locks.md."""
 
+import time
 from collections import Counter
 from collections.abc import Iterator
 from random import Random
@@ -7,6 +8,7 @@ from random import Random
 from promise_checks import check_writers
 from promise_locks import hold_lock
 from promise_record import Client, Record
+from promise_workloads import get_shared_key
 
 # Each protects the rows of `ordinals` that have its name. None changes a committed row.
 LOCK_STATEMENTS = {
@@ -23,6 +25,8 @@ CREATE TABLE guard_table (id int PRIMARY KEY);
 CREATE TABLE visits (id int PRIMARY KEY, n bigint);
 CREATE TABLE ordinals (lock text, operation bigint, ordinal bigint);
 CREATE INDEX ON ordinals (lock);
+CREATE TABLE tallies (id bigint PRIMARY KEY, n bigint);
+CREATE TABLE tally_writes (operation bigint, tally bigint, n bigint);
 INSERT INTO guards VALUES (0);
 INSERT INTO visits VALUES (0, 0);
 CREATE FUNCTION take_lock(statement text, visits_first bool) RETURNS void LANGUAGE plpgsql AS $$
@@ -47,7 +51,8 @@ BEGIN
 END $$;
 """
 LOCKED_READ_FINAL_QUERIES = {
-    "ordinals": "SELECT operation, lock, ordinal FROM ordinals ORDER BY 2, 3, 1"
+    "ordinals": "SELECT operation, lock, ordinal FROM ordinals ORDER BY 2, 3, 1",
+    "tally_writes": "SELECT operation, tally, n FROM tally_writes ORDER BY 2, 3, 1",
 }
 
 
@@ -86,6 +91,38 @@ def write_ordinal(client: Client, generator: Random) -> None:
         client.commit_block()
 
 
+def increment_tally(client: Client, generator: Random) -> None:
+    """Races other blocks to insert and increment one row, and then reads two tables at once."""
+    key = get_shared_key(0.5)
+    with client.record_operation("tally", "block") as operation:
+        client.begin_block("READ COMMITTED")
+        upsert = """INSERT INTO tallies VALUES (%s, 1)
+                    ON CONFLICT (id) DO UPDATE SET n = tallies.n + 1 RETURNING n"""
+        row = [operation.identifier, key, client.execute_sql(upsert, [key])[0][0]]
+        time.sleep(generator.choice([0, 0.01]))
+        client.execute_sql("INSERT INTO tally_writes VALUES (%s, %s, %s)", row)
+        client.commit_block()
+    with client.record_operation("tally-total", "read", False) as operation:
+        client.begin_block("READ COMMITTED")
+        operation.values["difference"] = client.execute_sql(
+            "SELECT (SELECT coalesce(sum(n), 0)::bigint FROM tallies) - count(*) FROM tally_writes"
+        )[0][0]
+        client.commit_block()
+
+
+def check_tallies(record: Record) -> Iterator[str]:
+    """Each increment takes effect once or aborts, and each statement reads one snapshot."""
+    yield from check_writers(record, {"tally_writes": ("tally", "")})
+    counts: Counter[int] = Counter()
+    for identifier, key, value in record.get_rows("tally_writes"):
+        counts[key] += 1
+        if value != counts[key]:
+            yield f"operation {identifier} got {value} as increment {counts[key]} of tally {key}"
+    for read in record.select_operations("tally-total", outcome="ok"):
+        if read.values["difference"] != 0:
+            yield f"the tallies differ from their writes in {read}"
+
+
 def check_ordinals(record: Record) -> Iterator[str]:
     """Each holder that commits has counted the rows of all earlier holders."""
     yield from check_writers(record, {"ordinals": ("ordinal", "")})
@@ -98,3 +135,7 @@ def check_ordinals(record: Record) -> Iterator[str]:
                 if (operation.identifier, lock, ordinal) in rows
             ]
             yield f"holders of lock {lock} have committed ordinal {ordinal} as {forms}"
+
+
+LOCKED_READ_WORKLOADS = {"ordinal": write_ordinal, "tally": increment_tally}
+LOCKED_READ_CHECKS = [check_ordinals, check_tallies]

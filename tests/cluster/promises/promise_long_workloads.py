@@ -4,7 +4,7 @@ import time
 from random import Random
 
 from promise_record import Client
-from promise_workloads import SNAPSHOT_LEVELS, choose_read_settings, get_shared_key
+from promise_workloads import ISOLATION_LEVELS, choose_read_settings, get_shared_key
 
 # One partition is about 2.5 MiB, so a transaction that updates all of it is staged.
 PARTITION_ROW_COUNT = 2500
@@ -58,7 +58,7 @@ def execute_transaction(client: Client, generator: Random, sql: str) -> None:
     if generator.random() < 0.5:
         client.execute_sql(sql)
         return
-    client.begin_block(generator.choice(SNAPSHOT_LEVELS))
+    client.begin_block(generator.choice(ISOLATION_LEVELS))
     client.execute_sql(sql)
     client.commit_block()
 

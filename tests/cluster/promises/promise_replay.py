@@ -6,7 +6,7 @@ from random import Random
 
 from promise_checks import check_writers
 from promise_record import Client, Record
-from promise_workloads import SNAPSHOT_LEVELS, get_shared_key
+from promise_workloads import ISOLATION_LEVELS, get_shared_key
 
 TRAILER_CAPACITY = 60
 
@@ -37,7 +37,7 @@ def load_trailer(client: Client, generator: Random) -> None:
         if kind == "implicit":
             rows = client.execute_sql(f"WITH t AS ({upsert}, weight) {insert} t {returning}")
         else:
-            client.begin_block(generator.choice(SNAPSHOT_LEVELS))
+            client.begin_block(generator.choice(ISOLATION_LEVELS))
             if rows := client.execute_sql(upsert):
                 rows = client.execute_sql(f"{insert} trailers WHERE id = {trailer} {returning}")
             client.commit_block()

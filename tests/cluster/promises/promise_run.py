@@ -26,10 +26,10 @@ from promise_heavy_workloads import (
     HEAVY_WORKLOADS,
 )
 from promise_locked_reads import (
+    LOCKED_READ_CHECKS,
     LOCKED_READ_FINAL_QUERIES,
     LOCKED_READ_SCHEMA,
-    check_ordinals,
-    write_ordinal,
+    LOCKED_READ_WORKLOADS,
 )
 from promise_locks import LOCK_CHECKS, LOCK_FINAL_QUERIES, LOCK_SCHEMA, LOCK_WORKLOADS
 from promise_long_checks import LONG_CHECKS, check_heavy_writes
@@ -70,7 +70,7 @@ ALL_SINGLE_CLIENT_WORKLOADS = (
     | LONG_SINGLE_CLIENT_WORKLOADS
     | FEATURE_WORKLOADS
     | HEAVY_WORKLOADS
-    | {"ordinal": write_ordinal}
+    | LOCKED_READ_WORKLOADS
 )
 ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
 LONG_WORKLOAD_NAMES = [
@@ -165,7 +165,7 @@ def record_run(
         workloads = [*workloads, *HEAVY_WORKLOADS]
         final_queries = final_queries | HEAVY_FINAL_QUERIES
         settings = SETTINGS | HEAVY_SETTINGS
-    if "ordinal" in workloads:
+    if LOCKED_READ_WORKLOADS.keys() & workloads:
         schema += LOCKED_READ_SCHEMA
         final_queries = final_queries | LOCKED_READ_FINAL_QUERIES
     with contextlib.ExitStack() as stack:
@@ -268,7 +268,9 @@ def main() -> int:
             initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
             has_power_loss=arguments.power_loss,
             benchmark_options=benchmark_options if arguments.rate else None,
-            workloads=[*LONG_WORKLOAD_NAMES, "ordinal"] if arguments.locked_reads else None,
+            workloads=[*LONG_WORKLOAD_NAMES, *LOCKED_READ_WORKLOADS]
+            if arguments.locked_reads
+            else None,
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
@@ -277,7 +279,7 @@ def main() -> int:
     print("observations:", dict(Counter(record.observations)))
     violation_count = 0
     heavy_checks = [check_heavy_writes] if arguments.heavy else []
-    locked_read_checks = [check_ordinals] if arguments.locked_reads else []
+    locked_read_checks = LOCKED_READ_CHECKS if arguments.locked_reads else []
     for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks + locked_read_checks:
         violations = list(check(record))
         violation_count += len(violations)
