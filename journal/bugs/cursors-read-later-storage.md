@@ -5,8 +5,9 @@
   zero rows after another session created an index.
 - **Cause:** The first was planned at `DECLARE`, but reads the snapshot of its first fetch. The second is planned with the current
   catalog, but reads the cursor's snapshot.
-- **Fix:** A locking cursor is planned again at its first fetch. A routine's scan checks that the descriptor in its view has the index.
-- **Not built:** Planning the function with the cursor's catalog would give the rows. A volatile function that it calls must still write with the
-  current catalog, so every cache of a routine would need both.
-- **Cost:** 40001 where PostgreSQL returns the rows, or 55006 after the transaction's own change.
+- **Fix:** A locking cursor is planned again at its first fetch. A portal keeps the catalog of its view, and `ViewCatalogScope` plans
+  the statements of such functions with it. Where no portal has that catalog, a routine's scan checks that the descriptor in its view has the index.
+- **Failed attempt:** That check alone gave 40001 to a read-only transaction, where PostgreSQL returns the rows.
+- **Rejected, without code:** Running the whole fetch with the old catalog. A volatile function would write without the new indexes, and `nextval` would use an old sequence.
+- **Cost:** 40001 if the function opens a cursor, and 55006 after a schema change within the calling statement.
 - **Test:** `tests/cluster/cursors/test_cursor_schema_changes.py`.

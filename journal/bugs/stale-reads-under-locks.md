@@ -12,9 +12,9 @@
   still open. The retry reuses its table lock. Assertions check that no statement ends with such reads.
 - **Rejected, without code:**
   - Clearing `is_snapshot_current` at each grant validates the outer statement's scan in every run, so an update of a busy table would run 64 times.
-  - Counting every write lock does the same to a trigger that inserts an audit row with a serial key. So from the second request
+  - Counting every write lock does the same to a trigger that inserts an audit row with a serial key. So from the fifth request
     on, locks on absent keys count only if they have waited. A routine that uses an inserted and deleted key as a mutex, and
-    chooses another key in its retry, is therefore not covered.
+    chooses another key in five runs, is therefore not covered.
   - Materializing a routine's cursors would give 53200 for large ones. It remains the last resort after four retries.
 - **Wrong guess:** That a retry needs no new grant. `SKIP LOCKED` asked again for the rows that it held, and a handler's rollback ended
   the reuse of table locks, so such a routine with a cursor would have run 64 times. Both now reuse their locks.

@@ -5,6 +5,7 @@
 #include "common/assert.h"
 #include "sql/catalog/privileges.h"
 #include "sql/executor/plan_instance.h"
+#include "sql/executor/view_catalog_scope.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
@@ -19,8 +20,9 @@ std::string_view get_command_name(CommandKind command) {
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,
-                     StatementContext& context)
-    : plan_(select_plan_variant(std::move(plan), parameters, context)) {
+                     StatementContext& context) {
+  const ViewCatalogScope catalog_scope(context, context.routine_depth > 0 && !plan->is_writing);
+  plan_ = select_plan_variant(std::move(plan), parameters, context);
   QUORATE_ASSERT(parameters.size() == plan_->parameter_types.size(),
                  "the plan takes {} parameters, not {}", plan_->parameter_types.size(),
                  parameters.size());

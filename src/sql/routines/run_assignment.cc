@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/executor/view_catalog_scope.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routines/activation.h"
 #include "sql/types/array.h"
@@ -41,6 +42,7 @@ PreparedPointer Activation::prepare_fragment(FragmentIndex fragment, bool allows
       }
     }
   }
+  const ViewCatalogScope catalog_scope(*context_, !is_volatile_);
   return routine_->prepare_fragment(fragment, variables_, allows_expression, *context_);
 }
 

@@ -1,6 +1,7 @@
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "sql/analysis/analysis.h"
+#include "sql/executor/view_catalog_scope.h"
 #include "sql/routines/activation.h"
 #include "sql/routines/program_builder.h"
 
@@ -58,6 +59,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   }
   for (const SqlFragment& fragment : program->fragments) {
     visit_fragment(fragment, values, [&] {
+      const ViewCatalogScope catalog_scope(*context_, !is_volatile_);
       return boost::make_local_shared<PreparedFragment>(
           fragment,
           VariableSet{types, values, NameConflict::use_column, &routine_->transition_tables},

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t max_reference_lock_count = 1024;
 // Of further keys, a statement keeps only the last, which may be that of its error.
 constexpr std::size_t max_conflicting_key_count = 1024;
+// A statement that needs other absent keys in more runs generates them, so they have had no holder.
+constexpr int max_repeated_key_request_count = 4;
 // How long later blocks may queue behind an online change. It doubles with each attempt.
 constexpr Duration initial_queue_timeout = std::chrono::milliseconds(50);
 constexpr Duration max_queue_timeout = std::chrono::seconds(1);
@@ -202,9 +204,8 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
-    // New keys that differ from an earlier run's are generated, so they have had no other holder.
     transaction_.lacks_holder_commits |=
-        !std::exchange(has_requested_write_locks_, true) || statement.locks_existing_keys;
+        ++write_request_count_ <= max_repeated_key_request_count || statement.locks_existing_keys;
   }
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
       dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),

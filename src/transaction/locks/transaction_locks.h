@@ -130,7 +130,7 @@ class TransactionLocks {
   void begin_statement() {
     conflicting_keys_.clear();
     session_acquisitions_.clear();
-    has_requested_write_locks_ &= retry_position_.has_value();
+    write_request_count_ = retry_position_ ? write_request_count_ : 0;
   }
   [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
   [[nodiscard]] std::size_t get_memory_size() {
@@ -197,8 +197,8 @@ class TransactionLocks {
   // scope.
   std::vector<std::string> conflicting_keys_;
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
-  // In any run of the running statement.
-  bool has_requested_write_locks_ = false;
+  // Of lock_statement_writes(), in all runs of the running statement.
+  int write_request_count_ = 0;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.

@@ -10,30 +10,38 @@ SCHEMA = """
     INSERT INTO parcels SELECT i, i, 1 FROM generate_series(1, 3000) i;
     CREATE FUNCTION count_parcels(int) RETURNS bigint STABLE LANGUAGE sql
     AS 'SELECT count(*) FROM parcels WHERE route = $1';
+    CREATE FUNCTION count_dynamically(int) RETURNS bigint STABLE LANGUAGE plpgsql AS $$
+    DECLARE result bigint;
+    BEGIN EXECUTE 'SELECT count(*) FROM parcels WHERE route = $1' INTO result USING $1;
+    RETURN result; END $$;
+    CREATE FUNCTION count_as_volatile(int) RETURNS bigint LANGUAGE plpgsql
+    AS 'BEGIN RETURN count_parcels($1); END';
     CREATE FUNCTION fetch_id(c refcursor) RETURNS int LANGUAGE plpgsql
     AS 'DECLARE id int; BEGIN FETCH c INTO id; RETURN id; END';"""
 CREATE_INDEX = "CREATE INDEX ON parcels (route)"
 REWRITE = "ALTER TABLE parcels ALTER weight TYPE text"
 
 
-@pytest.mark.parametrize(
-    ("change", "is_own", "expected"),
-    [
-        (CREATE_INDEX, False, "40001"),
-        (REWRITE, False, "40001"),
-        (CREATE_INDEX, True, "55006"),
-        ("CREATE INDEX ON parcels (weight)", False, [(1,), (1,)]),
-    ],
-    ids=["index", "rewrite", "own_index", "control_unused_index"],
-)
-def test_stable_function_reads_no_later_storage(sessions, change, is_own, expected):
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("change", [CREATE_INDEX, REWRITE], ids=["index", "rewrite"])
+@pytest.mark.parametrize("is_own", [False, True], ids=["other_session", "own_transaction"])
+@pytest.mark.parametrize("function", ["count_parcels", "count_dynamically", "count_as_volatile"])
+def test_function_in_cursor_reads_storage_of_its_snapshot(sessions, function, is_own, change):
     sessions.create_schema(SCHEMA)
     reader = sessions.begin_block(
-        0, "DECLARE counts CURSOR FOR SELECT count_parcels(id) FROM routes; FETCH counts"
+        0, f"DECLARE counts CURSOR FOR SELECT {function}(id) FROM routes; FETCH counts"
     )
     (reader if is_own else sessions.open_connection(0)).execute(change)
-    outcome = try_execute(reader, "SELECT 1; FETCH ALL counts")
-    assert (outcome.rows or outcome.sqlstate) == expected
+    for statement in ["SELECT count_parcels(1)", "FETCH counts"] * 2:
+        assert reader.execute(statement).fetchall() == [(1,)]
+
+
+def test_function_reads_no_index_that_its_statement_has_added(sessions):
+    sessions.create_schema(
+        f"{SCHEMA} CREATE FUNCTION add_index() RETURNS void LANGUAGE sql AS '{CREATE_INDEX}'"
+    )
+    outcome = try_execute(sessions.begin_block(), "SELECT add_index(), count_parcels(1)")
+    assert outcome.sqlstate == "55006", outcome
 
 
 @pytest.mark.parametrize("change", ["DROP INDEX parcels_route_idx", REWRITE])
