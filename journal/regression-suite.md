@@ -24,7 +24,6 @@ PostgreSQL refused.
 
 Differences of routines:
 
-- A volatile function in a cursor `WITH HOLD` does not see the block's later writes (`portals`).
 - An uncorrelated function beside a correlated one in `ROWS FROM` runs again for each outer row (`rangefuncs`).
 - A `DELETE` succeeds where PostgreSQL gives 27000, and a `BEFORE` trigger's condition may read `NEW.tableoid`. The different
   values of `triggers` come after these two.

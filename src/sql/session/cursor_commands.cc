@@ -68,8 +68,11 @@ std::size_t estimate_retained_size(const Portal& cursor) {
 }
 
 void materialize_rows(Portal& cursor, const StatementContext& context) {
-  if (cursor.is_holdable) {
-    cursor.rows.charge_memory(estimate_retained_size(cursor), context);
+  if (!cursor.execution) {
+    return;
+  }
+  if (!cursor.is_scrollable) {
+    cursor.unstored_row_count = cursor.position;
   }
   while (cursor.execution->next()) {
     cursor.rows.append_row(cursor.execution->get_row(), context);
@@ -91,8 +94,8 @@ bool seek_row(StatementContext& context, Portal& cursor, std::int64_t target) {
     require_scrolling(cursor);
   }
   if (cursor.is_scrollable) {
-    cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count() + 1);
-    cursor.is_past_end = cursor.position > cursor.rows.get_row_count();
+    cursor.position = std::min<std::uint64_t>(position, cursor.rows.get_row_count());
+    cursor.is_past_end = false;
   }
   while (cursor.position < position && cursor.advance()) {
     context.check_interrupts();
@@ -108,6 +111,7 @@ void visit_fetched_rows(StatementContext& context, Portal& cursor,
   if (command.direction == PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE) {
     if (count < 0) {
       require_scrolling(cursor);
+      materialize_rows(cursor, context);
       count += static_cast<std::int64_t>(cursor.rows.get_row_count()) + 1;
     }
     target = count;
@@ -146,7 +150,7 @@ void open_bound_query(SessionState& session, Portal& portal) {
 
 void prepare_cursor_execution(SessionState& session, Portal& cursor) {
   // A locking cursor reads at its first fetch, whose catalog may be later than that of its DECLARE.
-  if (!cursor.execution || (cursor.statement->is_writing && cursor.position == 0)) {
+  if (!cursor.execution || (cursor.statement->is_writing && !cursor.has_produced_rows())) {
     require_unchanged_types(session, cursor.statement);
     open_execution(session, cursor);
   }
@@ -174,11 +178,16 @@ void run_declare_command(SessionState& session, Portal& portal) {
     throw SqlError(SqlState::feature_not_supported,
                    "DECLARE CURSOR must not contain data-modifying statements in WITH");
   }
+  if ((is_holdable || is_scrollable) && command.query->select_stmt->n_locking_clause > 0) {
+    throw_unsupported(is_holdable ? "a locking clause in DECLARE CURSOR WITH HOLD"
+                                  : "a locking clause in DECLARE SCROLL CURSOR");
+  }
   if (!is_holdable && !session.is_in_statement_group()) {
     require_block(session, "DECLARE CURSOR");
   }
   Portal& cursor = session.portals.create_portal(command.portalname, statement);
   cursor.parameters = std::move(portal.parameters);
+  cursor.context = &session.environment.get_context();
   cursor.is_cursor = true;
   cursor.is_holdable = is_holdable;
   cursor.is_scrollable = is_scrollable;
@@ -187,11 +196,41 @@ void run_declare_command(SessionState& session, Portal& portal) {
   run_in_portal(session, cursor, [&] {
     session.transaction.mark_snapshot_used();
     open_execution(session, cursor);
-    if (is_holdable || is_scrollable) {
-      materialize_rows(cursor, session.environment.get_context());
-    }
   });
   session.send_command_complete("DECLARE CURSOR");
+}
+
+bool materialize_holdable_cursors(SessionState& session) {
+  // A cursor's functions can close other cursors.
+  std::vector<std::pair<std::uint64_t, std::string>> names;
+  for (const auto& [name, cursor] : session.portals.get_named_portals()) {
+    if (cursor.is_holdable && !cursor.is_materialized) {
+      names.emplace_back(cursor.creation_index, name);
+    }
+  }
+  std::ranges::sort(names);
+  const StatementContext& context = session.environment.get_context();
+  for (const auto& [creation_index, name] : names) {
+    Portal* cursor = session.portals.find_portal(name);
+    if (cursor == nullptr || cursor->creation_index != creation_index) {
+      continue;
+    }
+    if (cursor->has_failed) {
+      session.portals.close_portal(name);
+      continue;
+    }
+    if (cursor->execution && !cursor->is_past_end) {
+      run_in_portal(session, *cursor, [&] {
+        prepare_cursor_execution(session, *cursor);
+        materialize_rows(*cursor, context);
+      });
+    }
+    cursor->execution.reset();
+    cursor->view.reset();
+    cursor->rows.charge_memory(estimate_retained_size(*cursor), context);
+    cursor->is_materialized = true;
+  }
+  return !names.empty();
 }
 
 bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
@@ -252,15 +291,15 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   }
   cursor.view_catalog = session.environment.get_schema().get_uncertified_catalog();
   cursor.has_failed = true;
+  cursor.context = &context;
   cursor.write_position = transaction.get_write_position();
   cursor.view_statement_count = session.statement_count;
   cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
   {
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (cursor.is_scrollable || plan->is_writing ||
-        (transaction.is_read_committed() &&
-         session.statement_retry_count >= max_streaming_retry_count)) {
+    if (plan->is_writing || (transaction.is_read_committed() &&
+                             session.statement_retry_count >= max_streaming_retry_count)) {
       materialize_rows(cursor, context);
     }
   }
@@ -299,7 +338,7 @@ void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__Fet
   if (cursor.execution) {
     prepare_cursor_execution(session, cursor);
   }
-  const bool is_first_fetch = cursor.position == 0;
+  const bool is_first_fetch = !cursor.has_produced_rows();
   visit_fetched_rows(context, cursor, command, visit_row);
   if (is_first_fetch) {
     cursor.record_locks(*context.transaction);

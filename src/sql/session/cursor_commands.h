@@ -15,6 +15,9 @@ namespace quorate::sql {
 
 // `portal` holds the DECLARE statement and its parameters.
 void run_declare_command(SessionState& session, Portal& portal);
+// Call before the commit. Stores the remaining rows of the transaction's cursors WITH HOLD, and
+// returns whether it had any such cursor.
+bool materialize_holdable_cursors(SessionState& session);
 // `portal` holds FETCH or MOVE. Sends the result and returns false or, for a FETCH with
 // `has_row_limit`, stores the rows in `portal` and returns true.
 [[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);

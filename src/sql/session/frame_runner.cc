@@ -46,7 +46,7 @@ class FrameRunner final : public RetryController {
         transaction_(session.transaction),
         portal_(portal),
         is_for_write_(is_for_write),
-        is_portal_resumed_(portal != nullptr && portal->position > 0),
+        is_portal_resumed_(portal != nullptr && portal->has_produced_rows()),
         has_earlier_view_(portal != nullptr && portal->view),
         was_snapshot_used_(transaction_.has_used_snapshot),
         can_replace_snapshot_(!transaction_.has_run_query &&
@@ -380,7 +380,7 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   const CompiledStatement& statement = *portal.statement;
   const bool is_for_write = (statement.is_writing || (statement.calls_writing_routine &&
                                                       !session.transaction.is_read_only())) &&
-                            portal.position == 0;
+                            !portal.has_produced_rows();
   portal.has_failed = true;
   session.transaction.open_attempt(
       {.is_for_write = is_for_write,
@@ -391,7 +391,7 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   if (portal.view && !portal.view->is_valid()) [[unlikely]] {
     portal.rewind();
   }
-  const bool is_first_run = portal.position == 0;
+  const bool is_first_run = !portal.has_produced_rows();
   FrameRunner(session, is_for_write, &portal).run_action(action);
   if (is_first_run) {
     portal.record_locks(*session.transaction.find_attempt());

@@ -45,7 +45,14 @@ bool Portal::advance() {
   if (is_past_end) {
     return false;
   }
-  is_past_end = execution ? !execution->next() : position >= rows.get_row_count();
+  if (execution && !is_scrollable) {
+    is_past_end = !execution->next();
+  } else {
+    if (execution && position == rows.get_row_count()) {
+      execution->next() ? rows.append_row(execution->get_row(), *context) : execution.reset();
+    }
+    is_past_end = position >= unstored_row_count + rows.get_row_count();
+  }
   ++position;
   return !is_past_end;
 }

@@ -48,11 +48,13 @@ class PortalRows {
 // A statement with its parameters, and the rows that it has yet to return: a protocol portal or an
 // SQL cursor.
 struct Portal {
-  // Moves to the next row of `execution` or, without one, of `rows`.
+  // Moves to the next row of `rows` or, after those, of `execution`.
   [[nodiscard]] bool advance();
   [[nodiscard]] std::span<const Value> get_row() const {
-    return execution ? execution->get_row() : rows.get_row(position - 1);
+    return execution && !is_scrollable ? execution->get_row()
+                                       : rows.get_row(position - 1 - unstored_row_count);
   }
+  [[nodiscard]] bool has_produced_rows() const { return position > 0 || rows.get_row_count() > 0; }
   // Equal for the same text and parameters, whether or not a literal template runs the text.
   [[nodiscard]] std::uint64_t compute_fingerprint() const;
   // Whether its query reads tables as its rows are fetched. A writing one reads them all at once.
@@ -99,9 +101,17 @@ struct Portal {
   bool is_cursor = false;
   bool is_scrollable = false;
   bool is_holdable = false;
+  // A holdable cursor that no longer needs its transaction.
+  bool is_materialized = false;
   // A holdable cursor whose transaction has committed.
   bool is_held = false;
+  // A scrollable cursor stores each row that it passes, and a holdable one the remaining rows at
+  // its commit.
   PortalRows rows;
+  // The rows that precede `rows`.
+  std::uint64_t unstored_row_count = 0;
+  // Set for a cursor.
+  const StatementContext* context = nullptr;
   // Describes `rows` for SHOW and FETCH, which have no plan of their own.
   std::shared_ptr<const Plan> rows_plan;
 };

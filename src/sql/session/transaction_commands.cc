@@ -2,6 +2,7 @@
 
 #include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/settings/setting_commands.h"
@@ -103,9 +104,12 @@ void commit_transaction(SessionState& session) {
         attempt != nullptr && session.restart_point.is_attempt_linearizable()) {
       attempt->waive_certification();
     }
-    if (session.environment.get_schema().has_deferred_checks()) {
-      check_deferred_constraints(session);
-    }
+    // A cursor's functions see the writes of deferred triggers, and can defer further checks.
+    do {
+      if (session.environment.get_schema().has_deferred_checks()) {
+        check_deferred_constraints(session);
+      }
+    } while (!session.portals.get_named_portals().empty() && materialize_holdable_cursors(session));
     if (StatementContext& context = session.environment.get_context();
         session.environment.has_temporary_schema() &&
         session.transaction.find_attempt() != nullptr &&

@@ -76,6 +76,41 @@ TEST_F(CursorTest, DataModifyingWithIsRefused) {
   }
 }
 
+TEST_F(CursorTest, VolatileFunctionsRunAtTheFetchOrTheCommit) {
+  other.run_query(
+      "CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE sql AS "
+      "'SELECT count(*) FROM notes'");
+  for (const std::string level : {"SERIALIZABLE", "READ COMMITTED"}) {
+    for (const std::string scroll : {"NO SCROLL", "SCROLL"}) {
+      client.run_query(
+          fmt::format("BEGIN ISOLATION LEVEL {}; DECLARE c {}"
+                      " CURSOR WITH HOLD FOR SELECT id, state, count_notes() FROM jobs ORDER BY id;"
+                      "INSERT INTO notes VALUES (1); UPDATE jobs SET state = 7",
+                      level, scroll));
+      EXPECT_EQ(client.run_query("FETCH c"), "T D(1,0,1) C(FETCH 1) Z(T)");
+      client.run_query("INSERT INTO notes VALUES (2); COMMIT; DELETE FROM notes");
+      EXPECT_EQ(client.run_query("FETCH ABSOLUTE 2 c; FETCH c"),
+                "T D(2,0,2) C(FETCH 1) T C(FETCH 0) Z(I)");
+      client.run_query("CLOSE c; UPDATE jobs SET state = 0");
+    }
+  }
+}
+
+TEST_F(CursorTest, CommitChecksTheWritesAndErrorsOfAHoldableCursor) {
+  other.run_query(
+      "ALTER TABLE notes ADD FOREIGN KEY (id) REFERENCES jobs INITIALLY DEFERRED;"
+      "CREATE FUNCTION add_note(int) RETURNS int LANGUAGE sql AS "
+      "'INSERT INTO notes VALUES ($1) RETURNING id'");
+  const std::string declare = "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT ";
+  EXPECT_EQ(client.run_query(declare + "add_note(id), 1 / (id - 2) FROM jobs; COMMIT"),
+            "C(BEGIN) C(DECLARE CURSOR) E(22012) Z(I)");
+  EXPECT_EQ(client.run_query(declare + "add_note(3); COMMIT"),
+            "C(BEGIN) C(DECLARE CURSOR) E(23503) Z(I)");
+  client.run_query(declare + "add_note(1); CLOSE c; COMMIT");
+  client.run_query(declare + "add_note(2); COMMIT");
+  EXPECT_EQ(other.run_query("TABLE notes"), "T D(2) C(SELECT 1) Z(I)");
+}
+
 TEST_F(CursorTest, BoundQuerySeesTheWritesBeforeItsBind) {
   const std::string bind = make_message('B', std::string("p\0s\0", 4) + encode_integer(0, 6));
   client.exchange(make_parse("s", "SELECT id FROM jobs") + sync_message);
