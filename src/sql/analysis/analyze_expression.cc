@@ -274,8 +274,12 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                            ? analyze_array(*node->a_array_expr, element_type)
                            : analyze_expression(*node));
   }
+  const bool has_subarrays = std::ranges::any_of(get_types(elements), [this](Type type) {
+    return is_array_type(type) &&
+           !(is_domain_type(type) && context_.catalog->has_version_5_rules());
+  });
   if (element_type) {
-    if (!is_vector_type(*element_type) && std::ranges::any_of(get_types(elements), is_array_type)) {
+    if (!is_vector_type(*element_type) && has_subarrays) {
       element_type = get_array_type(*element_type);
     }
     for (ResolvedPtr& element : elements) {
@@ -287,8 +291,10 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
-  return make_resolved(ResolvedKind::array_constructor, get_stacked_type(*element_type),
-                       std::move(elements));
+  return make_resolved(
+      ResolvedKind::array_constructor,
+      has_subarrays ? get_stacked_type(*element_type) : get_array_type(*element_type),
+      std::move(elements));
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row) {

@@ -52,6 +52,7 @@ std::optional<Candidate> match_arguments(const Routine& routine, const PgQuery__
     are_passed[index] = true;
     candidate.parameter_indexes.push_back(index);
     const Type type = parameters[index]->type;
+    candidate.signature.routine_oid = routine.oid;
     candidate.signature.parameter_types.push_back(
         candidate.packs_array ? get_variadic_element_type(type) : type);
   }
@@ -124,9 +125,18 @@ void require_argument_order(const PgQuery__FuncCall& call) {
                   fmt::join(descriptions, ", "), is_ambiguous ? "is not unique" : "does not exist");
 }
 
+// Before version 5, a polymorphic parameter stands for the base type of a domain.
+std::vector<Type> list_binding_types(const ResolvedList& arguments, const Catalog& catalog) {
+  std::vector<Type> types = get_types(arguments);
+  if (!catalog.has_version_5_rules()) {
+    std::ranges::transform(types, types.begin(), &Type::get_base_type);
+  }
+  return types;
+}
+
 // Gives `arguments` one converted value for each parameter.
 ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arguments,
-                                   Coercer& coercer) {
+                                   Coercer& coercer, const Catalog& catalog) {
   const Routine& routine = *candidate.routine;
   const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
   ResolvedList arranged(parameters.size());
@@ -135,7 +145,8 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
   }
   if (candidate.packs_array) {
     const Type element_type =
-        instantiate_function(candidate.signature, get_types(arguments)).argument_types.back();
+        instantiate_function(candidate.signature, list_binding_types(arguments, catalog))
+            .argument_types.back();
     ResolvedList elements;
     for (const ResolvedPtr& element : std::span(arguments).subspan(parameters.size() - 1)) {
       elements.push_back(coercer.coerce(element, element_type));
@@ -153,7 +164,7 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
     throw_sql_error(SqlState::datatype_mismatch,
                     "the polymorphic arguments of {} do not fit its default values", routine.name);
   }
-  ResolvedFunction function = instantiate_routine(routine, get_types(arranged));
+  ResolvedFunction function = instantiate_routine(routine, list_binding_types(arranged, catalog));
   for (std::size_t index = 0; index < arranged.size(); ++index) {
     const Type type = function.argument_types[index];
     arranged[index] = arranged[index]->kind == ResolvedKind::default_argument
@@ -236,7 +247,7 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   } else if (options_.name_record != nullptr) {
     options_.name_record->schema_oids[call.location] = chosen->routine->schema_oid;
   }
-  ResolvedFunction function = arrange_arguments(*chosen, arguments, coercer_);
+  ResolvedFunction function = arrange_arguments(*chosen, arguments, coercer_, catalog);
   FunctionDefinition signature = *function.definition;
   signature.output_columns = chosen->routine->list_result_fields();
   std::vector<RecordField> fields =

@@ -113,8 +113,6 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
   } else if (!modifiers.empty()) {
     throw_sql_error(SqlState::syntax_error, "type modifier is not allowed for type \"{}\"",
                     name.name);
-  } else if (type_name.n_array_bounds > 0 && is_array_type(*type)) {
-    throw_unsupported("an array of a domain over an array");
   }
   return type_name.n_array_bounds > 0 ? get_array_type(*type) : *type;
 }

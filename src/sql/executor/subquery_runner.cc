@@ -147,7 +147,9 @@ Value SubqueryRunner::compute_value() {
       charge.add_bytes(sizeof(Value) + row_[0].get_heap_size());
       elements.push_back(std::move(row_[0]));
     }
-    if (const Type type = subquery_.outputs[0]->type; get_stacked_type(type).is(type)) {
+    // A definition of cluster version 4 may stack the values of a domain over an array.
+    if (const Type type = subquery_.outputs[0]->type.get_base_type();
+        get_stacked_type(type).is(type)) {
       std::ranges::for_each(elements, require_stackable_array);
       return stack_arrays(elements, *instance_.get_context().evaluation);
     }

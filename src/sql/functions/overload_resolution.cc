@@ -34,11 +34,24 @@ struct PolymorphicBinding {
   const RangeFamily* compatible_range_family = nullptr;
 };
 
+// A domain stays bound only while every type is that domain.
 bool unify_type(std::optional<Type>& bound_type, Type type) {
   if (!bound_type) {
-    bound_type = type.drop_typmod();
+    bound_type = type;
+  }
+  if (type.domain_oid == 0 || type.domain_oid != bound_type->domain_oid) {
+    bound_type = bound_type->drop_typmod();
   }
   return bound_type->is(type);
+}
+
+// A built-in function works on base types, because it checks no domain constraint. But the array
+// type of a domain over an array is not that of its base type.
+Type reduce_domain(Type type, const FunctionDefinition& definition) {
+  const bool returns_array = definition.result_type.is(types::anyarray) ||
+                             definition.result_type.is(types::anycompatiblearray);
+  const bool keeps_domain = definition.routine_oid != 0 || (returns_array && is_array_type(type));
+  return type.domain_oid != 0 && keeps_domain ? type : type.drop_typmod();
 }
 
 // Returns nothing if an argument cannot be converted implicitly to its parameter.
@@ -121,7 +134,13 @@ std::optional<PolymorphicBinding> bind_arguments(const FunctionDefinition& defin
          !common_type->is(binding.compatible_range_family->subtype))) {
       return std::nullopt;
     }
-    binding.compatible_type = common_type->drop_typmod();
+    binding.compatible_type = reduce_domain(*common_type, definition);
+  }
+  if (element_type) {
+    binding.element_type = reduce_domain(*element_type, definition);
+  }
+  if (binding.array_type && !(element_type && is_domain_type(*element_type))) {
+    binding.array_type = binding.array_type->drop_typmod();
   }
   return binding;
 }
@@ -302,8 +321,13 @@ ResolvedFunction instantiate_function(const FunctionDefinition& definition,
   function.argument_types.reserve(argument_types.size());
   for (std::size_t index = 0; index < argument_types.size(); ++index) {
     const Type parameter_type = get_parameter_type(definition, index);
-    const Type type = parameter_type.is(types::any) ? argument_types[index]
-                                                    : substitute_type(parameter_type, binding);
+    // json_populate_record() checks the constraints of its first argument's domain.
+    const bool keeps_domain = parameter_type.is(types::anyelement) && definition.routine_oid == 0 &&
+                              is_composite_type(argument_types[index]) &&
+                              is_domain_type(argument_types[index]);
+    const Type type = parameter_type.is(types::any) || keeps_domain
+                          ? argument_types[index]
+                          : substitute_type(parameter_type, binding);
     if (definition.requires_comparable_elements && parameter_type != type && is_array_type(type) &&
         !is_comparable_type(type)) {
       // PostgreSQL finds out at the call, after any error in the arguments.

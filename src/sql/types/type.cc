@@ -67,12 +67,16 @@ Type get_array_type(Type element_type) {
                ? Type{element_type.oid + 1, element_type.typmod, array_oid, domain_oid}
                : Type{array_oid, element_type.typmod, 0, domain_oid};
   }
+  if (is_domain_type(element_type) && is_array_type(element_type)) {
+    throw_unsupported("an array of a domain over an array");
+  }
   throw_sql_error(SqlState::undefined_object, "could not find array type for data type {}",
                   format_type(element_type));
 }
 
 Type get_stacked_type(Type element_type) {
-  return is_array_type(element_type) && !is_vector_type(element_type)
+  return is_array_type(element_type) && !is_vector_type(element_type) &&
+                 !is_domain_type(element_type)
              ? element_type
              : get_array_type(element_type);
 }

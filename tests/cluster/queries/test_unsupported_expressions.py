@@ -1,5 +1,6 @@
 """An expression that PostgreSQL accepts gets its result or 0A000."""
 
+import pytest
 from outcomes import SUCCESS, try_execute
 from sql_workloads import FEATURE_NOT_SUPPORTED
 
@@ -8,3 +9,35 @@ def test_time_at_time_zone_succeeds_or_is_unsupported(start_cluster):
     connection = start_cluster(node_count=1).open_connection()
     outcome = try_execute(connection, "SELECT (time '12:00' AT TIME ZONE 'UTC')::text")
     assert outcome.sqlstate in (SUCCESS, FEATURE_NOT_SUPPORTED), outcome
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "ARRAY[x]",
+        "ARRAY[x, x]",
+        "ARRAY[[x], [x]]",
+        "ARRAY[coalesce(x, x)]",
+        "ARRAY(SELECT x)",
+        "array_fill(x, ARRAY[2])",
+        "array_append(NULL, x)",
+        "count_dimensions(x)",
+        "count_arguments(x, x)",
+        "'{}'::route[]",
+        "'{}'::_route",
+    ],
+)
+def test_array_of_domain_over_array_is_unsupported(shared_cluster, expression):
+    with shared_cluster.nodes[0].open_connection() as connection:
+        connection.execute(
+            """BEGIN;
+            CREATE DOMAIN route AS int[];
+            CREATE FUNCTION count_dimensions(anyelement) RETURNS int LANGUAGE sql
+              AS 'SELECT array_ndims(ARRAY[$1])';
+            CREATE FUNCTION count_arguments(VARIADIC anyarray) RETURNS int LANGUAGE sql
+              AS 'SELECT cardinality($1)';
+            SELECT count_dimensions(ARRAY[1])"""
+        )
+        outcome = try_execute(connection, f"SELECT {expression} FROM (SELECT '{{1}}'::route x) t")
+        connection.execute("ROLLBACK")
+    assert outcome.sqlstate == FEATURE_NOT_SUPPORTED, outcome

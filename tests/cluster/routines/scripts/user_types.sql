@@ -50,3 +50,18 @@ SET client_min_messages = warning;
 DROP TYPE address CASCADE;
 DROP DOMAIN postcode CASCADE;
 TABLE stops;
+CREATE DOMAIN route AS int[];
+SELECT ARRAY['{1}'::route, ARRAY[2]], ARRAY['{1}'::route::int[]], array_agg('{1}'::route);
+SELECT ARRAY['{1}'::route, '{2}'];
+SELECT ARRAY['{1}'::route]::int[];
+CREATE DOMAIN digit AS int CHECK (VALUE < 10);
+CREATE FUNCTION add_values(anyelement, anyelement) RETURNS anyelement LANGUAGE plpgsql
+  AS 'BEGIN RETURN $1 + $2; END';
+SELECT add_values(5, 6), pg_typeof(add_values(1::digit, 2::digit));
+SELECT add_values(5::digit, 6::digit);
+CREATE TYPE bounds AS (low int, high int);
+CREATE DOMAIN ordered_bounds AS bounds CHECK ((VALUE).low <= (VALUE).high);
+SELECT json_populate_record(ROW(1, 2)::ordered_bounds, '{"high": 3}'), to_json(ROW(1, 2)::ordered_bounds);
+SELECT json_populate_record(ROW(1, 2)::ordered_bounds, '{"high": 0}');
+CREATE VIEW parsed_bounds AS SELECT * FROM jsonb_populate_recordset(NULL::ordered_bounds, '[{"low": 1, "high": 0}]');
+TABLE parsed_bounds;

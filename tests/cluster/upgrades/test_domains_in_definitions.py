@@ -1,0 +1,26 @@
+"""What release 0.4.0 stored keeps its result, and new calls change theirs only with version 5."""
+
+from outcomes import fetch_value, try_execute
+from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
+
+CALLS = "SELECT get_type_name(1::digit) || ' ' || array_ndims(ARRAY['{1}'::route]::text[])"
+
+
+def test_domain_rules_start_with_version_5(start_cluster):
+    cluster = start_release(start_cluster, 4)
+    cluster.execute_setup(
+        "CREATE DOMAIN digit AS int CHECK (VALUE < 10)",
+        "CREATE DOMAIN route AS int[]",
+        """CREATE FUNCTION get_type_name(anyelement) RETURNS text IMMUTABLE LANGUAGE sql
+           AS 'SELECT pg_typeof($1)::text'""",
+        """CREATE VIEW stored AS SELECT get_type_name(1::digit), ARRAY['{1}'::route]::text AS a,
+           ARRAY(SELECT '{1}'::route)::text AS b""",
+    )
+    upgrade_nodes(cluster, [0])
+    assert fetch_value(cluster.open_connection(), CALLS) == "integer 2"
+
+    upgrade_nodes(cluster, [1, 2])
+    wait_for_version_5_rules(cluster)
+    connection = cluster.open_connection()
+    assert fetch_value(connection, CALLS) == "digit 1"
+    assert try_execute(connection, "TABLE stored").rows == [("integer", "{{1}}", "{{1}}")]
