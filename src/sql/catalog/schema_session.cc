@@ -82,15 +82,24 @@ void SchemaSession::run_deferred_checks() {
 }
 
 void SchemaSession::run_deferred_checks(Oid table_oid) {
+  const auto passes_now = [this](const DeferredCheck& check) {
+    try {
+      check.run_check(context_);
+    } catch (const SqlError& error) {
+      if (error.sqlstate != SqlState::foreign_key_violation) {
+        throw;
+      }
+      return false;
+    }
+    return true;
+  };
   for (DeferredCheck& check : deferred_checks_) {
-    if (check.is_pending() &&
-        (check.child_table_oid == table_oid || check.parent_table_oid == table_oid)) {
-      if (check.is_trigger) {
+    if (check.is_pending() && check.table_oid == table_oid) {
+      if (check.is_trigger || !passes_now(check)) {
         throw_sql_error(SqlState::object_in_use,
                         "cannot change table \"{}\" because it has pending trigger events",
                         context_.catalog->get_relation(table_oid).name);
       }
-      check.run_check(context_);
       check.completion_position = context_.transaction->get_write_position();
     }
   }

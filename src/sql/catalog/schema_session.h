@@ -35,14 +35,13 @@ struct ConstraintTiming {
 // A check of a foreign key, or the firing of a constraint trigger.
 struct DeferredCheck {
   Oid constraint_oid = 0;
-  Oid child_table_oid = 0;
-  Oid parent_table_oid = 0;
+  // The table whose write needs the check.
+  Oid table_oid = 0;
   std::function<void(StatementContext&)> run_check;
   // After the write that needs the check.
   WritePosition write_position;
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
-  // It then has no parent table.
   bool is_trigger = false;
   // SchemaSession::fired_trigger_count as of the trigger's firing, or zero before that.
   std::uint64_t firing_number = 0;
@@ -80,7 +79,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   }
   // Checks deferred foreign keys and fires deferred triggers. Throws SqlError.
   void run_deferred_checks();
-  // Checks the foreign keys that involve one table for the last time, before it is altered.
+  // Checks the writes of one table for the last time, before it is altered. Throws 55006 if one
+  // must stay pending.
   void run_deferred_checks(Oid table_oid);
   void run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected);
   // Completes online index builds and validations in transactions of their own. Waits. Throws

@@ -220,7 +220,8 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
 void defer_check(ForeignKeyEvent event, SchemaSession& session) {
   const Oid child_oid = event.foreign_key->child->oid;
   const Oid constraint_oid = event.foreign_key->constraint->oid;
-  const Oid parent_oid = event.foreign_key->parent->oid;
+  const Oid written_oid =
+      event.kind == EventKind::missing_parent ? child_oid : event.foreign_key->parent->oid;
   auto run_check = [=, event = std::move(event)](StatementContext& context) mutable {
     context.check_interrupts();
     const Relation* child = context.catalog->find_relation(child_oid);
@@ -235,7 +236,7 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
       throw_orphan(event, *orphan, context);
     }
   };
-  session.defer_check({constraint_oid, child_oid, parent_oid, std::move(run_check)});
+  session.defer_check({constraint_oid, written_oid, std::move(run_check)});
 }
 
 void check_event(ForeignKeyEvent& event, StatementContext& context) {
@@ -355,6 +356,8 @@ std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog, const
       }
     }
   }
+  // Their actions run in the order of their creation.
+  std::ranges::sort(foreign_keys, {}, [](const ForeignKey& key) { return key.constraint->oid; });
   return foreign_keys;
 }
 

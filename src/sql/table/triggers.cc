@@ -38,7 +38,7 @@ void defer_trigger(Oid table_oid, Oid trigger_oid, TriggerEvent event, const Val
     }
   };
   session.defer_check({.constraint_oid = trigger_oid,
-                       .child_table_oid = table_oid,
+                       .table_oid = table_oid,
                        .run_check = fire_trigger,
                        .is_trigger = true});
 }
