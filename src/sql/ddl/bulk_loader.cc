@@ -137,8 +137,15 @@ void BulkLoader::collect_oldest_chunk() {
   if (uses_workers_) {
     tasks_.wait_for_oldest_task(context_.evaluation->check_interrupts);
   }
-  CopyChunk& chunk = *collected_chunks_.emplace_back(std::move(submitted_chunks_.front()));
+  std::unique_ptr<CopyChunk> chunk = std::move(submitted_chunks_.front());
   submitted_chunks_.pop_front();
+  while (chunk) {
+    chunk = collect_chunk(std::move(chunk));
+  }
+}
+
+std::unique_ptr<CopyChunk> BulkLoader::collect_chunk(std::unique_ptr<CopyChunk> submitted) {
+  CopyChunk& chunk = *collected_chunks_.emplace_back(std::move(submitted));
   const std::optional<SqlError> error =
       chunk.record_ends.empty() ? std::nullopt : encoder_.encode_chunk(chunk, context_);
   chunk.workspace.reset();
@@ -149,6 +156,7 @@ void BulkLoader::collect_oldest_chunk() {
     }
     throw SqlError(*error);
   }
+  std::unique_ptr<CopyChunk> remainder = std::move(chunk.remainder);
   row_count_ += chunk.row_count;
   progress_.add_rows(chunk.row_count);
   collected_size_ += chunk.get_encoded_size();
@@ -163,6 +171,7 @@ void BulkLoader::collect_oldest_chunk() {
   if (storage_) {
     store_batches(get_batch_size());
   }
+  return remainder;
 }
 
 void BulkLoader::collect_all_chunks() {

@@ -41,6 +41,8 @@ class BulkLoader {
 
   void submit_chunk();
   void collect_oldest_chunk();
+  // Returns its remainder, or null.
+  [[nodiscard]] std::unique_ptr<CopyChunk> collect_chunk(std::unique_ptr<CopyChunk> submitted);
   void collect_all_chunks();
   // Throws if a key of the collected chunks is a duplicate.
   void insert_collected_rows();

@@ -16,7 +16,8 @@ namespace {
 
 // A larger value is left to the session, which accounts for its memory.
 constexpr std::size_t max_worker_value_size = std::size_t{1} << 20U;
-constexpr std::size_t max_worker_output_size = std::size_t{16} << 20U;
+// Defaults, padding and indexes can make the encoded rows far larger than the input.
+constexpr std::size_t max_output_size = std::size_t{16} << 20U;
 
 class WorkerCatalog final : public UnavailableCatalog {
  public:
@@ -44,6 +45,22 @@ void CopyChunk::add_record(CopyRecord record) {
   input += record.bytes;
   record_ends.push_back(static_cast<std::uint32_t>(input.size()));
   ++record_count;
+}
+
+CopyRecord CopyChunk::get_record(std::size_t index) const {
+  const std::size_t offset = index > 0 ? record_ends[index - 1] : 0;
+  return {std::string_view(input).substr(offset, record_ends[index] - offset),
+          get_record_number(index)};
+}
+
+void CopyChunk::split_at(std::size_t first_index) {
+  remainder = std::make_unique<CopyChunk>();
+  remainder->first_row_number = first_row_number + static_cast<std::uint32_t>(first_index);
+  remainder->first_row_id = first_row_id + static_cast<std::int64_t>(first_index) * row_id_step;
+  for (std::size_t index = first_index; index < record_count; ++index) {
+    remainder->add_record(get_record(index));
+  }
+  record_count = first_index;
 }
 
 std::uint64_t CopyChunk::get_record_number(std::size_t index) const {
@@ -79,8 +96,7 @@ void ChunkEncoder::try_encode_chunk(CopyChunk& chunk, const BackgroundTasks& tas
   evaluation.catalog = &catalog;
   evaluation.check_interrupts = [&] { tasks.check_cancellation(); };
   evaluation.check_memory = [&](std::size_t upcoming_size) {
-    if (upcoming_size > max_worker_value_size ||
-        builders[0].get_encoded_size() > max_worker_output_size) {
+    if (upcoming_size > max_worker_value_size) {
       throw WorkerRefusalError();
     }
   };
@@ -120,10 +136,12 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
   std::string value;
   CopyRecord record;
   try {
-    for (std::size_t index = 0, offset = 0; index < chunk.record_count;
-         offset = chunk.record_ends[index++]) {
-      record = {std::string_view(chunk.input).substr(offset, chunk.record_ends[index] - offset),
-                chunk.get_record_number(index)};
+    for (std::size_t index = 0, output_size = 0; index < chunk.record_count; ++index) {
+      if (output_size > max_output_size) {
+        chunk.split_at(index);
+        break;
+      }
+      record = chunk.get_record(index);
       context.check_interrupts();
       if (!parser_.parse_record(record, row, splitter, evaluation)) {
         continue;
@@ -155,7 +173,10 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
         }
         ++builder;
       }
-      // Defaults can make the rows far larger than the input.
+      output_size = 0;
+      for (const RowSegmentBuilder& builder : builders) {
+        output_size += builder.get_encoded_size();
+      }
       if (index % 64 == 0) {
         EvaluationScope::check_limits(0);
       }

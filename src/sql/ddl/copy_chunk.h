@@ -25,6 +25,9 @@ struct CopyChunk {
   };
 
   void add_record(CopyRecord record);
+  [[nodiscard]] CopyRecord get_record(std::size_t index) const;
+  // Moves the records from `first_index` on to `remainder`.
+  void split_at(std::size_t first_index);
   [[nodiscard]] std::uint64_t get_record_number(std::size_t index) const;
   [[nodiscard]] std::size_t get_encoded_size() const;
 
@@ -41,6 +44,8 @@ struct CopyChunk {
 
   std::vector<RowSegment> segments;
   std::uint64_t row_count = 0;
+  // The records that are not encoded yet, because `segments` reached their size limit.
+  std::unique_ptr<CopyChunk> remainder;
 };
 
 // Immutable and thread-safe.
