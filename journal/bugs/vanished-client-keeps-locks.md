@@ -7,5 +7,5 @@
 - **Fix:** Keep-alive ends an idle connection after 25 s. Every 4 s, a connection also reads `TCP_INFO`, and ends if
   output or two window probes are unanswered and nothing has arrived for 20 s. `TCP_USER_TIMEOUT` would also end
   a live client that does not read its results.
-- **Limit:** The kernel probes a closed window at intervals that grow to 2 minutes.
+- **Limit:** Before Linux 6.15, the kernel [probes a closed window](vanished-client-behind-closed-window.md) at intervals that grow to 2 minutes.
 - **Test:** `test_vanished_clients.py`, which took 24 s.

@@ -63,6 +63,10 @@ absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
     close(descriptor);
     return error;
   }
+  // Bounds the interval between the probes of a closed window, which otherwise grows to 2 minutes.
+  // Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
+  constexpr int max_retransmission_timeout_option = 44;
+  set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
   return descriptor;
 }
 

@@ -6,7 +6,9 @@ import os
 import socket
 import struct
 import termios
+import time
 
+import pytest
 from cluster import wait_until
 from outcomes import SUCCESS, fetch_value, try_execute
 
@@ -46,3 +48,22 @@ def test_only_unresponsive_clients_lose_their_locks(start_cluster):
     )
     assert not fetch_value(observer, "SELECT pg_try_advisory_lock(0)")
     assert slow_reader.pgconn.get_result().ntuples == 50000
+
+
+@pytest.mark.mostly_idle
+@pytest.mark.xfail(
+    not os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms"),
+    reason="the kernel cannot bound the interval between window probes",
+    strict=True,
+)
+def test_client_that_vanishes_behind_a_closed_window_loses_its_locks(start_cluster):
+    cluster = start_cluster(node_count=1)
+    reader = cluster.open_connection()
+    reader.execute("SELECT pg_advisory_lock(0)")
+    reader.pgconn.send_query(b"SELECT repeat('x', 1000) FROM generate_series(1, 50000)")
+    # Without a bound, the next two probes are then 52 and 105 s after the window closed.
+    time.sleep(32)
+    drop_incoming_packets(reader)
+    observer = cluster.open_connection()
+    observer.execute("SET lock_timeout = '55s'")
+    assert try_execute(observer, "SELECT pg_advisory_lock(0)").sqlstate == SUCCESS
