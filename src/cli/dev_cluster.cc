@@ -196,6 +196,10 @@ void DevCluster::start_nodes(const Configuration& configuration,
     if (find_node_process(name)) {
       continue;
     }
+    // A killed process loses its command line before it releases its locks and sockets.
+    if (const auto process_id = find_exiting_process(directory_ / (name + ".pid"))) {
+      wait_for_exit(*process_id, stop_timeout);
+    }
     std::vector<std::string> command;
     if (!read_emulated_sites().empty()) {
       command = make_emulator_command("exec");

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include "server/errors.h"
+#include "storage/checkpoint_files.h"
 
 namespace quorate {
 
@@ -61,6 +62,15 @@ std::optional<pid_t> find_process(const std::filesystem::path& pid_file,
     }
   }
   return std::nullopt;
+}
+
+std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file) {
+  pid_t process_id = 0;
+  std::ifstream(pid_file) >> process_id;
+  const bool is_exiting = read_whole_file(fmt::format("/proc/{}/comm", process_id)) ==
+                              read_whole_file("/proc/self/comm") &&
+                          read_whole_file(fmt::format("/proc/{}/cmdline", process_id)).empty();
+  return is_exiting ? std::optional(process_id) : std::nullopt;
 }
 
 bool wait_for_exit(pid_t process_id, Duration timeout) {

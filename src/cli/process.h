@@ -23,6 +23,8 @@ bool run_process(const std::vector<std::string>& arguments, const std::filesyste
 // reused process ID.
 std::optional<pid_t> find_process(const std::filesystem::path& pid_file,
                                   const std::string& expected_argument);
+// Returns the process in `pid_file` if it is a node that has begun to exit.
+std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file);
 // Returns false if the process, which need not be a child, still runs after `timeout`.
 bool wait_for_exit(pid_t process_id, Duration timeout);
 
