@@ -27,6 +27,18 @@ ResolvedPtr resolve_system_column(const RangeEntry& entry, std::string_view name
   return nullptr;
 }
 
+// As Scope::find_column(). The inputs of a join do not expose their system columns.
+ResolvedPtr find_system_column(const Scope& scope, std::string_view name) {
+  ResolvedPtr found;
+  for (const RangeEntry& entry : scope.entries) {
+    ResolvedPtr value = entry.exposes_columns ? resolve_system_column(entry, name) : nullptr;
+    if (value != nullptr && std::exchange(found, value) != nullptr) {
+      throw_sql_error(SqlState::ambiguous_column, "column reference \"{}\" is ambiguous", name);
+    }
+  }
+  return found;
+}
+
 }  // namespace
 
 std::unique_ptr<Scope> NestedScope::make_scope(const NameResolver& names) {
@@ -191,10 +203,8 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
     if (const ScopeColumn* column = scope->find_column(name)) {
       return select_column(*column);
     }
-    if (scope->entries.size() == 1 && !scope->hides_entries) {
-      if (ResolvedPtr value = resolve_system_column(scope->entries[0], name)) {
-        return {.value = std::move(value)};
-      }
+    if (ResolvedPtr value = scope->hides_entries ? nullptr : find_system_column(*scope, name)) {
+      return {.value = std::move(value)};
     }
   }
   if (const RangeEntry* entry = find_row_entry(reference)) {

@@ -54,15 +54,17 @@ void set_membership(DdlContext& ddl, Oid role_oid, Oid member_oid, bool is_grant
   ddl.editor.put_descriptor(std::move(member));
 }
 
+// Empty for the empty password and for its verifier.
 std::string derive_verifier(const std::string& password) {
   constexpr std::size_t md5_hash_size = 35;
   if (password.size() == md5_hash_size && password.starts_with("md5") &&
       std::all_of(password.begin() + 3, password.end(), absl::ascii_isxdigit)) {
     throw_unsupported("an MD5 password hash");
   }
-  return password.empty() || password.starts_with(scram_verifier_prefix)
-             ? password
-             : make_scram_verifier(password);
+  if (password.empty() || make_verifier_with_same_salt("", password) == password) {
+    return {};
+  }
+  return is_scram_verifier(password) ? password : make_scram_verifier(password);
 }
 
 void apply_attribute(DdlContext& ddl, Role& role, const PgQuery__DefElem& option) {
@@ -92,6 +94,8 @@ void apply_attribute(DdlContext& ddl, Role& role, const PgQuery__DefElem& option
     }
     role.connection_limit =
         limit < 0 ? std::nullopt : std::optional(static_cast<std::uint32_t>(limit));
+  } else if (name == "sysid") {
+    ddl.send_notice("SYSID is obsolete and does not set the role's OID");
   } else if (name == "adminmembers") {
     throw_unsupported("the ADMIN option");
   } else if (name != "addroleto" && name != "rolemembers" && get_option_boolean(option)) {

@@ -16,10 +16,10 @@ namespace quorate::sql {
 namespace {
 
 // Without modes, the list may also be that of all the parameters of a procedure.
-bool has_signature(const Routine& routine, const std::vector<Oid>& type_oids) {
+bool has_signature(const Routine& routine, const std::vector<Oid>& type_oids, bool has_modes) {
   return routine.list_input_type_oids() == type_oids ||
-         std::ranges::equal(routine.definition->parameter_types, type_oids, {},
-                            &Type::get_declared_oid);
+         (!has_modes && std::ranges::equal(routine.definition->parameter_types, type_oids, {},
+                                           &Type::get_declared_oid));
 }
 
 }  // namespace
@@ -58,11 +58,16 @@ const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
     ddl.report_unless_skipped(if_exists, error.sqlstate, error.message);
     return nullptr;
   }
+  const bool has_modes =
+      std::ranges::any_of(QUORATE_NODES(signature, objfuncargs), [](const Node* argument) {
+        return argument->function_parameter->mode !=
+               PG_QUERY__FUNCTION_PARAMETER_MODE__FUNC_PARAM_DEFAULT;
+      });
   std::vector<const Routine*> routines = ddl.catalog.list_routines(name, ddl.context.search_path);
   std::erase_if(routines, [&](const Routine* routine) {
     return signature.args_unspecified != 0
                ? !has_kind(*routine, type)
-               : !has_signature(*routine, pattern.list_input_type_oids());
+               : !has_signature(*routine, pattern.list_input_type_oids(), has_modes);
   });
   if (routines.size() > 1) {
     throw_sql_error(SqlState::ambiguous_function, "{} name \"{}\" is not unique", kind_name,

@@ -71,6 +71,8 @@ StoredDefinition make_condition(DdlContext& ddl, const Relation& relation, const
         SqlState::invalid_object_definition,
         fmt::format("the WHEN condition of this trigger cannot read {}", is_new ? "NEW" : "OLD"));
     if (node.reads_range() && is_new && trigger.timing == TriggerTiming::before) {
+      require_rule(node.kind != ResolvedKind::table_oid, SqlState::feature_not_supported,
+                   "the WHEN condition of a BEFORE trigger cannot read a system column of NEW");
       for (const ColumnIndex column : list_read_columns(node, relation)) {
         require_rule(
             relation.columns[column].generation != ColumnGeneration::stored,

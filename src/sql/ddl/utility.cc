@@ -61,10 +61,20 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
   for (const Node* node : QUORATE_NODES(statement, relations)) {
     const Relation& table =
         context.catalog->resolve_relation(get_name(*node->range_var), context.search_path);
-    require_privilege(*context.catalog, context.role_oid, table,
-                      mode == LockMode::access_share ? Privilege::select : Privilege::update);
+    const auto is_granted = [&](Privilege privilege) {
+      return has_privilege(*context.catalog, context.role_oid, table.access, privilege);
+    };
+    if (mode == LockMode::access_share ||
+        !(is_granted(Privilege::delete_rows) || is_granted(Privilege::truncate) ||
+          (mode == LockMode::row_exclusive && is_granted(Privilege::insert)))) {
+      require_privilege(*context.catalog, context.role_oid, table,
+                        mode == LockMode::access_share ? Privilege::select : Privilege::update);
+    }
     // The snapshot already keeps the table readable, so pg_dump pays no round trip per table.
     if (mode != LockMode::access_share) {
+      if (table.kind == RelationKind::view) {
+        throw_unsupported("LOCK TABLE of a view in a mode other than ACCESS SHARE");
+      }
       require_relation_kind(table, RelationKind::table);
       context.transaction->require_certification();
       lock_committed_table(context, table, mode,

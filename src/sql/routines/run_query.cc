@@ -225,6 +225,11 @@ void Activation::execute(const instructions::OpenCursor& opening) {
       runtime_->require_write_access(is_volatile_);
     }
     Value& variable = variables_[opening.cursor];
+    if (const Variable& declaration = routine_->program.variables[opening.cursor];
+        declaration.is_constant && variable.is_null()) {
+      throw_sql_error(SqlState::error_in_assignment, "variable \"{}\" is declared CONSTANT",
+                      declaration.name);
+    }
     variable = Value::from_string(runtime_->host->open_cursor(
         variable.is_null() ? std::nullopt : std::optional(variable.get_string()),
         statement.make_command(), opening.is_scrollable));

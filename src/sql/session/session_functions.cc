@@ -61,7 +61,12 @@ std::vector<Value> list_search_path(const FunctionCall& call, bool includes_impl
       std::ranges::find(context.search_path, "pg_catalog") == context.search_path.end()) {
     names.emplace_back("pg_catalog");
   }
+  const std::size_t implicit_schema_count = names.size();
   for (const std::string& name : context.search_path) {
+    // New objects go to a leading pg_temp, which gets its number with the first of them.
+    if (name == temporary_schema_alias && names.size() == implicit_schema_count) {
+      names.emplace_back(name);
+    }
     if (context.catalog->find_schema(name) == nullptr || std::ranges::count(names, name) > 0) {
       continue;
     }

@@ -83,6 +83,23 @@ def test_scram_salt_is_equal_on_all_nodes(start_cluster, role):
     assert len({fetch_scram_salt(cluster, node, role) for node in range(3)}) == 1
 
 
+def test_only_verifier_of_a_password_is_stored_as_given(start_cluster):
+    keys = (
+        "ZLuasIkXZj0o2fqXcPLYzzpuBYpt3tJtvx/2hUNTwXo=:F4IbwS68ORUj5EQrkiAz/2EVcQ4SbxB346aV8BbbDbk="
+    )
+    malformed_verifier = "SCRAM-SHA-256$1234"
+    cluster = start_cluster(node_count=1)
+    cluster.execute_setup(
+        f"CREATE USER empty_password PASSWORD 'SCRAM-SHA-256$1:c2FsdA==${keys}'",
+        f"CREATE USER other_password PASSWORD 'SCRAM-SHA-256$2:c2FsdA==${keys}'",
+        f"CREATE USER clerk PASSWORD '{malformed_verifier}'",
+    )
+    assert fetch_scram_salt(cluster, 0, "empty_password") != b"c2FsdA=="
+    assert fetch_scram_salt(cluster, 0, "other_password") == b"c2FsdA=="
+    address = "host={host} port={port} dbname=quorate user=clerk".format(**cluster.nodes[0])
+    psycopg.connect(address, password=malformed_verifier).close()
+
+
 @pytest.mark.parametrize("issuer_name", ["intermediate", "root"], ids=["intermediate", "control"])
 def test_client_verifies_certificate_chain_with_root_only(start_cluster, issuer_name):
     cluster = start_cluster(node_count=1)

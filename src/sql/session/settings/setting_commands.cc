@@ -1,5 +1,6 @@
 #include "sql/session/settings/setting_commands.h"
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -18,6 +19,12 @@ namespace {
 
 constexpr std::array<std::string_view, 3> transaction_mode_names{
     "transaction_isolation", "transaction_read_only", "transaction_deferrable"};
+
+// The list-valued parameters that a PostgreSQL session can set, including unsupported ones.
+constexpr auto list_setting_names = std::to_array<std::string_view>(
+    {"datestyle", "local_preload_libraries", "plpgsql.extra_errors", "plpgsql.extra_warnings",
+     "restrict_nonsystem_relation_kind", "search_path", "session_preload_libraries",
+     "temp_tablespaces", "wal_consistency_checking"});
 
 const Role& resolve_role_setting(const Catalog& catalog, std::string_view name) {
   const Role* role = catalog.find_role(name);
@@ -110,7 +117,7 @@ std::string format_zone_interval(const PgQuery__TypeCast& cast) {
 
 std::string join_arguments(const PgQuery__VariableSetStmt& command) {
   const std::string name = convert_to_lower_case(command.name);
-  if (command.n_args > 1 && name != "search_path" && name != "datestyle") {
+  if (command.n_args > 1 && std::ranges::count(list_setting_names, name) == 0) {
     throw_sql_error(SqlState::invalid_parameter_value, "SET {} takes only one argument", name);
   }
   std::string value;

@@ -120,6 +120,20 @@ void validate_custom_name(std::string_view name) {
   }
 }
 
+// These are stored like custom parameters, and only their defaults are implemented.
+void validate_plpgsql_setting(std::string_view name, std::string_view value) {
+  for (const auto& [key, default_value] : {std::pair("plpgsql.variable_conflict", "error"),
+                                           {"plpgsql.extra_errors", "none"},
+                                           {"plpgsql.extra_warnings", "none"}}) {
+    if (name == key && !value.empty() && convert_to_lower_case(value) != default_value) {
+      throw_unsupported(fmt::format("{} = \"{}\"", name, value));
+    }
+  }
+  if (name == "plpgsql.print_strict_params" && normalize_boolean(value) == "on") {
+    throw_unsupported("plpgsql.print_strict_params = on");
+  }
+}
+
 }  // namespace
 
 std::optional<std::string> normalize_value(const SettingDefinition& definition,
@@ -156,6 +170,7 @@ std::string normalize_setting(std::string_view name, std::string_view value) {
   const SettingDefinition* definition = find_setting_definition(name);
   if (definition == nullptr) {
     validate_custom_name(name);
+    validate_plpgsql_setting(name, value);
     return std::string(value);
   }
   if (definition->access == SettingAccess::read_only) {

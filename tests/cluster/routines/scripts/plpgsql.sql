@@ -97,3 +97,5 @@ DO $$ DECLARE bound int := 2; BEGIN
   END $$;
 CREATE FUNCTION drop_archive() RETURNS int LANGUAGE plpgsql AS 'BEGIN DROP TABLE archive; RETURN 1; END';
 UPDATE archive SET id = drop_archive();
+DO $$ DECLARE c CONSTANT refcursor; BEGIN OPEN c FOR SELECT 1; END $$;
+DO $$ DECLARE c CONSTANT refcursor := 'named'; BEGIN OPEN c FOR SELECT 1; END $$;

@@ -4,6 +4,10 @@ CREATE FUNCTION count_stops() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (
 PREPARE list_stops AS SELECT name FROM stops ORDER BY id;
 SELECT count_stops(), pg_my_temp_schema();
 BEGIN;
+SET LOCAL search_path = pg_temp, public;
+SELECT current_schema() ~ '^pg_temp', cardinality(current_schemas(false));
+ROLLBACK;
+BEGIN;
 CREATE TEMP TABLE stops (id int);
 ROLLBACK;
 EXECUTE list_stops;
@@ -55,3 +59,5 @@ DISCARD ALL;
 SELECT count_stops();
 SELECT 7 AS id INTO TEMP stops;
 TABLE stops;
+SET search_path = pg_temp, public;
+SELECT current_schema() ~ '^pg_temp_', cardinality(current_schemas(false));

@@ -22,6 +22,8 @@ SET ROLE scanner;
 INSERT INTO events (n) VALUES (1);
 INSERT INTO events (note) VALUES ('needs the sequence');
 INSERT INTO events (n) VALUES (1) RETURNING id;
+DO 'BEGIN LOCK TABLE events IN ROW EXCLUSIVE MODE; END';
+DO 'BEGIN LOCK TABLE events IN SHARE MODE; END';
 SELECT * FROM events;
 SELECT * FROM salaries;
 SELECT count(*) FROM salaries;

@@ -48,3 +48,11 @@ SELECT jsonb_path_exists('1', 'strict $.a', silent => true)
 SELECT 'a' COLLATE "C" < 'b' COLLATE "POSIX"
 SELECT 'a' COLLATE "C" < 'b' COLLATE "C"
 SELECT (SELECT max(min(id)) FROM pg_am) FROM plain
+SET plpgsql.variable_conflict = use_column -- expect 0A000
+SET plpgsql.variable_conflict = error
+SET plpgsql.extra_errors = 'all' -- expect 0A000
+SET plpgsql.print_strict_params = on -- expect 0A000
+SET plpgsql.print_strict_params = off
+CREATE ROLE empty_password PASSWORD 'SCRAM-SHA-256$1:c2FsdA==$ZLuasIkXZj0o2fqXcPLYzzpuBYpt3tJtvx/2hUNTwXo=:F4IbwS68ORUj5EQrkiAz/2EVcQ4SbxB346aV8BbbDbk='
+CREATE ROLE plain_password PASSWORD 'SCRAM-SHA-256$1234'
+DROP ROLE empty_password, plain_password

@@ -1,0 +1,101 @@
+"""SQLSTATEs of rare utility statements. Each `control` server is PostgreSQL 15."""
+
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+from cluster import Cluster
+from outcomes import SUCCESS, fetch_value, try_execute
+from postgres_server import run_postgres
+
+FEATURE_NOT_SUPPORTED = "0A000"
+CREATE_FUNCTION = "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
+
+on_both_servers = pytest.mark.parametrize("connection", ["quorate", "control"], indirect=True)
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=1) as cluster:
+        yield cluster.initialize_cluster().nodes[0]
+    shutil.rmtree(cluster.directory / "data")
+
+
+@pytest.fixture(scope="module")
+def postgres_address():
+    with run_postgres() as address:
+        yield address
+
+
+@pytest.fixture
+def connection(request, node):
+    """A connection whose transaction is rolled back after the test."""
+    is_control = getattr(request, "param", None) == "control"
+    address = (
+        request.getfixturevalue("postgres_address") if is_control else node.get_connection_string()
+    )
+    with contextlib.closing(psycopg.connect(address)) as connection:
+        yield connection
+        connection.rollback()
+
+
+@pytest.mark.known_bug("GRANT and REVOKE by a non-owner give 42501 instead of a warning")
+@pytest.mark.parametrize(
+    ("statement", "expected_warning"),
+    [
+        ("GRANT SELECT ON parcels TO PUBLIC", "01007"),
+        ("REVOKE SELECT ON parcels FROM PUBLIC", "01006"),
+    ],
+    ids=["grant", "revoke"],
+)
+@on_both_servers
+def test_privilege_change_by_grantee_only_warns(connection, statement, expected_warning):
+    connection.execute(
+        "CREATE TABLE parcels (id int); CREATE ROLE clerk; GRANT SELECT ON parcels TO clerk;"
+        "SET ROLE clerk"
+    )
+    warnings = set()
+    connection.add_notice_handler(lambda notice: warnings.add(notice.sqlstate))
+    assert try_execute(connection, statement).sqlstate == SUCCESS
+    assert warnings == {expected_warning}
+
+
+@pytest.mark.parametrize(
+    ("mode", "expected_sqlstate"), [("ACCESS SHARE", SUCCESS), ("EXCLUSIVE", FEATURE_NOT_SUPPORTED)]
+)
+def test_view_is_locked_only_in_access_share_mode(connection, mode, expected_sqlstate):
+    connection.execute("CREATE TABLE parcels (id int); CREATE VIEW parcel_ids AS TABLE parcels")
+    assert try_execute(connection, f"LOCK parcel_ids IN {mode} MODE").sqlstate == expected_sqlstate
+
+
+@pytest.mark.parametrize("sysid", [0, 1, 12345])
+@on_both_servers
+def test_sysid_gives_only_a_notice(connection, sysid):
+    notices = []
+    connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    connection.execute(f"CREATE ROLE clerk SYSID {sysid}")
+    assert [notice.split()[0] for notice in notices] == ["SYSID"]
+    assert fetch_value(connection, "SELECT 'clerk'::regrole::oid") != sysid
+
+
+@pytest.mark.parametrize("prefix", ["", CREATE_FUNCTION], ids=["session", "function"])
+@pytest.mark.parametrize(
+    ("assignment", "expected_sqlstate"),
+    [
+        ("datestyle TO iso, mdy", SUCCESS),
+        ("search_path TO public, pg_temp", SUCCESS),
+        ("local_preload_libraries TO first, second", FEATURE_NOT_SUPPORTED),
+        ("plpgsql.extra_errors TO too_many_rows, shadowed_variables", FEATURE_NOT_SUPPORTED),
+        ("plpgsql.extra_warnings TO too_many_rows, shadowed_variables", FEATURE_NOT_SUPPORTED),
+        ("restrict_nonsystem_relation_kind TO view, 'foreign-table'", FEATURE_NOT_SUPPORTED),
+        ("session_preload_libraries TO first, second", FEATURE_NOT_SUPPORTED),
+        ("temp_tablespaces TO first, second", FEATURE_NOT_SUPPORTED),
+        ("wal_consistency_checking TO heap, btree", FEATURE_NOT_SUPPORTED),
+        ("application_name TO first, second", "22023"),
+    ],
+)
+def test_only_list_parameters_take_several_values(
+    connection, prefix, assignment, expected_sqlstate
+):
+    assert try_execute(connection, f"{prefix} SET {assignment}").sqlstate == expected_sqlstate
