@@ -33,7 +33,7 @@ Differences of routines:
 - PostgreSQL's own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint,
   options of `VACUUM` and of operator classes, reserved setting prefixes.
 - Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
-- `LATERAL` references to the target of `UPDATE`, and comparisons of records with different field types.
+- `LATERAL` references to the target of `UPDATE`, and comparisons of records whose fields are different kinds of integers or strings.
 - Some invalid definitions of polymorphic and PL/pgSQL functions, and results whose field types need a cast.
 - `DROP USER` in `object_address`, which was not examined.
 

@@ -260,6 +260,7 @@ ResolvedPtr ExpressionAnalyzer::compare_with_subquery(SubqueryForm form, std::st
   }
   ResolvedList columns;
   for (const NamedValue& column : query->get_columns()) {
+    coercer_.require_comparable_rows(*operands[columns.size()], *column.value);
     columns.push_back(make_placeholder(columns.size(), column.value->type));
   }
   const bool is_quantified = form != SubqueryForm::row_comparison;

@@ -54,6 +54,7 @@ void QueryAnalyzer::combine_queries(const PgQuery__SelectStmt& select, const Mut
     }
     if (operation.set_operator != SetOperator::set_union || !operation.keeps_duplicates) {
       coercer_.require_comparable_type(type, "equality");
+      coercer_.require_comparable_rows(*left_value, *right_value);
     }
     columns.push_back({left->targets[index].name, type});
   }

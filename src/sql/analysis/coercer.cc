@@ -375,6 +375,26 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
   return type;
 }
 
+void Coercer::require_comparable_rows(const ResolvedExpression& left,
+                                      const ResolvedExpression& right) const {
+  if (!is_row_type(left.type) || !is_row_type(right.type) ||
+      options_.stored_text_rules != nullptr) {
+    return;
+  }
+  const auto find_shape = [this](const ResolvedExpression& row) {
+    return is_composite_type(row.type) ? get_type_catalog()->find_record_shape(row.type.oid)
+                                       : row.record_shape;
+  };
+  const RecordShape left_shape = find_shape(left);
+  const RecordShape right_shape = find_shape(right);
+  if (left_shape == nullptr || right_shape == nullptr) {
+    return;
+  }
+  for (std::size_t index = 0; index < std::min(left_shape->size(), right_shape->size()); ++index) {
+    require_similar_fields((*left_shape)[index].type, (*right_shape)[index].type);
+  }
+}
+
 void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
   if (options_.stored_text_rules == nullptr) {
     validate_explicit_collations(arguments);
@@ -384,6 +404,9 @@ void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& 
     if (!accepts_date_types || !is_local_datetime_type(arguments[index]->type)) {
       arguments[index] = coerce(arguments[index], function.argument_types[index].drop_typmod());
     }
+  }
+  if (function.definition->comparison && arguments.size() == 2) {
+    require_comparable_rows(*arguments[0], *arguments[1]);
   }
 }
 

@@ -42,6 +42,10 @@ class Coercer {
                                                    Type right) const;
 
   void require_comparable_type(Type type, std::string_view operator_kind) const;
+  // Throws 42804 for two rows whose fields are known to be dissimilar. Joins, set operations and
+  // indexes compare encoded keys, which have no types.
+  void require_comparable_rows(const ResolvedExpression& left,
+                               const ResolvedExpression& right) const;
   [[nodiscard]] std::string describe_type(Type type) const;
   [[nodiscard]] const TypeCatalog* get_type_catalog() const { return context_.evaluation->catalog; }
   // Does nothing if the error has a position.

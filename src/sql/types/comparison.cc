@@ -32,8 +32,15 @@ std::string make_key(const Value& value) {
 int compare_composites(const Value& left, const Value& right) {
   const std::span<const Value> left_elements = left.get_elements();
   const std::span<const Value> right_elements = right.get_elements();
+  const bool has_two_shapes = left.get_kind() == ValueKind::record && left.get_record_shape() &&
+                              right.get_record_shape() &&
+                              left.get_record_shape() != right.get_record_shape();
   for (std::size_t index = 0; index < std::min(left_elements.size(), right_elements.size());
        ++index) {
+    if (has_two_shapes) {
+      require_similar_fields((*left.get_record_shape())[index].type,
+                             (*right.get_record_shape())[index].type);
+    }
     if (const int order = compare_values(left_elements[index], right_elements[index])) {
       return order;
     }
@@ -50,6 +57,23 @@ std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
 }
 
 }  // namespace
+
+void require_similar_fields(Type left, Type right) {
+  if (left.is(right)) [[likely]] {
+    return;
+  }
+  if (is_array_type(left) && is_array_type(right)) {
+    return require_similar_fields(get_element_type(left), get_element_type(right));
+  }
+  const auto is_string = [](Type type) {
+    return type.is(types::unknown) || get_type_category(type) == TypeCategory::string;
+  };
+  if (!is_string(left) && !is_string(right) && !(is_integer_type(left) && is_integer_type(right)) &&
+      !(is_row_type(left) && is_row_type(right))) {
+    throw_sql_error(SqlState::datatype_mismatch, "cannot compare dissimilar column types {} and {}",
+                    format_type(left), format_type(right));
+  }
+}
 
 int compare_values_by_kind(const Value& left, const Value& right) {
   if (left.is_null() || right.is_null()) {

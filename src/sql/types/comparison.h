@@ -8,6 +8,10 @@
 
 namespace quorate::sql {
 
+// Throws 42804 if the values of two records' fields of these types would compare wrongly, such as a
+// date and a timestamp. A string may be an untyped literal or NULL, so only its value can tell.
+void require_similar_fields(Type left, Type right);
+
 // The general case of compare_values().
 [[nodiscard]] int compare_values_by_kind(const Value& left, const Value& right);
 

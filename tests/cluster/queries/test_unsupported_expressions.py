@@ -41,3 +41,11 @@ def test_array_of_domain_over_array_is_unsupported(shared_cluster, expression):
         outcome = try_execute(connection, f"SELECT {expression} FROM (SELECT '{{1}}'::route x) t")
         connection.execute("ROLLBACK")
     assert outcome.sqlstate == FEATURE_NOT_SUPPORTED, outcome
+
+
+@pytest.mark.known_bug("the key of a record does not hold its fields' types")
+def test_grouping_of_dissimilar_records_is_refused(shared_cluster):
+    with shared_cluster.nodes[0].open_connection() as connection:
+        rows = "SELECT ROW(1) UNION ALL SELECT ROW(date '2000-01-02')"
+        outcome = try_execute(connection, f"SELECT count(DISTINCT r) FROM ({rows}) t (r)")
+    assert outcome.sqlstate == "42804" or outcome.rows == [(2,)], outcome

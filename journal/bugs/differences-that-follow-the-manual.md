@@ -1,0 +1,20 @@
+# Results that differ from PostgreSQL 15 but follow its manual
+
+**Found by** PostgreSQL's regression suite, differential testing, and independent testing of recorded leads (a model).
+
+A difference may stay only if PostgreSQL's manual does not specify PostgreSQL's result. Each of these comes from its planner or executor.
+
+| Query | Quorate | PostgreSQL 15 | Its manual |
+|---|---|---|---|
+| An uncorrelated volatile function beside a correlated one in `ROWS FROM` | Runs for each outer row | Runs once | "`LATERAL` Subqueries" has the whole item evaluated for each outer row |
+| `round(x)` under `GROUP BY x, ROLLUP (round(x, 0))` | A value in subtotal rows | NULL, since it inlines `round(x)` first | "`GROUPING SETS`, `CUBE`, and `ROLLUP`" nulls references to grouping expressions. `round(x)` is not one, and `x` is in every set |
+| `SELECT nextval('s'), nextval('s') ORDER BY 1` | Two calls | One, and two without `ORDER BY` | "Function Volatility Categories" has a volatile function evaluated at every row that needs it, and allows merging calls only for stable ones |
+| A volatile subquery in `FROM` under a join | Usually runs once | Once, or for each outer row, by its plan | No count is given. "`WITH` Queries" recommends `WITH` to prevent repeated side effects, and that runs once here |
+| A `DELETE` whose trigger changes another of its rows | 27000, unless that row is already deleted | The same | The order of rows is unspecified, and here it is that of the primary key. PostgreSQL succeeds too if the rows were inserted in that order |
+
+Copying the first three would replace a documented result by an undocumented one, so none was attempted.
+
+Some statements that PostgreSQL refuses are [accepted](../regression-suite.md#accepted-only-here). One kind [gave wrong values](dissimilar-record-fields.md). Refusing the others would break definitions that earlier releases
+stored, and their dumps. The `DROP USER` among them names a role that has only default privileges, which go with it.
+
+**Test.** `test_results_that_the_manual_specifies`.

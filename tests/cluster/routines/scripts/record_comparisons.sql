@@ -1,0 +1,23 @@
+CREATE TYPE dated AS (id int, day date);
+CREATE TYPE timed AS (id int, moment timestamp);
+CREATE TYPE counted AS (id int, amount int);
+CREATE TYPE scheduled AS (id int, day date);
+CREATE TABLE entries (d dated PRIMARY KEY, t timed, c counted, s scheduled);
+INSERT INTO entries VALUES ('(1,2000-01-02)', '(1,2000-01-02)', '(1,1)', '(1,2000-01-02)');
+SELECT d = s, d < s, d IN (SELECT s FROM entries), d = ROW(1, date '2000-01-02') FROM entries;
+SELECT d = t FROM entries;
+SELECT d < c FROM entries;
+SELECT d IS DISTINCT FROM c FROM entries;
+SELECT count(*) FROM entries a JOIN entries b ON a.d = b.c;
+SELECT count(*) FROM entries WHERE d = ROW(1, 1);
+SELECT count(*) FROM entries WHERE d IN (SELECT c FROM entries);
+SELECT p IN (SELECT ROW(1, date '2000-01-02')) FROM (SELECT ROW(1, 1) p) s;
+SELECT ARRAY[ROW(1, 1)] = ARRAY[ROW(1, date '2000-01-02')];
+SELECT p = q FROM (SELECT ROW(ARRAY[1]) p, ROW(ARRAY[date '2000-01-02']) q) s;
+SELECT p = q FROM (SELECT ROW(d) p, ROW(c) q FROM entries) s;
+SELECT ROW(1, 2) UNION SELECT ROW(1, date '2000-01-03');
+SELECT ROW(1, 2) EXCEPT SELECT ROW(1, 2.0);
+SELECT ROW(1, 2) UNION ALL SELECT ROW(1, 2.0);
+SELECT ROW(1, 2) UNION SELECT ROW(1, 2);
+DO $$ DECLARE a record; b record; BEGIN
+  SELECT 1 AS n INTO a; SELECT true AS n INTO b; RAISE NOTICE '%', a = b; END $$;
