@@ -31,6 +31,24 @@ std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
   return privileges;
 }
 
+// As in PostgreSQL, a role that is not the owner but holds a privilege gets only a warning.
+// Returns whether the statement must skip the object for that reason.
+bool skip_unowned_object(DdlContext& ddl, const PgQuery__GrantStmt& statement,
+                         const AccessControl& access, std::string_view name) {
+  const auto is_held = [&](const PrivilegeName& entry) {
+    return has_privilege(ddl.catalog, ddl.context.role_oid, access, entry.privilege);
+  };
+  if (has_privileges_of_role(ddl.catalog, ddl.context.role_oid, access.owner) ||
+      std::ranges::none_of(privilege_names, is_held)) {
+    return false;
+  }
+  const bool is_grant = statement.is_grant != 0;
+  ddl.send_notice(fmt::format("no privileges {} for \"{}\"",
+                              is_grant ? "were granted" : "could be revoked", name),
+                  is_grant ? SqlState::privilege_not_granted : SqlState::privilege_not_revoked);
+  return true;
+}
+
 // An owner's privileges are implicit, so they are neither stored nor revocable.
 void apply_grants(DdlContext& ddl, const PgQuery__GrantStmt& statement, AccessControl& access,
                   std::uint16_t privileges) {
@@ -75,15 +93,13 @@ std::vector<Routine> resolve_routines(DdlContext& ddl, const PgQuery__GrantStmt&
   std::vector<Routine> routines;
   for (const Node* object : QUORATE_NODES(statement, objects)) {
     if (statement.targtype != PG_QUERY__GRANT_TARGET_TYPE__ACL_TARGET_ALL_IN_SCHEMA) {
-      routines.push_back(*find_owned_routine(ddl, statement.objtype, *object->object_with_args));
+      routines.push_back(*find_named_routine(ddl, statement.objtype, *object->object_with_args));
       continue;
     }
     const Oid schema_oid = ddl.catalog.resolve_schema(get_string(*object)).oid;
     for (const auto& [oid, routine] : ddl.catalog.get_routines()) {
       ddl.check_limits();
       if (routine->schema_oid == schema_oid && has_kind(*routine, statement.objtype)) {
-        require_ownership(ddl.catalog, ddl.context.role_oid, routine->access,
-                          routine->get_kind_name(), routine->name);
         routines.push_back(*routine);
       }
     }
@@ -185,6 +201,11 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
     const std::uint16_t privileges =
         parse_privileges(statement, get_all_privileges(GrantTarget::routine), "function");
     for (Routine& routine : resolve_routines(ddl, statement)) {
+      if (skip_unowned_object(ddl, statement, routine.access, routine.name)) {
+        continue;
+      }
+      require_ownership(ddl.catalog, ddl.context.role_oid, routine.access, routine.get_kind_name(),
+                        routine.name);
       apply_grants(ddl, statement, routine.access, privileges);
       ddl.editor.put_descriptor(std::move(routine));
     }
@@ -194,6 +215,11 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
       for (const Relation* relation : resolve_relations(ddl, statement)) {
+        require_privilege(ddl.catalog, ddl.context.role_oid,
+                          ddl.catalog.get_schema(relation->schema_oid), Privilege::usage);
+        if (skip_unowned_object(ddl, statement, relation->access, relation->name)) {
+          continue;
+        }
         ddl.require_owner(*relation);
         const std::uint16_t privileges = parse_privileges(
             statement, get_all_privileges(*relation), relation->sequence ? "sequence" : "table");
@@ -204,6 +230,10 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       return;
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       for (const Node* object : QUORATE_NODES(statement, objects)) {
+        if (const Schema& named = ddl.catalog.resolve_schema(get_string(*object));
+            skip_unowned_object(ddl, statement, named.access, named.name)) {
+          continue;
+        }
         Schema schema = ddl.resolve_owned_schema(get_string(*object));
         apply_grants(ddl, statement, schema.access,
                      parse_privileges(statement, all_schema_privileges, "schema"));

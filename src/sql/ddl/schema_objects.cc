@@ -35,7 +35,7 @@ bool is_schema_object_type(PgQuery__ObjectType type) {
          type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMAIN;
 }
 
-const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
+const Routine* find_named_routine(DdlContext& ddl, PgQuery__ObjectType type,
                                   const PgQuery__ObjectWithArgs& signature, bool if_exists) {
   const QualifiedName name = get_name(QUORATE_NODES(signature, objname));
   const std::string kind_name = absl::AsciiStrToLower(get_object_type_name(type));
@@ -83,8 +83,17 @@ const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
   if (!has_kind(*routines[0], type)) {
     throw_sql_error(SqlState::wrong_object_type, "{} is not a {}", name.name, kind_name);
   }
-  require_ownership(ddl.catalog, ddl.context.role_oid, routines[0]->access, kind_name, name.name);
   return routines[0];
+}
+
+const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
+                                  const PgQuery__ObjectWithArgs& signature, bool if_exists) {
+  const Routine* routine = find_named_routine(ddl, type, signature, if_exists);
+  if (routine != nullptr) {
+    require_ownership(ddl.catalog, ddl.context.role_oid, routine->access,
+                      absl::AsciiStrToLower(get_object_type_name(type)), routine->name);
+  }
+  return routine;
 }
 
 std::optional<SchemaObject> find_owned_type(DdlContext& ddl, PgQuery__ObjectType type,

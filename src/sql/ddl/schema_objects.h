@@ -32,6 +32,10 @@ using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
 [[nodiscard]] const Routine* find_owned_routine(DdlContext& ddl, PgQuery__ObjectType type,
                                                 const PgQuery__ObjectWithArgs& signature,
                                                 bool if_exists = false);
+// The same, whoever owns it.
+[[nodiscard]] const Routine* find_named_routine(DdlContext& ddl, PgQuery__ObjectType type,
+                                                const PgQuery__ObjectWithArgs& signature,
+                                                bool if_exists = false);
 
 // The routine of `schema` with that name and the inputs of `routine`, or null.
 [[nodiscard]] const Routine* find_same_signature(const DdlContext& ddl, const Routine& routine,

@@ -64,12 +64,13 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
     const auto is_granted = [&](Privilege privilege) {
       return has_privilege(*context.catalog, context.role_oid, table.access, privilege);
     };
-    if (mode == LockMode::access_share ||
-        !(is_granted(Privilege::delete_rows) || is_granted(Privilege::truncate) ||
-          (mode == LockMode::row_exclusive && is_granted(Privilege::insert)))) {
-      require_privilege(*context.catalog, context.role_oid, table,
-                        mode == LockMode::access_share ? Privilege::select : Privilege::update);
-    }
+    const Privilege privilege = mode == LockMode::access_share       ? Privilege::select
+                                : is_granted(Privilege::delete_rows) ? Privilege::delete_rows
+                                : is_granted(Privilege::truncate)    ? Privilege::truncate
+                                : mode == LockMode::row_exclusive && is_granted(Privilege::insert)
+                                    ? Privilege::insert
+                                    : Privilege::update;
+    require_privilege(*context.catalog, context.role_oid, table, privilege);
     // The snapshot already keeps the table readable, so pg_dump pays no round trip per table.
     if (mode != LockMode::access_share) {
       if (table.kind == RelationKind::view) {

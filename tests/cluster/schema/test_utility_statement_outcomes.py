@@ -40,25 +40,38 @@ def connection(request, node):
         connection.rollback()
 
 
-@pytest.mark.known_bug("GRANT and REVOKE by a non-owner give 42501 instead of a warning")
 @pytest.mark.parametrize(
     ("statement", "expected_warning"),
     [
         ("GRANT SELECT ON parcels TO PUBLIC", "01007"),
         ("REVOKE SELECT ON parcels FROM PUBLIC", "01006"),
+        ("GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC", "01007"),
+        ("REVOKE USAGE ON SCHEMA public FROM PUBLIC", "01006"),
+        ("REVOKE EXECUTE ON FUNCTION get_one FROM PUBLIC", "01006"),
     ],
-    ids=["grant", "revoke"],
+    ids=["grant", "revoke", "all_tables", "schema", "function"],
 )
 @on_both_servers
 def test_privilege_change_by_grantee_only_warns(connection, statement, expected_warning):
     connection.execute(
         "CREATE TABLE parcels (id int); CREATE ROLE clerk; GRANT SELECT ON parcels TO clerk;"
-        "SET ROLE clerk"
+        f"{CREATE_FUNCTION}; SET ROLE clerk"
     )
     warnings = set()
     connection.add_notice_handler(lambda notice: warnings.add(notice.sqlstate))
     assert try_execute(connection, statement).sqlstate == SUCCESS
     assert warnings == {expected_warning}
+    assert connection.execute("SELECT get_one(), count(*) FROM parcels").fetchall() == [(1, 0)]
+    assert not fetch_value(connection, "SELECT has_table_privilege('public', 'parcels', 'SELECT')")
+
+
+@on_both_servers
+def test_table_lock_needs_usage_of_schema(connection):
+    connection.execute(
+        "CREATE SCHEMA depot; CREATE TABLE depot.parcels (); CREATE ROLE clerk;"
+        "GRANT DELETE ON depot.parcels TO clerk; SET ROLE clerk"
+    )
+    assert try_execute(connection, "LOCK depot.parcels").sqlstate == "42501"
 
 
 @pytest.mark.parametrize(
