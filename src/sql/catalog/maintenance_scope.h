@@ -28,6 +28,10 @@ class MaintenanceScope {
   // The runner of the statement, for notices.
   [[nodiscard]] RoutineRunner& get_outer_runner() const { return outer_runner_; }
 
+  // If set, a schema in a routine's search path on which the owner lacks USAGE is error 42501,
+  // instead of being skipped: the writers may have found names in it.
+  bool requires_whole_search_path = false;
+
  private:
   void exchange_state();
   // Throws 57014 once the routines have exceeded their time.

@@ -5,6 +5,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/analysis/statement_limits.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/context/value_log.h"
 #include "sql/routines/condition_names.h"
 #include "sql/types/scoped_assignment.h"
@@ -202,8 +203,12 @@ bool Activation::try_enter_handler(const SqlError& error) {
   // What a table stores must not depend on the free memory or stack of one evaluation.
   const bool lacks_resources = format_sqlstate(error.sqlstate).starts_with("53") ||
                                error.sqlstate == SqlState::statement_too_complex;
+  // The writers may have a privilege that the table's owner lacks.
+  const bool depends_on_role = error.sqlstate == SqlState::insufficient_privilege &&
+                               context_->evaluation->find_service<MaintenanceScope>() != nullptr;
   if (error.bypasses_handlers ||
-      (is_in_stored_expression_ && lacks_resources && error.routine != "exec_stmt_raise")) {
+      (((is_in_stored_expression_ && lacks_resources) || depends_on_role) &&
+       error.routine != "exec_stmt_raise")) {
     return false;
   }
   // No routine can outlast a cancellation, a timeout or a shutdown.

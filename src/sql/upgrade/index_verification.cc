@@ -58,10 +58,11 @@ bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cur
 
 // Returns whether entries or rows remain.
 bool advance_verification(StatementContext& context, const Relation& table, const Index& index,
-                          IndexProgress& progress) {
+                          IndexProgress& progress) try {
   Transaction& transaction = *context.transaction;
   transaction.certify_key(make_descriptor_key(table.oid));
-  const MaintenanceScope maintenance(context, table.access.owner);
+  MaintenanceScope maintenance(context, table.access.owner);
+  maintenance.requires_whole_search_path = true;
   const IndexEntryEncoder encoder(table, index, context);
   InheritedIndex rows(table, encoder, context);
   if (progress.has_visited_entries) {
@@ -76,6 +77,18 @@ bool advance_verification(StatementContext& context, const Relation& table, cons
     progress = {.has_visited_entries = true};
   }
   return true;
+} catch (const SqlError& error) {
+  if (!context.catalog->is_index_unverified(index.oid) ||
+      error.sqlstate == SqlState::out_of_memory) {
+    throw;
+  }
+  // Its writers may be able to call the function, and would otherwise wait for ever.
+  spdlog::warn(
+      "an index keeps the entries of the earlier release, because its table's owner cannot "
+      "compute them; correct the cause, and create the index again: table={:?} index={:?} "
+      "error={:?}",
+      table.name, index.name, error.message);
+  return false;
 }
 
 }  // namespace

@@ -195,7 +195,15 @@ bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_
   standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
   const std::string& key = keys[failure_count % keys.size()];
-  run_unless_suspended("verify-inherited-" + absl::BytesToHexString(key), standalone.context, [&] {
+  const std::string job_name = "verify-inherited-" + absl::BytesToHexString(key);
+  if (key.starts_with(unverified_index_prefix) &&
+      schema_service_.get_job_attempts().is_suspended(job_name)) {
+    // This ends the verification of a function's index without reading a row.
+    standalone.session.allows_user_code = false;
+    commit_index_step(standalone.context, key);
+    return true;
+  }
+  run_unless_suspended(job_name, standalone.context, [&] {
     if (key.starts_with(unverified_index_prefix)) {
       commit_index_step(standalone.context, key);
     } else {

@@ -1,6 +1,7 @@
 """At cluster version 5, the entries of each index over a function are computed again."""
 
-from node_operations import run_command
+import pytest
+from node_operations import get_log_path, run_command
 from outcomes import SUCCESS, poll_until, try_execute
 from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
 
@@ -52,3 +53,33 @@ def test_index_with_duplicates_serves_no_query_and_admits_no_further_one(start_c
     assert try_execute(connection, "INSERT INTO parcels VALUES (0)").sqlstate == "23505"
     assert try_execute(connection, "DROP INDEX codes").sqlstate == SUCCESS
     wait_for_version_5_rules(cluster)
+
+
+@pytest.mark.parametrize(
+    ("clause", "expression"),
+    [
+        ("", "util.fold_code($1)"),
+        ("SET search_path = util, public", "fold_code($1)"),
+        ("", "lower($1) || set_config('TimeZone', 'UTC', true)"),
+    ],
+    ids=["handled_refusal", "skipped_schema", "set_config"],
+)
+def test_index_that_owner_cannot_compute_keeps_its_entries(start_cluster, clause, expression):
+    cluster = start_release(start_cluster, 4, memory_budget_mib=256)
+    cluster.execute_setup(
+        f"""CREATE ROLE migrator;
+            CREATE SCHEMA util;
+            CREATE FUNCTION util.fold_code(text) RETURNS text IMMUTABLE RETURN lower($1);
+            CREATE FUNCTION make_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql {clause}
+              AS $$ BEGIN RETURN {expression}; EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
+            CREATE TABLE parcels (code text);
+            CREATE UNIQUE INDEX codes ON parcels (make_key(code));
+            ALTER TABLE parcels OWNER TO migrator;
+            INSERT INTO parcels VALUES ('a')"""
+    )
+    upgrade_nodes(cluster, [0, 1, 2])
+
+    wait_for_version_5_rules(cluster)
+
+    assert cluster.try_execute(0, "INSERT INTO parcels VALUES ('A')").sqlstate == "23505"
+    assert any('index="codes"' in get_log_path(cluster, node).read_text() for node in range(3))

@@ -109,11 +109,16 @@ class MaintenanceHost final : public SettingsHost {
     }
     const Role* role = catalog.find_role(context_.role_oid);
     std::ranges::replace(entries, "$user", role != nullptr ? role->name : "");
-    std::erase_if(entries, [&](const std::string& name) {
+    const std::size_t skipped_count = std::erase_if(entries, [&](const std::string& name) {
       const Schema* schema = is_temporary_schema_name(name) ? nullptr : catalog.find_schema(name);
       return schema != nullptr &&
              !has_privilege(catalog, context_.role_oid, schema->access, Privilege::usage);
     });
+    if (skipped_count > 0 && scope_ != nullptr && scope_->requires_whole_search_path) {
+      throw_sql_error(SqlState::insufficient_privilege,
+                      "permission denied for a schema in the search path of function {}",
+                      routine.name);
+    }
     return entries;
   }
 
