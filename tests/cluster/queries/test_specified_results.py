@@ -32,10 +32,11 @@ CASES = {
 def test_results_that_the_manual_specifies(shared_cluster, name):
     query, expected_rows = CASES[name]
     with shared_cluster.nodes[0].open_connection() as connection:
-        with connection.transaction(force_rollback=True):
-            connection.execute(
-                """CREATE SEQUENCE s;
-                CREATE FUNCTION list_next_id() RETURNS SETOF bigint LANGUAGE plpgsql
-                  AS 'BEGIN RETURN NEXT nextval(''s''); END'"""
-            )
-            assert connection.execute(query).fetchall() == expected_rows
+        connection.execute(
+            """BEGIN; CREATE SEQUENCE s;
+            CREATE FUNCTION list_next_id() RETURNS SETOF bigint LANGUAGE plpgsql
+              AS 'BEGIN RETURN NEXT nextval(''s''); END'"""
+        )
+        rows = connection.execute(query).fetchall()
+        connection.execute("ROLLBACK")
+    assert rows == expected_rows
