@@ -109,6 +109,7 @@ def test_binary_copy_is_refused_after_change_of_used_table(shared_cluster, first
         loader.execute("ROLLBACK")
         assert copy_weight(loader, table_name, "float8") == SUCCESS
         assert loader.execute(f"TABLE {table_name}").fetchall() == [(1500,)]
+        loader.execute(f"DROP TABLE {table_name}")
 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
@@ -162,6 +163,7 @@ def test_value_of_domain_is_read_with_its_modifier(shared_cluster):
     with shared_cluster.nodes[0].open_connection() as client:
         execute_all(
             client,
+            "DROP DOMAIN IF EXISTS code, flags, age",
             "CREATE DOMAIN code AS varchar(5)",
             "CREATE DOMAIN flags AS bit(3)",
             "CREATE DOMAIN age AS interval year",
@@ -211,7 +213,7 @@ def test_binary_parameter_keeps_type_of_second_description(shared_cluster):
     node = shared_cluster.nodes[0]
     insert = b"INSERT INTO grown (id, weight) VALUES (1, $1)"
     with node.open_connection() as migrator, node.open_connection() as client:
-        migrator.execute("CREATE TABLE grown (id int)")
+        migrator.execute("DROP TABLE IF EXISTS grown; CREATE TABLE grown (id int)")
         client.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
         for text, change in [
             (b"SELECT id FROM grown WHERE id = $1", "ADD weight bigint"),
