@@ -153,7 +153,10 @@ Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search
   if (!name.schema.empty()) {
     return find_in_schema(expand_schema_alias(name.schema, search_path));
   }
-  Oid oid = find_oid({kind, pg_catalog_schema_oid, name.name});
+  // The built-in objects come first, unless the path gives them a position.
+  Oid oid = std::ranges::count(search_path, "pg_catalog") > 0 && has_version_5_rules()
+                ? 0
+                : find_oid({kind, pg_catalog_schema_oid, name.name});
   for (std::size_t index = 0; oid == 0 && index < search_path.size(); ++index) {
     oid = find_in_schema(search_path[index]);
   }

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <array>
 
+#include "sql/analysis/type_names.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine.h"
 #include "sql/definitions/expression_writer.h"
@@ -112,7 +113,12 @@ void ExpressionWriter::write_call(const ResolvedExpression& call) {
   const FunctionDefinition& overload = call.get_overload();
   const CallDetails& details = *call.call;
   const bool is_ordered_set = is_ordered_set_aggregate(overload.name);
-  write_text(overload.name == "_pg_expandarray" ? "information_schema." : "",
+  const bool is_hidden =
+      !context_.catalog->list_routines({{}, overload.name}, list_schemas_before_builtins(context_))
+           .empty();
+  write_text(overload.name == "_pg_expandarray" ? "information_schema."
+             : is_hidden                        ? "pg_catalog."
+                                                : "",
              quote_identifier(overload.name), "(", details.is_distinct ? "DISTINCT " : "",
              overload.kind == FunctionKind::aggregate && call.arguments.empty() ? "*" : "");
   write_list(std::span(call.arguments)

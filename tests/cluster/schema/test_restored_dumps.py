@@ -4,7 +4,7 @@ import subprocess
 
 import psycopg
 import pytest
-from outcomes import try_execute
+from outcomes import SUCCESS, try_execute
 from postgres_server import run_postgres
 from sql_workloads import fetch_rows, format_connection_string
 
@@ -193,3 +193,17 @@ def test_parallel_restore_loads_tables_that_use_other_objects(start_cluster, tmp
     for type_name in values:
         query = f"SELECT count(*) FROM of_{type_name}"
         assert fetch_rows(connection, query) == [(row_count,)], errors
+
+
+@pytest.mark.known_bug(
+    "a parallel restore of PostgreSQL's dump adds the constraint beside the load"
+)
+def test_load_commits_beside_new_unvalidated_domain_constraint(shared_cluster):
+    node = shared_cluster.nodes[0]
+    with node.open_connection() as migrator, node.open_connection() as loader:
+        migrator.execute(f"{EMPTY_SCHEMA}; CREATE DOMAIN code AS text; CREATE TABLE t (code code)")
+        loader.execute("BEGIN")
+        with loader.cursor().copy("COPY t FROM STDIN") as copy:
+            copy.write_row(["a"])
+        migrator.execute("ALTER DOMAIN code ADD CHECK (VALUE <> '') NOT VALID")
+        assert try_execute(loader, "COMMIT").sqlstate == SUCCESS
