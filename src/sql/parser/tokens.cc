@@ -41,8 +41,16 @@ std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visito
     scanned_size = certain_count > 0 ? tokens[certain_count]->start : 0;
     tokens = tokens.first(certain_count);
   }
-  for (const PgQuery__ScanToken* token : tokens) {
-    visitor({token->token, chunk.substr(token->start, token->end - token->start)});
+  for (std::size_t next = 1; const PgQuery__ScanToken* token : tokens) {
+    std::size_t end = token->end;
+    // The scanner reports a wrong end for U&'...'. Only white space precedes the next token.
+    if (token->token == PG_QUERY__TOKEN__USCONST) {
+      end = chunk.rfind('\'',
+                        next < message.n_tokens ? message.tokens[next]->start - 1 : chunk.size()) +
+            1;
+    }
+    visitor({token->token, chunk.substr(token->start, end - token->start)});
+    ++next;
   }
   return scanned_size;
 }

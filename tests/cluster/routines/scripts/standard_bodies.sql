@@ -95,3 +95,5 @@ ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE depth int;
 CREATE FUNCTION get_row(n int) RETURNS text RETURN to_json(ROW(n, 4)::size);
 ALTER TYPE size ADD ATTRIBUTE weight int;
 SELECT get_literal(), get_row(3);
+CREATE FUNCTION get_escaped() RETURNS text RETURN concat(U&'\0070aid'::status, date U&'2020-01-0!0031' UESCAPE '!') || U&'\0061';
+SELECT get_escaped();
