@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/codec.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/functions/registry.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
@@ -154,8 +155,12 @@ void list_locks(StatementContext& context,
                 absl::FunctionRef<void(std::span<const Value>)> emit_row) {
   constexpr std::array<std::string_view, 8> cause_names = {
       "statement", "statement", "retry", "commit", "commit", "write", "reference", "retry"};
+  // Maintenance has no session, and may read it too. A replay must not wait for the barrier.
+  if (context.evaluation->find_service<MaintenanceScope>() == nullptr) {
+    std::ignore = context.evaluation->get_service<SessionState>();
+  }
   TransactionManager& manager =
-      context.evaluation->get_service<SessionState>().environment.get_engine().transaction_manager;
+      SchemaSession::from_context(context).get_service().get_transaction_manager();
   for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {
     const LockRequest& request = lock.request;
     const LockTarget target = describe_target(request, *context.catalog);
