@@ -7,9 +7,9 @@
 #include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/definition_changes.h"
+#include "sql/ddl/indexed_routines.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
-#include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/tokens.h"
 #include "sql/types/text.h"
@@ -382,22 +382,9 @@ void check_indexed_functions(DdlContext& ddl) {
       })) {
     return;
   }
-  const DependencyGraph graph(ddl.catalog, ddl.context);
-  std::vector<const Routine*> indexed_routines;
-  const auto add_routines = [&](const auto& is_selected) {
-    for (const auto& [oid, routine] : ddl.catalog.get_routines()) {
-      if (std::ranges::count(indexed_routines, routine.get()) == 0 && is_selected(*routine)) {
-        indexed_routines.push_back(routine.get());
-      }
-    }
-  };
-  add_routines([&](const Routine& routine) {
-    return graph.has_dependent({routine.oid}, DefinitionSite::Kind::index);
-  });
-  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends the callees.
-  for (std::size_t index = 0; index < indexed_routines.size(); ++index) {
+  for (const Routine* routine : list_indexed_routines(ddl.catalog, ddl.context)) {
     ddl.check_limits();
-    const Routine& caller = *indexed_routines[index];
+    const Routine& caller = *routine;
     const auto is_called = [&](const std::string& name) {
       return mentions_name(caller.body, name);
     };
@@ -412,7 +399,6 @@ void check_indexed_functions(DdlContext& ddl) {
               caller.name))
           .with_hint("Drop the index first, and create it again afterwards.");
     }
-    add_routines([&](const Routine& routine) { return is_called(routine.name); });
   }
 }
 

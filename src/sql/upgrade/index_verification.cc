@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/ddl/catalog_editor.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/inherited_index.h"
 #include "sql/upgrade/bindable_indexes.h"
@@ -56,6 +57,22 @@ bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cur
   return true;
 }
 
+// Such an index precedes the releases with routines.
+bool is_inherited_index(Transaction& transaction, const Index& index) {
+  std::string limit;
+  return transaction.get(inherited_oid_limit_key, limit) && index.oid < decode<Oid>(limit);
+}
+
+// An index with duplicates lacks the entries of some rows.
+void withdraw_from_queries(StatementContext& context, const Relation& table, const Index& index) {
+  std::vector<Oid> index_oids = context.catalog->get_header().unverified_index_oids;
+  index_oids.push_back(index.oid);
+  CatalogEditor editor(context);
+  editor.put_descriptor(table);
+  editor.set_version_5_rules(std::move(index_oids));
+  editor.finish();
+}
+
 // Returns whether entries or rows remain.
 bool advance_verification(StatementContext& context, const Relation& table, const Index& index,
                           IndexProgress& progress) try {
@@ -78,7 +95,7 @@ bool advance_verification(StatementContext& context, const Relation& table, cons
   }
   return true;
 } catch (const SqlError& error) {
-  if (!context.catalog->is_index_unverified(index.oid) ||
+  if (is_inherited_index(*context.transaction, index) ||
       error.sqlstate == SqlState::out_of_memory) {
     throw;
   }
@@ -122,6 +139,10 @@ void commit_index_step(StatementContext& context, std::string_view key) {
             "an earlier release admitted duplicates to a unique index; delete them and create the "
             "index again: table={:?} index={:?} duplicate_count={}",
             table->name, index.name, progress.duplicate_count);
+        if (!is_inherited_index(transaction, index) &&
+            !context.catalog->is_index_unverified(index.oid)) {
+          withdraw_from_queries(context, *table, index);
+        }
       }
     }
   }

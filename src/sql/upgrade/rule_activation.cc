@@ -4,10 +4,26 @@
 
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/ddl/indexed_routines.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/upgrade/bindable_indexes.h"
 
 namespace quorate::sql {
 namespace {
+
+// Whether `routine` has one of the forms whose result depends on has_version_5_rules().
+bool may_change_result(const Routine& routine) {
+  const auto mentions_keyword = [&](std::string_view keyword) {
+    return mentions_name(routine.body, keyword);
+  };
+  const auto search_path = routine.settings.find("search_path");
+  return mentions_keyword("distinct") || mentions_keyword("array") || mentions_keyword("execute") ||
+         (mentions_keyword("declare") &&
+          (routine.is_security_definer || !routine.settings.empty())) ||
+         (search_path != routine.settings.end() &&
+          search_path->second.find("pg_catalog", 1) != std::string::npos) ||
+         std::ranges::any_of(routine.parameters, is_polymorphic_type, &RoutineParameter::type);
+}
 
 ConversionProgress activate_rules(StatementContext& context) {
   const Catalog old_catalog(*context.catalog, nullptr);
@@ -26,6 +42,11 @@ ConversionProgress activate_rules(StatementContext& context) {
       }
     }
   }
+  // Otherwise the entries are as good as before, and stay in use during their verification.
+  const bool are_entries_outdated =
+      !index_oids.empty() &&
+      std::ranges::any_of(list_indexed_routines(old_catalog, context),
+                          [](const Routine* routine) { return may_change_result(*routine); });
   CatalogEditor editor(context);
   for (const Oid index_oid : index_oids) {
     const Relation& table = *old_catalog.find_table_of_index(index_oid);
@@ -34,7 +55,7 @@ ConversionProgress activate_rules(StatementContext& context) {
     context.transaction->put(make_unverified_index_key(table.find_index(index_oid)->storage_id),
                              {});
   }
-  editor.set_version_5_rules(std::move(index_oids));
+  editor.set_version_5_rules(are_entries_outdated ? std::move(index_oids) : std::vector<Oid>());
   editor.finish();
   context.transaction->commit();
   return ConversionProgress::committed;
@@ -60,7 +81,9 @@ ConversionProgress commit_activation_step(StatementContext& context) {
   std::vector<Oid> index_oids = context.catalog->get_header().unverified_index_oids;
   if (std::erase_if(index_oids, [&](Oid oid) { return !has_unverified_entries(context, oid); }) ==
       0) {
-    return index_oids.empty() ? ConversionProgress::complete : ConversionProgress::waiting;
+    return index_oids.empty() && !context.transaction->scan_prefix(unverified_index_prefix).next()
+               ? ConversionProgress::complete
+               : ConversionProgress::waiting;
   }
   CatalogEditor editor(context);
   editor.set_version_5_rules(std::move(index_oids));

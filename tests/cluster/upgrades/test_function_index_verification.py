@@ -83,3 +83,33 @@ def test_index_that_owner_cannot_compute_keeps_its_entries(start_cluster, clause
 
     assert cluster.try_execute(0, "INSERT INTO parcels VALUES ('A')").sqlstate == "23505"
     assert any('index="codes"' in get_log_path(cluster, node).read_text() for node in range(3))
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_withdrawn"),
+    [("$1", False), ("CASE WHEN $1 IS DISTINCT FROM NULL THEN $1 END", True)],
+    ids=["same_results", "affected_form"],
+)
+def test_index_is_withdrawn_only_if_results_may_change(start_cluster, expression, is_withdrawn):
+    """The function is slow for as long as `delays` has a row, which prolongs the verification."""
+    cluster = start_release(start_cluster, 4, memory_budget_mib=256)
+    cluster.execute_setup(
+        f"""CREATE TABLE delays (seconds float8);
+            CREATE FUNCTION compute_code(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+              PERFORM pg_sleep(seconds) FROM public.delays; RETURN {expression}; END $$;
+            CREATE TABLE parcels (id int PRIMARY KEY);
+            CREATE UNIQUE INDEX codes ON parcels (compute_code(id));
+            INSERT INTO parcels SELECT generate_series(1, 10000);
+            INSERT INTO delays VALUES (0.01)"""
+    )
+    upgrade_nodes(cluster, [0, 1, 2])
+    connection = cluster.open_connection()
+    connection.execute("CREATE TYPE pair AS (a int, b int)")
+    probe = "DO 'DECLARE p pair := (1, NULL); BEGIN ASSERT p IS DISTINCT FROM NULL; END'"
+    assert poll_until(lambda: try_execute(connection, probe).sqlstate == SUCCESS, 60)
+
+    assert uses_index(cluster) != is_withdrawn
+
+    connection.execute("DELETE FROM delays")
+    wait_for_version_5_rules(cluster)
+    assert uses_index(cluster)
