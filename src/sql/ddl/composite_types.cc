@@ -108,7 +108,7 @@ void check_row_type_changes(DdlContext& ddl) {
     }
   }
   if (has_changed_shape) {
-    preserve_body_literals(ddl);
+    preserve_body_literals(ddl.editor);
   }
   for (const Oid index_oid : index_oids) {
     rebuild_index(ddl, index_oid);

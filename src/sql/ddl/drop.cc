@@ -150,7 +150,6 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
 void ObjectDropper::remove_relation(Oid relation_oid) {
   const Relation* relation = &ddl_.catalog.get_relation(relation_oid);
   ddl_.get_client().require_unused_relation(*relation, "DROP TABLE");
-  SchemaSession::from_context(ddl_.context).run_deferred_checks(relation_oid);
   const std::string description = describe_relation(*relation);
   dropped_descriptions_.emplace(relation_oid, description);
   for (const Index& index : relation->indexes) {
@@ -169,6 +168,8 @@ void ObjectDropper::remove_relation(Oid relation_oid) {
       erase_constraint(ddl_.editor, relation_oid, constraint.oid);
     }
   }
+  // Without its foreign keys, only a pending trigger can fail.
+  SchemaSession::from_context(ddl_.context).run_deferred_checks(relation_oid);
   ddl_.editor.remove_descriptor(relation_oid);
 }
 

@@ -140,7 +140,7 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
   }
   ddl.editor.put_descriptor(std::move(enumeration));
   if (keyword == PG_QUERY__TOKEN__TO) {
-    preserve_body_literals(ddl);
+    preserve_body_literals(ddl.editor);
   }
 }
 

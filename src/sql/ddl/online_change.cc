@@ -13,6 +13,7 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/scan_partitions.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/step_client.h"
 #include "sql/expression/expression.h"
 #include "sql/table/table_lock.h"
@@ -111,8 +112,10 @@ void require_valid_rewrite(CatalogEditor& editor, const Relation& table) {
 
 // Also starts a reclustering if the table needs one.
 void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oid) {
+  bool is_column_rewritten = false;
   editor.edit_relation(table_oid, [&](Relation& table) {
-    if (table.column_rewrite && !table.pending_expiry) {
+    is_column_rewritten = table.column_rewrite && !table.pending_expiry;
+    if (is_column_rewritten) {
       require_valid_rewrite(editor, table);
     }
     mark_complete(table, pending_oid);
@@ -120,6 +123,9 @@ void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oi
       allocate_next_storage(editor, table);
     }
   });
+  if (is_column_rewritten) {
+    preserve_body_literals(editor);
+  }
 }
 
 bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid index_oid) {

@@ -298,15 +298,15 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
   ddl.editor.put_descriptor(std::move(routine));
 }
 
-void preserve_standard_body(DdlContext& ddl, Routine& routine) {
-  SchemaSession::from_context(ddl.context)
+void preserve_standard_body(CatalogEditor& editor, Routine& routine) {
+  SchemaSession::from_context(editor.get_context())
       .get_routine_runner()
-      .preserve_standard_body(routine, ddl.editor.get_old_catalog());
+      .preserve_standard_body(routine, editor.get_old_catalog());
 }
 
-void preserve_body_literals(DdlContext& ddl) {
-  const Catalog& old_catalog = ddl.editor.get_old_catalog();
-  const auto changed_oids = ddl.editor.get_changed_oids();
+void preserve_body_literals(CatalogEditor& editor) {
+  const Catalog& old_catalog = editor.get_old_catalog();
+  const auto changed_oids = editor.get_changed_oids();
   const auto has_changed_type = [&](const ObjectReference& object) {
     const std::optional<Type> type =
         object.column ? std::nullopt : old_catalog.find_type(object.oid);
@@ -315,19 +315,19 @@ void preserve_body_literals(DdlContext& ddl) {
            });
   };
   for (const auto& entry : old_catalog.get_routines()) {
-    ddl.check_limits();
-    const Routine* current = ddl.catalog.find_routine(entry.first);
+    editor.get_context().check_interrupts();
+    const Routine* current = editor.get_catalog().find_routine(entry.first);
     if (current == nullptr || !current->has_standard_body ||
         std::ranges::none_of(
             list_references({}, current->body_references,
-                            {current->oid, DefinitionSite::Kind::routine}, ddl.context),
+                            {current->oid, DefinitionSite::Kind::routine}, editor.get_context()),
             has_changed_type)) {
       continue;
     }
     Routine edited = *current;
-    preserve_standard_body(ddl, edited);
+    preserve_standard_body(editor, edited);
     if (edited.body != current->body) {
-      ddl.editor.put_descriptor(std::move(edited));
+      editor.put_descriptor(std::move(edited));
     }
   }
 }
@@ -335,7 +335,7 @@ void preserve_body_literals(DdlContext& ddl) {
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
-  preserve_standard_body(ddl, routine);
+  preserve_standard_body(ddl.editor, routine);
   ddl.editor.put_descriptor(std::move(routine));
 }
 

@@ -236,7 +236,7 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
                           schema.name);
         }
         if constexpr (std::is_same_v<Descriptor, Routine>) {
-          preserve_standard_body(ddl, descriptor);
+          preserve_standard_body(ddl.editor, descriptor);
         }
         if constexpr (std::is_same_v<Descriptor, Relation>) {
           ddl.require_unused_class_name(schema.oid, descriptor.name);

@@ -58,9 +58,9 @@ void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name);
 void require_renameable_column(DdlContext& ddl, const Relation& relation, ColumnIndex column,
                                std::string_view new_name);
 // See RoutineRunner.
-void preserve_standard_body(DdlContext& ddl, Routine& routine);
+void preserve_standard_body(CatalogEditor& editor, Routine& routine);
 // The same for every routine, after a change of an enum's labels or of a row type.
-void preserve_body_literals(DdlContext& ddl);
+void preserve_body_literals(CatalogEditor& editor);
 
 // Throws 0A000 if the source or destination of a move is temporary.
 void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid> schema_oids);

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/types/row_conformer.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -17,6 +19,25 @@ bool expands_composite_type(const ResolvedPtr& call) {
 bool have_same_columns(const RecordShape& left, const RecordShape& right) {
   return std::ranges::equal(*left, *right, {}, &RecordField::column_index,
                             &RecordField::column_index);
+}
+
+bool has_new_domain_field(const RecordShape& old_shape, const RecordShape& new_shape) {
+  return std::ranges::any_of(*new_shape, [&](const RecordField& field) {
+    const std::optional<std::size_t> position = find_field_position(*old_shape, field, 0);
+    return field.type.domain_oid != 0 && (!position || (*old_shape)[*position].type != field.type);
+  });
+}
+
+ResolvedExpression make_row_cast(const Value& row, Type type) {
+  ResolvedList fields;
+  for (const RecordField& field : *row.get_record_shape()) {
+    fields.push_back(
+        make_resolved_constant(row.get_elements()[fields.size()], field.type.get_base_type()));
+  }
+  return {.kind = ResolvedKind::cast,
+          .type = type,
+          .arguments = {
+              make_resolved(ResolvedKind::row_constructor, types::record, std::move(fields))}};
 }
 
 }  // namespace
@@ -144,6 +165,8 @@ void RowTypeAdapter::adapt_cast(ResolvedExpression& cast) {
   if (precedes_change_ && operand.is_constant() && operand.type.is(types::unknown)) {
     // Release 0.4.0 stored the text of a literal.
     try {
+      // The checks may call functions of another role.
+      const ScopedAssignment unchecked(SchemaSession::from_context(context_).checks_domains, false);
       cast = *make_resolved_constant(
           parse_text_value(operand.value.get_string(), cast.type, *context_.evaluation), cast.type);
     } catch (const SqlError& error) {
@@ -233,6 +256,14 @@ void RowTypeAdapter::adapt_constant(ResolvedExpression& constant) {
     return;
   }
   is_affected_ = true;
+  if (has_new_domain_field(find_old_shape(new_relation_->oid), new_relation_->make_row_shape())) {
+    if (constant.type.oid != new_relation_->oid) {
+      throw_unsupported_use("has its rows within a constant, which the new domain may forbid");
+    }
+    // Each use of ROW() checks the domain.
+    constant = make_row_cast(value, constant.type);
+    return adapt_row_constructor(constant);
+  }
   RowConformer conformer(evaluation, [this](Oid type_oid) { return find_new_shape(type_oid); });
   try {
     constant.value = conformer.conform_value(value, constant.type);

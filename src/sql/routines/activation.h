@@ -109,6 +109,8 @@ class Activation {
   [[nodiscard]] PreparedPointer prepare_expression(FragmentIndex fragment) {
     return prepare_fragment(fragment, /*allows_expression=*/true);
   }
+  // Zero if the calling statement may have changed a type after it has evaluated an argument.
+  [[nodiscard]] std::uint64_t get_argument_catalog_version() const;
   // Returns whether a variable may hold a row from before a schema change.
   [[nodiscard]] bool detect_outdated_variables();
   // Call it before the variable's value is read.
@@ -192,7 +194,7 @@ class Activation {
   CompiledPointer routine_;
   absl::InlinedVector<Value, 16> variables_;
   // As of the last call of detect_outdated_variables().
-  std::uint64_t catalog_version_ = get_catalog_version(*context_);
+  std::uint64_t catalog_version_ = get_argument_catalog_version();
   std::vector<VariableIndex> outdated_variables_;
   std::vector<Scope> scopes_;
   // Of the running instruction, and of the next one.

@@ -11,6 +11,10 @@
 
 namespace quorate::sql {
 
+std::uint64_t Activation::get_argument_catalog_version() const {
+  return context_->transaction->get_catalog_version() ? get_catalog_version(*context_) : 0;
+}
+
 bool Activation::detect_outdated_variables() {
   if (const std::uint64_t version = get_catalog_version(*context_); version != catalog_version_)
       [[unlikely]] {

@@ -172,7 +172,8 @@ StoredDefinition store_body_references(const AnalyzedBody& body) {
   }
   std::set<ObjectReference> references = std::move(arbiters.references);
   for (const QueryPtr& statement : body.statements) {
-    std::ranges::copy(collect_references(*statement), std::inserter(references, references.end()));
+    std::ranges::copy(collect_named_references(*statement),
+                      std::inserter(references, references.end()));
   }
   for (const Oid oid : body.names.type_oids) {
     references.insert({oid});

@@ -31,6 +31,15 @@ CASES = [
         [("(new,1)",)],
     ),
     (
+        "CREATE FUNCTION is_allowed() RETURNS bool LANGUAGE sql AS 'SELECT true';"
+        " CREATE DOMAIN checked AS int CHECK (is_allowed()); CREATE TYPE holder AS (a checked);"
+        " CREATE VIEW unused AS SELECT '(1)'::holder",
+        # The change must not call the function, which may belong to another role.
+        "CREATE OR REPLACE FUNCTION is_allowed() RETURNS bool LANGUAGE sql AS 'SELECT false';"
+        " ALTER TYPE holder ADD ATTRIBUTE b int; SELECT holder::text FROM unused",
+        [("(1,)",)],
+    ),
+    (
         "CREATE TYPE size AS (width int, height int);"
         " CREATE VIEW heights AS SELECT ('(30,80)'::size).height",
         "ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE depth int; TABLE heights",

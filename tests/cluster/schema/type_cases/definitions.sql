@@ -309,3 +309,50 @@ ALTER TABLE t ALTER amount TYPE bigint, ALTER total TYPE bigint
 INSERT INTO t VALUES (1) RETURNING *
 ALTER TABLE t ALTER amount TYPE uuid USING NULL
 DROP FUNCTION fee(int)
+
+-- standard_body_follows_online_add_column
+CREATE TABLE sizes (width int, height int)
+INSERT INTO sizes VALUES (1, 2)
+CREATE FUNCTION from_literal() RETURNS jsonb RETURN to_jsonb('(3,4)'::sizes)
+CREATE FUNCTION from_row() RETURNS jsonb RETURN to_jsonb(ROW(5, 6)::sizes)
+ALTER TABLE sizes ADD weight float8 DEFAULT random() * 0
+SELECT from_literal(), from_row()
+ALTER TABLE sizes DROP width -- expect 2BP01
+
+-- standard_body_needs_only_named_columns_of_function
+CREATE TABLE t (a int, b int, c int, d int)
+INSERT INTO t VALUES (1, 2, 3, 4)
+CREATE FUNCTION list_rows() RETURNS SETOF t LANGUAGE sql AS 'TABLE public.t'
+CREATE FUNCTION get_c() RETURNS int RETURN (SELECT c FROM list_rows())
+CREATE FUNCTION get_row() RETURNS jsonb RETURN (SELECT to_jsonb(x) FROM list_rows() x)
+ALTER TABLE t DROP c
+ALTER TABLE t DROP a CASCADE
+ALTER TABLE t ALTER d TYPE bigint
+ALTER TABLE t ADD e int
+SELECT get_c(), get_row()
+
+-- literal_checks_new_domain_when_it_is_used
+CREATE DOMAIN required AS int NOT NULL
+CREATE DOMAIN small AS int CHECK (VALUE < 2)
+CREATE TABLE t (a int, b int)
+CREATE TYPE pair AS (a int, b int)
+CREATE VIEW v AS SELECT '(1,2)'::t
+CREATE VIEW w AS SELECT '(1,2)'::pair
+ALTER TABLE t ADD c required DEFAULT 1
+TABLE v -- expect 23502
+ALTER TYPE pair ALTER ATTRIBUTE a TYPE small
+TABLE w
+ALTER TYPE pair ALTER ATTRIBUTE b TYPE small
+TABLE w -- expect 23514
+CREATE VIEW nested AS SELECT '{"(1,1)"}'::pair[]
+ALTER TYPE pair ADD ATTRIBUTE c required -- expect 0A000
+DROP VIEW v, w
+
+-- dropped_foreign_key_is_not_checked
+CREATE TABLE parents (id int PRIMARY KEY)
+INSERT INTO parents VALUES (1)
+CREATE TABLE children (id int REFERENCES parents INITIALLY DEFERRED)
+CREATE TABLE others (id int REFERENCES parents INITIALLY DEFERRED)
+INSERT INTO children VALUES (1)
+DELETE FROM parents; DROP TABLE children
+INSERT INTO others VALUES (7); DROP TABLE parents CASCADE

@@ -128,3 +128,12 @@ CREATE TRIGGER tr BEFORE INSERT ON t FOR EACH ROW EXECUTE FUNCTION tr()
 INSERT INTO t VALUES (5, 5) -- expect 23514
 CREATE FUNCTION sd() RETURNS SETOF d LANGUAGE sql AS 'VALUES (1::public.d), (-1)'
 SELECT sd() -- expect 23514
+
+-- recursive_path_of_domain_keys
+CREATE DOMAIN depot_id AS int CHECK (VALUE > 0)
+CREATE TABLE depots (id depot_id PRIMARY KEY, parent depot_id)
+INSERT INTO depots VALUES (1, NULL), (2, 1), (3, 2)
+CREATE VIEW paths AS WITH RECURSIVE r AS (
+  SELECT id, ARRAY[id] AS a, ARRAY[id] AS b, ARRAY[id] AS c FROM depots WHERE parent IS NULL
+  UNION ALL SELECT d.id, a || d.id, array_append(b, d.id), c || ARRAY[d.id] FROM depots d JOIN r ON d.parent = r.id) TABLE r
+TABLE paths

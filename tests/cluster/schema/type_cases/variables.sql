@@ -102,3 +102,14 @@ SELECT replace_cursor('')
 SELECT replace_cursor('CLOSE items')
 SELECT replace_cursor('CLOSE ALL') -- expect 24000
 SELECT replace_cursor($$DO 'DECLARE c refcursor = ''items''; BEGIN CLOSE c; END'$$)
+
+-- argument_from_before_the_change
+CREATE TYPE size AS (width int, height int)
+CREATE TYPE crate AS (size size)
+CREATE FUNCTION migrate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN
+  ALTER TYPE size DROP ATTRIBUTE width, ADD ATTRIBUTE depth int;
+  CREATE TABLE archive (sizes size[], crate crate); RETURN 1; END $$
+CREATE FUNCTION store_values(size[], crate, int) RETURNS void LANGUAGE plpgsql
+  AS 'BEGIN INSERT INTO archive VALUES ($1, $2); END'
+SELECT store_values(ARRAY[ROW(1, 2)::size], ROW(ROW(3, 4)::size), migrate())
+SELECT sizes[1].height, (crate).size.height FROM archive
