@@ -137,7 +137,7 @@ void QueryAnalyzer::analyze_common_table(const PgQuery__CommonTableExpr& definit
 }
 
 QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& definition,
-                                                CommonTableBinding& binding) {
+                                                CommonTableBinding& binding, bool ignores_domains) {
   const Node& statement = *definition.ctequery;
   if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT ||
       statement.select_stmt->op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
@@ -150,7 +150,8 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
       select.n_locking_clause > 0) {
     throw_unsupported("ORDER BY, LIMIT, OFFSET or FOR UPDATE in a recursive query");
   }
-  const NestedScope scope(names_);
+  std::optional<NestedScope> scope(std::in_place, names_);
+  QueryPtr query = (*scope)->query;
   binding.state = CommonTableBinding::State::in_initial_term;
   analyze_with_clause(select.with_clause);
   const MutableQuery initial = analyze_select(*select.larg);
@@ -159,7 +160,9 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
   binding.columns = list_table_columns(definition, *initial);
   for (NamedValue& column : binding.columns) {
     // Only the type carries over: later iterations may yield records with other fields.
-    column = {column.name, make_resolved_constant({}, column.value->type)};
+    const Type type = column.value->type;
+    column = {column.name,
+              make_resolved_constant({}, ignores_domains ? type.get_base_type() : type)};
   }
   binding.subquery_depth = subquery_depth_;
   open_recursive_tables_.push_back(&binding);
@@ -168,8 +171,8 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
 
   for (std::size_t index = 0; binding.self_reference && index < initial->column_count; ++index) {
     const Type initial_type = initial->targets[index].value->type;
-    const Type type = scope->query->targets[index].value->type;
-    if (type != initial_type) {
+    const Type type = query->targets[index].value->type;
+    if (type.get_base_type() != initial_type.get_base_type()) {
       throw SqlError(SqlState::datatype_mismatch,
                      fmt::format("recursive query \"{}\" column {} has type {} in non-recursive "
                                  "term but type {} overall",
@@ -178,8 +181,15 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
                                  format_type(type, coercer_.get_type_catalog())))
           .with_hint("Cast the output of the non-recursive term to the correct type.");
     }
+    if (type != initial_type && !ignores_domains) {
+      // The recursive term yields values that the domain has not checked, so it must not read them
+      // as values of the domain.
+      scope.reset();
+      binding.self_reference.reset();
+      return analyze_recursive_query(definition, binding, /*ignores_domains=*/true);
+    }
   }
-  return scope->query;
+  return query;
 }
 
 CommonTableBinding* QueryAnalyzer::find_common_table(std::string_view name) const {

@@ -73,7 +73,7 @@ class QueryAnalyzer final : public ExpressionAnalyzer {
   void analyze_with_clause(const PgQuery__WithClause* clause);
   void analyze_common_table(const PgQuery__CommonTableExpr& definition, bool may_be_recursive);
   QueryPtr analyze_recursive_query(const PgQuery__CommonTableExpr& definition,
-                                   CommonTableBinding& binding);
+                                   CommonTableBinding& binding, bool ignores_domains = false);
   [[nodiscard]] CommonTableBinding* find_common_table(std::string_view name) const;
   AnalyzedItem analyze_common_table_reference(CommonTableBinding& binding,
                                               const PgQuery__Alias* alias);

@@ -93,6 +93,13 @@ def test_separate_statements_match_postgresql(compared_connections):
 
 
 def test_index_of_whole_row_is_not_dropped_with_a_column(compared_connections):
+    """It still enforces uniqueness, also for a row that only now satisfies its predicate."""
     script = "CREATE TABLE t (a int, b int); CREATE UNIQUE INDEX ON t (b) WHERE t IS NOT NULL;"
-    assert run_script(compared_connections[0], f"{script} ALTER TABLE t DROP a")[0] == "0A000"
-    assert run_script(compared_connections[0], f"{script} ALTER TABLE t DROP b")[0] == "00000"
+    duplicate = "ALTER TABLE t DROP a; INSERT INTO t VALUES (1)"
+    for connection in compared_connections:
+        rows = "INSERT INTO t VALUES (1, 1);"
+        assert run_script(connection, f"{script} {rows} ALTER TABLE t DROP a")[0] == "00000"
+        assert run_script(connection, f"{script} {rows} {duplicate}")[0] == "23505"
+        assert run_script(connection, f"{script} ALTER TABLE t DROP b")[0] == "00000"
+    rows = "INSERT INTO t VALUES (NULL, 1);"
+    assert run_script(compared_connections[0], f"{script} {rows} {duplicate}")[0] == "23505"

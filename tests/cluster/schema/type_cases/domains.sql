@@ -35,7 +35,8 @@ INSERT INTO t SELECT * FROM (VALUES (3, 5::grams), (4, -5)) v
 INSERT INTO t SELECT 3, 5::grams UNION ALL SELECT 4, -5
 INSERT INTO t WITH v AS (VALUES (3, 5::grams), (4, -5)) TABLE v
 INSERT INTO t SELECT id + 2, weight FROM t FULL JOIN (SELECT 9 AS id, -5 AS weight) u USING (id, weight)
-INSERT INTO t WITH RECURSIVE r (id, n) AS (SELECT 3, 1::grams UNION SELECT 4, n - 1 FROM r WHERE id = 3) TABLE r
+INSERT INTO t WITH RECURSIVE r (id, n) AS (SELECT 3, 1::grams UNION SELECT 4, n - 1 FROM r WHERE id = 3) TABLE r -- expect 23514
+WITH RECURSIVE r (n) AS (SELECT 1::grams UNION SELECT n::grams - 1 FROM r WHERE n > -1) TABLE r -- expect 23514
 UPDATE t SET weight = nullif(weight, 1)
 UPDATE t SET weight = CASE WHEN id = 1 THEN weight ELSE -1 END
 UPDATE t SET weight = least(weight, -1)
@@ -135,5 +136,6 @@ CREATE TABLE depots (id depot_id PRIMARY KEY, parent depot_id)
 INSERT INTO depots VALUES (1, NULL), (2, 1), (3, 2)
 CREATE VIEW paths AS WITH RECURSIVE r AS (
   SELECT id, ARRAY[id] AS a, ARRAY[id] AS b, ARRAY[id] AS c FROM depots WHERE parent IS NULL
-  UNION ALL SELECT d.id, a || d.id, array_append(b, d.id), c || ARRAY[d.id] FROM depots d JOIN r ON d.parent = r.id) TABLE r
+  UNION ALL SELECT d.id, a || d.id, array_append(b, d.id), c || ARRAY[d.id] FROM depots d JOIN r ON d.parent = r.id)
+  SELECT id::int, a::text, b::text, c::text FROM r
 TABLE paths
