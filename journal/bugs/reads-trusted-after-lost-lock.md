@@ -10,6 +10,8 @@
   A portal that its client cannot have observed gets a new view instead.
 - **Failed attempt:** 747c404c kept the snapshot after the new grants, and validated later reads against it at the commit. The client
   still received the stale rows, and a write's lock was not covered.
+- **Missed at first:** Independent testing (a model) lost an update through `UPDATE ... RETURNING` and `ROLLBACK TO`. A read-set omits written keys, and undone
+  statements were not validated. They now are, also for a migration (`test_reads_of_undone_writes.py`).
 - **Rejected, without code:** Deleting reacquisition fails every open block at each rolling restart. Validating within a statement
   misses a key that the statement has just written, because a read-set omits written keys.
 - **Cost:** More 40001 after a failover: for a block that has only written, if a row that it read has changed; for a fetch from any cursor that was open;

@@ -71,6 +71,7 @@ bool LockClient::handle_marker(std::string_view payload) {
     const std::scoped_lock lock(mutex_);
     if (report.is_complete) {
       table_copy_ = {};
+      releases_.record_unknown_releases();
       for (auto& [number, own] : requests_) {
         own.is_relisted = own.ticket->state == LockState::granted;
       }
@@ -106,6 +107,9 @@ void LockClient::update_copy(const LockEvent& event) {
   const LockRank rank = event.state == LockState::granted ? granted_rank : back_rank;
   const QueuedLock* known = table_copy_.find_lock(event.id);
   if (known != nullptr && (event.request || event.state > LockState::granted)) {
+    if (event.state > LockState::granted && known->request.is_explicit()) {
+      releases_.record_release(known->request);
+    }
     table_copy_.erase_lock(*known);
   } else if (known != nullptr && event.state == LockState::granted) {
     table_copy_.set_rank(*known, rank);
@@ -170,6 +174,16 @@ void LockClient::abandon_waiting_requests() {
       set_state(number, LockState::lost);
     }
   }
+}
+
+std::uint64_t LockClient::get_release_position() const {
+  const std::scoped_lock lock(mutex_);
+  return releases_.get_position();
+}
+
+bool LockClient::has_released_conflict(const LockRequest& request, std::uint64_t position) const {
+  const std::scoped_lock lock(mutex_);
+  return releases_.has_conflict_after(request, position);
 }
 
 bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {

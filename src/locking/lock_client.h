@@ -14,6 +14,7 @@
 
 #include "locking/lock_messages.h"
 #include "locking/lock_queues.h"
+#include "locking/release_history.h"
 
 namespace quorate {
 
@@ -65,6 +66,12 @@ class LockClient {
   // Increases after a ticket has become `lost`.
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
 
+  // A snapshot that is taken after this call has the commits of all locks that had ended by then.
+  [[nodiscard]] std::uint64_t get_release_position() const;
+  // False only if no explicit lock that conflicts with `request` has ended after `position`.
+  [[nodiscard]] bool has_released_conflict(const LockRequest& request,
+                                           std::uint64_t position) const;
+
   // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
   // Whether a READ COMMITTED block other than that of `owner` has removed the key.
@@ -105,6 +112,7 @@ class LockClient {
   // By number: those that are neither final nor released.
   std::map<std::uint64_t, OwnRequest> requests_;
   LockQueues table_copy_;
+  ReleaseHistory releases_;
 };
 
 }  // namespace quorate

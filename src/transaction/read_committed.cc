@@ -2,6 +2,7 @@
 // itself. See journal/read-committed.md.
 
 #include <algorithm>
+#include <map>
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
@@ -70,16 +71,32 @@ void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target
   }
 }
 
+void Transaction::State::validate_open_views() {
+  std::map<std::string_view, bool> are_tables_unchanged;
+  const auto is_unchanged = [&](const std::string& prefix) {
+    const auto [table, is_new] = are_tables_unchanged.try_emplace(prefix);
+    if (is_new) {
+      table->second = !SnapshotComparison(*this, *get_latest_snapshot())
+                           .find_conflict({ReadKind::range, prefix, get_prefix_end(prefix)});
+    }
+    return table->second;
+  };
+  for (ReadView* view : views) {
+    if (view->follows_lock_ && !is_view_in_frame(*view)) {
+      // The next run keeps the locks, and so opens the cursor on a snapshot after their grants.
+      request_retry(RetryReason::changed_rows);
+      // The statement cannot run again. Its cursor fails only if it is fetched.
+      view->precedes_lock_loss_ =
+          !view->table_prefixes_ || !std::ranges::all_of(*view->table_prefixes_, is_unchanged);
+    }
+  }
+}
+
 void Transaction::State::validate_locked_reads() {
   if (!lacks_holder_commits) {
     return;
   }
-  // The next run keeps the locks, and so opens the cursor on a snapshot that follows their grants.
-  if (std::ranges::any_of(views, [this](const ReadView* view) {
-        return view->follows_lock_ && !is_view_in_frame(*view);
-      })) {
-    require_retry(RetryReason::changed_rows);
-  }
+  validate_open_views();
   std::string reads_under_lock;
   record_cursor_ranges();
   read_committed->locked_reads.append_recorded_reads(reads_under_lock);
@@ -192,6 +209,10 @@ void Transaction::enable_write_locks(bool is_enabled) {
 
 bool Transaction::has_unvalidated_reads() const {
   return state_->read_committed && !state_->read_committed->locked_reads.is_empty();
+}
+
+bool Transaction::is_view_under_lock() const {
+  return is_read_committed() && state_->is_view_under_lock();
 }
 
 void Transaction::lock_statement_writes(StatementValidation validation) {

@@ -52,8 +52,10 @@ struct RunningTransaction : Workspace {
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool lacks_grants = false;
-  // The same, except for the locks on keys that each run of a statement generates anew.
+  // The same, except for the locks that are known to have had no holder since the snapshot.
   bool lacks_holder_commits = false;
+  // At READ COMMITTED, a LockClient::get_release_position() from before the snapshot.
+  std::uint64_t release_position = 0;
   PendingRefresh pending_refresh = PendingRefresh::none;
 };
 

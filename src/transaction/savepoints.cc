@@ -25,6 +25,10 @@ void Transaction::roll_back_to(const Savepoint& savepoint) {
   undo_writes(*state_, savepoint.writes);
   state_->trace.roll_back_to(savepoint.trace);
   state_->locks.release_locks_after(savepoint.lock_position);
+  if (!has_unvalidated_reads() &&
+      state_->locks.are_contended_locks_after(savepoint.lock_position)) {
+    state_->lacks_holder_commits = false;
+  }
 }
 
 void Transaction::discard_statement(const Savepoint& start) {

@@ -53,6 +53,14 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   return true;
 }
 
+bool Transaction::State::refresh_snapshot() {
+  const std::uint64_t position =
+      is_read_committed() ? services.lock_client.get_release_position() : release_position;
+  const bool is_refreshed = move_to_snapshot(get_latest_snapshot());
+  release_position = is_refreshed ? position : release_position;
+  return is_refreshed;
+}
+
 void Transaction::State::refresh_after_grants() {
   std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
   // A utility statement keeps using the catalog with which it started.

@@ -1,6 +1,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
 
 #include "common/effect_set.h"
 #include "transaction/statement/retry_policy.h"
@@ -26,9 +30,11 @@ class ReadView {
 
   // False once the transaction has been destroyed.
   [[nodiscard]] bool is_valid() const { return transaction_ != nullptr; }
-  // Whether a lock of the transaction has been absent since the view's snapshot. A frame with such
-  // a view throws ConflictError.
+  // Whether a lock of the transaction has been absent since the view's snapshot, and the view may
+  // lack another holder's commit. A frame with such a view throws ConflictError.
   [[nodiscard]] bool precedes_lock_loss() const { return precedes_lock_loss_; }
+  // Declares that it reads only the keys with these prefixes.
+  void set_table_prefixes(std::set<std::string> prefixes) { table_prefixes_ = std::move(prefixes); }
 
  private:
   friend class StatementFrame;
@@ -43,6 +49,7 @@ class ReadView {
   // when that statement has been validated.
   bool follows_lock_;
   bool precedes_lock_loss_ = false;
+  std::optional<std::set<std::string>> table_prefixes_;
   // Both are null until the transaction leaves the view's snapshot.
   std::shared_ptr<const Snapshot> earlier_snapshot_;
   ReadSet* earlier_reads_ = nullptr;

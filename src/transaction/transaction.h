@@ -205,7 +205,9 @@ class Transaction {
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
   // written and referenced, and retries it if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);
-  // Whether the statement has read under a lock since that call.
+  // Whether the innermost view belongs to a routine that has locked or written before.
+  [[nodiscard]] bool is_view_under_lock() const;
+  // Whether the statement has read under a lock since lock_statement_writes().
   [[nodiscard]] bool has_unvalidated_reads() const;
 
   // Enclose an execution that the sequencer could repeat. The first returns no_command, and the

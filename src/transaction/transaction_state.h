@@ -48,7 +48,7 @@ struct Transaction::State final : RunningTransaction {
         return get_view()->earlier_reads_;
       }
       if (is_read_committed()) {
-        if (get_view() != nullptr && get_view()->follows_lock_) {
+        if (is_view_under_lock()) {
           return &read_committed->locked_reads;
         }
         return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
@@ -111,6 +111,7 @@ struct Transaction::State final : RunningTransaction {
   // Retries the statement unless all that it has read under a lock, and all that its open cursors
   // will read, includes the commits of that lock's earlier holders.
   void validate_locked_reads();
+  void validate_open_views();
   // Empties locked_reads into write_reads.
   void finish_locked_reads();
   // Empties write_reads. Only sequences and deadlines stay certified.
@@ -124,10 +125,14 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_in_nested_frame() const { return frame != frame->outermost_; }
   [[nodiscard]] bool has_statement_written() const {
     return is_in_statement() &&
-           writes.get_position().write_count != frame->outermost_->write_position_.write_count;
+           (locks.has_due_write_locks() ||
+            writes.get_position().write_count != frame->outermost_->write_position_.write_count);
   }
   // That of the innermost frame, or null.
   [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
+  [[nodiscard]] bool is_view_under_lock() const {
+    return get_view() != nullptr && get_view()->follows_lock_;
+  }
   [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
   [[nodiscard]] bool is_view_in_frame(const ReadView& view) const;
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const;
@@ -147,7 +152,7 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
-  bool refresh_snapshot() override { return move_to_snapshot(get_latest_snapshot()); }
+  bool refresh_snapshot() override;
   void refresh_after_grants() override;
 
   StatementFrame root_frame;

@@ -268,7 +268,7 @@ class IndexScanOperator final : public Operator {
   [[nodiscard]] ReadIntent get_read_intent() const {
     const StatementContext& context = instance.get_context();
     if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
-        !context.certifies_skipping_search) {
+        !context.certifies_skipping_search && !context.transaction->is_view_under_lock()) {
       return ReadIntent::uncertified;
     }
     if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {

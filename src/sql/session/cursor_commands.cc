@@ -295,6 +295,9 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   cursor.write_position = transaction.get_write_position();
   cursor.view_statement_count = session.statement_count;
   cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
+  if (transaction.is_read_committed() && !plan->body->calls_routine) {
+    cursor.view->set_table_prefixes(cursor.list_table_prefixes());
+  }
   {
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);

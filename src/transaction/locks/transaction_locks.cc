@@ -13,8 +13,9 @@ namespace {
 constexpr std::size_t max_reference_lock_count = 1024;
 // Of further keys, a statement keeps only the last, which may be that of its error.
 constexpr std::size_t max_conflicting_key_count = 1024;
-// A statement that needs other absent keys in more runs generates them, so they have had no holder.
-constexpr int max_repeated_key_request_count = 4;
+// An optimistic transaction takes no lock on a key that it inserts and deletes. The first requests
+// of a statement assume that one has. Later ones have keys that each run generates.
+constexpr int max_repeated_key_request_count = 2;
 // How long later blocks may queue behind an online change. It doubles with each attempt.
 constexpr Duration initial_queue_timeout = std::chrono::milliseconds(50);
 constexpr Duration max_queue_timeout = std::chrono::seconds(1);
@@ -85,6 +86,7 @@ bool TransactionLocks::reacquire_lost_locks() {
   const std::shared_ptr<const Snapshot> latest = transaction_.get_latest_snapshot();
   grant_sequence_number_ = latest->get_sequence_number();
   transaction_.lacks_grants = transaction_.lacks_holder_commits = true;
+  contended_position_ = 0;
   transaction_.pending_refresh = std::max(transaction_.pending_refresh, PendingRefresh::optional);
   if (write_dependencies_) {
     write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
@@ -116,6 +118,15 @@ void TransactionLocks::add_row_lock(std::unique_ptr<LockHandle> handle, LockRequ
   if (transaction_.isolation_level == IsolationLevel::read_committed &&
       lock.request.intervals.front().is_single_key()) {
     lock.granted_versions = read_latest_versions(lock.request);
+  }
+  // An optimistic transaction references a parent without a lock.
+  if (transaction_.isolation_level == IsolationLevel::read_committed &&
+      lock.request.mode == LockMode::exclusive &&
+      std::ranges::any_of(lock.request.intervals, [this](const KeyInterval& keys) {
+        return !keys.is_single_key() ||
+               read_row(*transaction_.snapshot, keys.begin, nullptr).is_present();
+      })) {
+    record_earlier_holder();
   }
   held_locks_.add_lock(std::move(lock));
 }
@@ -154,8 +165,11 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition
   grant_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
   transaction_.record_effect(Effect::lock_grant);
   transaction_.lacks_grants = true;
-  transaction_.lacks_holder_commits |=
-      acquisition.request.kind != LockKind::modification || handle->get_ticket().has_waited;
+  if (transaction_.isolation_level == IsolationLevel::read_committed &&
+      transaction_.services.lock_client.has_released_conflict(acquisition.request,
+                                                              transaction_.release_position)) {
+    record_earlier_holder();
+  }
   PendingRefresh& pending_refresh = transaction_.pending_refresh;
   if (handle->get_ticket().has_waited || expects_changes) {
     pending_refresh = PendingRefresh::required;
@@ -163,6 +177,12 @@ std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition
     pending_refresh = std::max(pending_refresh, PendingRefresh::optional);
   }
   return handle;
+}
+
+void TransactionLocks::record_earlier_holder() {
+  if (!std::exchange(transaction_.lacks_holder_commits, true)) {
+    contended_position_ = get_position();
+  }
 }
 
 WriteDependencies& TransactionLocks::get_write_dependencies() {
@@ -203,13 +223,17 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   const bool needs_request = !acquisition.request.intervals.empty();
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
+    const bool removes_parent = statement.locks_existing_keys && !statement.searches.is_empty() &&
+                                acquisition.request.mode == LockMode::exclusive;
+    if (++write_request_count_ <= max_repeated_key_request_count || removes_parent) {
+      record_earlier_holder();
+    }
     held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
-    transaction_.lacks_holder_commits |=
-        ++write_request_count_ <= max_repeated_key_request_count || statement.locks_existing_keys;
   }
+  const bool includes_searches = transaction_.lacks_holder_commits || statement.locks_existing_keys;
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
       dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),
-                                    /*includes_searches=*/transaction_.lacks_holder_commits)) {
+                                    includes_searches)) {
     return WriteLockResult::changed;
   }
   dependencies.add_statement(std::move(statement));
@@ -529,6 +553,8 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
     if (!handle) {
       throw LockError("55P03", "could not obtain lock on relation");
     }
+    // An optimistic transaction writes the table without a lock.
+    record_earlier_holder();
     held_locks_.add_lock({std::move(handle), std::move(request)});
   }
   transaction_.refresh_after_grants();

@@ -132,6 +132,13 @@ class TransactionLocks {
     session_acquisitions_.clear();
     write_request_count_ = retry_position_ ? write_request_count_ : 0;
   }
+  [[nodiscard]] bool has_due_write_locks() const {
+    return write_dependencies_ && write_dependencies_->has_table_keys();
+  }
+  // Whether a release of the locks after `position` ends all that have set lacks_holder_commits.
+  [[nodiscard]] bool are_contended_locks_after(std::uint64_t position) const {
+    return position <= contended_position_ && session_acquisitions_.empty();
+  }
   [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
@@ -180,6 +187,8 @@ class TransactionLocks {
   void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
   [[nodiscard]] bool may_reuse_locks() const;
+  // Call before adding a lock that another transaction may have held since the snapshot.
+  void record_earlier_holder();
   void erase_unused_locks();
   void finish_retry();
 
@@ -199,6 +208,8 @@ class TransactionLocks {
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // Of lock_statement_writes(), in all runs of the running statement.
   int write_request_count_ = 0;
+  // Precedes every lock that has set lacks_holder_commits.
+  std::uint64_t contended_position_ = 0;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.

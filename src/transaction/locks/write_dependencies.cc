@@ -192,7 +192,6 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   for (const std::string& key : table_keys) {
     // Using a request of an earlier run for this key would keep its rows locked.
     if (constexpr LockMode mode = LockMode::row_exclusive; !held_locks_.has_used_lock(key, mode)) {
-      statement.locks_existing_keys |= !held_locks_.holds_key(key, mode);
       request.intervals.push_back(make_interval(key));
       request.interval_modes.push_back(mode);
       request.mode = std::max(request.mode, mode);
@@ -275,8 +274,10 @@ void WriteDependencies::add_statement(Statement statement) {
 }
 
 void WriteDependencies::validate_statements(const Snapshot& later, bool includes_locked) const {
+  // The client has seen what an undone statement read, and no read-set has its written keys.
+  const bool includes_undone = includes_locked || transaction_.writes.has_catalog_writes();
   for (const Statement& statement : statements_) {
-    if (!(includes_locked || statement.has_unlocked_keys) ||
+    if (!(includes_undone || statement.has_unlocked_keys) ||
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
@@ -284,9 +285,11 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
     const bool is_undone =
         write != nullptr &&
         transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
-    const bool includes_searches = includes_locked || statement.has_unlocked_searches;
-    if (auto key =
-            is_undone ? std::nullopt : find_changed_key(statement, later, includes_searches)) {
+    if (!(is_undone ? includes_undone : includes_locked || statement.has_unlocked_keys)) {
+      continue;
+    }
+    if (auto key = find_changed_key(statement, later,
+                                    includes_locked || statement.has_unlocked_searches)) {
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
     }
   }

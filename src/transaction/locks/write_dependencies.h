@@ -55,6 +55,9 @@ class WriteDependencies {
 
   // The rest is for TransactionLocks.
 
+  // Whether the running statement has begun to modify a table.
+  [[nodiscard]] bool has_table_keys() const { return !table_keys_.empty(); }
+
   struct Statement {
     SequenceNumber snapshot_sequence_number;
     // Its writes, from the last one back to the first at or after `start`.
@@ -69,7 +72,7 @@ class WriteDependencies {
     bool has_unlocked_keys = false;
     // Otherwise the locks on the parents keep children out of `searches`.
     bool has_unlocked_searches = false;
-    // Its request includes a table, or a key that its snapshot has.
+    // Its request includes a key that its snapshot has.
     bool locks_existing_keys = false;
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.

@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from cluster import wait_until
 from lock_sessions import BEGIN
 from outcomes import RETRYABLE, SUCCESS, fetch_value, try_execute
 
@@ -58,6 +59,23 @@ def test_routine_sees_holder_after_empty_skip_locked(sessions, kind):
     call = sessions.start_blocked_statement(sessions.begin_block(2), "SELECT run_body()", holder)
     holder.execute(ADD_LOAD)
     assert call.result().rows == [(1,)], call.result()
+
+
+@pytest.mark.parametrize("kind", LOCKS)
+def test_retried_routine_sees_holder_for_which_it_has_not_waited(sessions, kind):
+    """The holder comes and goes between the second run's snapshot and its request."""
+    holder_lock, own_lock = LOCKS[kind]
+    count_locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = {}"
+    body = f"""SELECT FROM jobs FOR UPDATE SKIP LOCKED; SELECT pg_advisory_xact_lock(50);
+               WHILE ({count_locks.format(51)}) = 0 LOOP SELECT pg_sleep(0.01); END LOOP;
+               {own_lock}; {COUNT_LOADS}"""
+    sessions.create_schema(SCHEMA + define_function(body))
+    holder = sessions.open_connection(0)
+    call = sessions.submit_call(fetch_value, sessions.begin_block(0), "SELECT run_body()")
+    wait_until(lambda: fetch_value(holder, count_locks.format(50)), "the second run has begun")
+    holder.execute(f"{BEGIN}; {holder_lock}; {ADD_LOAD}")
+    holder.execute(f"{BEGIN}; SELECT pg_advisory_xact_lock(51)")
+    assert call.result() == 1
 
 
 def test_retried_routine_keeps_its_table_lock(sessions):
