@@ -8,7 +8,7 @@
 | A `READ COMMITTED` delete missed a row that had become its child | The search recorded only its index range. If the index has a prefix of the key, the update rewrites no entry | It also records the rows that it has rejected |
 | A trigger of `COPY` or `COMMIT` ran `LOCK TABLE`, and its statement locked no parent | No view pinned the snapshot, and moving it dropped the statement's requests | A nested frame pins the snapshot |
 | An autocommit statement changed a unique key under `FOR KEY SHARE`, or replaced the row | Its write-set has only a put | The claim lists such rows as a cover, whose keys every sequencer already checks as removals |
-| `VALIDATE CONSTRAINT` in a block passed a concurrent orphan | It assumed that writers enforce the committed constraint, although the block had rewritten the parent or enabled its triggers | In those cases it locks the table and certifies its scan |
+| `VALIDATE CONSTRAINT` in a block passed a concurrent orphan | It assumed that writers enforce the committed constraint, although the block had rewritten the parent, removed one as a replica, or enabled its triggers | In those cases it locks the table and certifies its scan |
 
 Widening the search alone would have made an audited delete run 64 times beside updates of other children. So a search is now
 compared only if a lock that can have had another holder follows the snapshot. That also ends a false 40001 at the commit of a

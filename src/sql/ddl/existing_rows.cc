@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "common/random.h"
-#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
@@ -187,11 +186,10 @@ bool has_committed_parents(const Transaction& transaction, const ForeignKey& for
   const Relation* parent = committed_catalog.find_relation(foreign_key.parent->oid);
   const Index* index =
       parent != nullptr ? parent->find_index(foreign_key.parent_index->oid) : nullptr;
-  // The transaction may have disabled the parent's triggers, and removed keys.
+  // The transaction may have removed keys as a replica, or with disabled triggers.
   return index != nullptr && index->storage_id == foreign_key.parent_index->storage_id &&
          !child->ignores_foreign_keys && !parent->ignores_foreign_keys &&
-         !(transaction.has_written_key(make_descriptor_key(parent->oid)) &&
-           transaction.has_written_in(get_index_keys(*index).get_range()));
+         !transaction.has_written_in(get_index_keys(*index).get_range());
 }
 
 // Whether VALIDATE CONSTRAINT names a constraint that other transactions already obey.

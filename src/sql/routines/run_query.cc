@@ -2,8 +2,10 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/executor/view_catalog_scope.h"
+#include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
 #include "sql/routines/program_builder.h"
+#include "sql/routines/write_classification.h"
 
 // SQL statements, CALL and cursors.
 
@@ -60,10 +62,18 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   for (const SqlFragment& fragment : program->fragments) {
     visit_fragment(fragment, values, [&] {
       const ViewCatalogScope catalog_scope(*context_, !is_volatile_);
-      return boost::make_local_shared<PreparedFragment>(
+      auto prepared = boost::make_local_shared<PreparedFragment>(
           fragment,
           VariableSet{types, values, NameConflict::use_column, &routine_->transition_tables},
           /*allows_expression=*/false, *context_);
+      // The caller's classification assumes that this text of a STABLE function only reads.
+      if (!is_volatile_ && !context_->is_read_only && prepared->plan != nullptr &&
+          prepared->plan->body->calls_routine &&
+          may_write_transitively(*fragment.parsed.node, *context_)) {
+        context_->transaction->require_certification();
+        context_->needs_read_validation = true;
+      }
+      return prepared;
     });
   }
 }

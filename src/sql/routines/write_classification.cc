@@ -33,7 +33,8 @@ class WriteSearch {
         catalog_(SchemaSession::from_context(context).get_uncertified_catalog()) {}
 
   bool may_write(const Node& statement) {
-    if (may_write_directly(statement)) {
+    // The prepared statement of an EXECUTE is classified by itself.
+    if (may_write_directly(statement) && statement.node_case != PG_QUERY__NODE__NODE_EXECUTE_STMT) {
       return true;
     }
     while (!pending_oids_.empty()) {

@@ -14,8 +14,9 @@ import pytest
                ALTER TABLE routes ENABLE TRIGGER ALL""",
             1,
         ),
+        ("", "SET LOCAL session_replication_role = replica; DELETE FROM routes WHERE id = 1", 1),
     ],
-    ids=["rewritten_parent", "enabled_triggers", "unchecked_deletion"],
+    ids=["rewritten_parent", "enabled_triggers", "unchecked_deletion", "replica"],
 )
 def test_validation_in_block_excludes_writers_that_see_other_parents(
     sessions, preparation, change, route

@@ -29,6 +29,9 @@ LAGGING_SCHEMA = """
     CREATE FUNCTION read_shipment() RETURNS bool STABLE LANGUAGE sql AS 'TABLE shipment';
     CREATE FUNCTION ship_from_stable(int) RETURNS bool STABLE LANGUAGE sql
     AS 'SELECT ship_order($1)';
+    CREATE FUNCTION ship_dynamically(int) RETURNS bool STABLE LANGUAGE plpgsql AS $$
+    DECLARE result bool;
+    BEGIN EXECUTE 'SELECT ship_order($1)' INTO result USING $1; RETURN result; END $$;
     CREATE FUNCTION get_argument(bool DEFAULT ship_latest()) RETURNS bool LANGUAGE sql
     AS 'SELECT $1';
     CREATE FUNCTION ship_row(shipments) RETURNS bool LANGUAGE sql AS 'SELECT ship_order($1.id)';
@@ -43,11 +46,13 @@ LAGGING_STATEMENTS = [
     "TABLE shipment",
     "SELECT read_shipment()",
     "SELECT ship_from_stable({})",
+    "SELECT ship_dynamically({})",
     "SELECT get_argument()",
     "SELECT s.ship_row FROM unnest(ARRAY[ROW({})::shipments]) s",
     "SELECT set_last_order({})",
     "INSERT INTO shipments VALUES ({}) RETURNING true",
     "EXECUTE ship(find_order({}))",
+    "EXECUTE echo(ship_order({}))",
 ]
 
 
@@ -60,6 +65,7 @@ def test_write_on_lagging_node_finds_acknowledged_row(start_cluster):
     lagging.execute(
         "PREPARE ship (int) AS UPDATE orders SET is_shipped = true WHERE id = $1 RETURNING true"
     )
+    lagging.execute("PREPARE echo (bool) AS SELECT $1")
     results = {}
     for order_id, statement in enumerate(LAGGING_STATEMENTS, start=1):
         assert execute_with_retry(lagging, "DELETE FROM orders", 20).sqlstate == SUCCESS

@@ -7,6 +7,7 @@
 #include "sql/expression/expression.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/routines/write_classification.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/statement_runner.h"
 
@@ -102,11 +103,22 @@ void bind_execute_command(SessionState& session, Portal& portal) {
                                      {.target_type = target->plan->parameter_types[index],
                                       .clause_name = "EXECUTE parameters",
                                       .source_text = execute_statement->parsed.source_text});
-      // What a routine reads for an argument is part of the write.
-      if (target->is_writing && argument.root->calls_routine) {
+      const auto evaluate_argument = [&] {
+        portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
+      };
+      if (!argument.root->calls_routine) {
+        evaluate_argument();
+      } else if (target->is_writing) {
+        // What the routine reads is part of the write.
         environment.get_context().transaction->record_effect(Effect::write);
+        evaluate_argument();
+      } else if (!session.transaction.is_read_only() &&
+                 may_write_transitively(*execute_statement->parsed.node,
+                                        environment.get_context())) {
+        run_as_write(session, evaluate_argument);
+      } else {
+        evaluate_argument();
       }
-      portal.parameters.push_back(argument.evaluate({}, environment.get_evaluation()));
     }
   });
   portal.statement = target;
