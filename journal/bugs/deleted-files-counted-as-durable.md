@@ -13,3 +13,5 @@
 A node also checks the closed segments that hold entries which its table files lack. Checking all of them would stop every node on which an operator deletes old segments to free space, although nothing is lost then. A first version also read their headers. The simulator showed a node that then stopped after every start, because a start does not read those headers, and so repaired nothing.
 
 **Tests.** `tests/cluster/storage/test_deleted_directories.py`; `PosixLogTest`.
+
+The node flushes before it stops for such a segment. Stopping at once, as it first did, destroyed the last copy of a single node's commits, which its next flush would have saved. Independent testing of the storage (a model) pointed that out.

@@ -126,7 +126,12 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   if (request.checks_paths) {
     QUORATE_RETURN_IF_ERROR(log.check_paths());
     // Earlier segments are only a cache, which a snapshot can replace.
-    QUORATE_RETURN_IF_ERROR(log.check_segments_exist(request.first_unflushed_sequence_number));
+    if (absl::Status status = log.check_segments_exist(request.first_unflushed_sequence_number);
+        !status.ok()) {
+      // The memory tables may hold the last copy of that segment's entries.
+      status.Update(parts_.storage.flush());
+      return status;
+    }
     QUORATE_RETURN_IF_ERROR(parts_.storage.check_path());
   }
   QUORATE_DECLARE_OR_RETURN(space, log.get_disk_space());
