@@ -17,17 +17,6 @@
 namespace quorate::sql {
 namespace {
 
-bool have_same_result_types(const Plan& left, const Plan& right) {
-  if (left.procedure != nullptr && right.procedure != nullptr) {
-    return left.procedure->function.output_columns == right.procedure->function.output_columns;
-  }
-  return std::ranges::equal(left.columns, right.columns,
-                            [](const ResultColumn& first, const ResultColumn& second) {
-                              return first.name == second.name &&
-                                     first.type.get_base_type() == second.type.get_base_type();
-                            });
-}
-
 // Returns the empty string if `catalog` has no enum with `oid`.
 std::string format_enum_name(const Catalog& catalog, Oid oid) {
   const EnumDescriptor* enumeration = catalog.find_enum(oid);
@@ -54,6 +43,17 @@ const Node& get_query_node(const Node& statement) {
 }
 
 }  // namespace
+
+bool have_same_result_types(const Plan& left, const Plan& right) {
+  if (left.procedure != nullptr && right.procedure != nullptr) {
+    return left.procedure->function.output_columns == right.procedure->function.output_columns;
+  }
+  return std::ranges::equal(left.columns, right.columns,
+                            [](const ResultColumn& first, const ResultColumn& second) {
+                              return first.name == second.name &&
+                                     first.type.get_base_type() == second.type.get_base_type();
+                            });
+}
 
 StatementEnvironment::StatementEnvironment(Engine::State& engine)
     : engine_(engine),

@@ -106,4 +106,6 @@ class StatementEnvironment {
   std::map<std::string, std::vector<std::string>> search_paths_;
 };
 
+[[nodiscard]] bool have_same_result_types(const Plan& left, const Plan& right);
+
 }  // namespace quorate::sql

@@ -372,7 +372,8 @@ void revalidate_portal(SessionState& session, Portal& portal) {
   if (portal.has_unconfirmed_types && attempt.get_catalog_version()) {
     StatementPointer current = portal.statement;
     environment.plan_statement(current);
-    if (current->plan->parameter_types != portal.statement->plan->parameter_types) {
+    if (current->plan->parameter_types != portal.statement->plan->parameter_types ||
+        !have_same_result_types(*current->plan, *portal.statement->plan)) {
       session.restart_point.require_repeated_binds();
       throw_schema_conflict(session);
     }
