@@ -1,0 +1,53 @@
+"""An online change and concurrent READ COMMITTED blocks all end, as in PostgreSQL 15."""
+
+import itertools
+import time
+
+import pytest
+from lock_sessions import BEGIN
+from outcomes import SUCCESS, try_execute
+
+
+def make_writer(block_duration_s):
+    """Returns a step for run_loops() that inserts a new negative id, and returns its SQLSTATE."""
+    row_ids = itertools.count(1)
+
+    def run_block(connection):
+        connection.execute(f"{BEGIN}; INSERT INTO t VALUES (-{next(row_ids)})")
+        time.sleep(block_duration_s)
+        return try_execute(connection, "COMMIT").sqlstate
+
+    return run_block
+
+
+@pytest.mark.known_bug("the change needs a moment without an open writer", strict=False)
+def test_online_change_ends_beside_overlapping_blocks(start_cluster):
+    """PostgreSQL builds the index within the duration of two blocks."""
+    block_duration_s = 2.5
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int)",
+        "INSERT INTO t SELECT generate_series(1, 100000)",
+        "SET statement_timeout = '12s'",
+    )
+    run_block = make_writer(block_duration_s)
+    with cluster.run_loops(run_block, [0]):
+        time.sleep(block_duration_s / 2)
+        with cluster.run_loops(run_block, [0]):
+            outcome = try_execute(connection, "CREATE INDEX CONCURRENTLY ON t (id)")
+    assert outcome.sqlstate == SUCCESS, outcome
+
+
+@pytest.mark.known_bug("the removal of a failed change aborts the open writers", strict=False)
+def test_failed_online_change_aborts_no_writer(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int)",
+        "INSERT INTO t SELECT generate_series(1, 300000) UNION ALL SELECT 1",
+        "SET statement_timeout = '5s'",
+    )
+    with cluster.run_loops(make_writer(0.05), [0] * 3) as sqlstates:
+        for _ in range(3):
+            outcome = try_execute(connection, "CREATE UNIQUE INDEX CONCURRENTLY ON t (id)")
+            assert outcome.sqlstate == "23505", outcome
+    assert set(sqlstates) == {SUCCESS}
