@@ -77,6 +77,14 @@ def test_index_build_and_verify_agree_with_writers(node, connection, name, row_c
     node.cluster.verify_data()
 
 
+@pytest.mark.sanitizer
+@pytest.mark.parametrize("name", ["cursor_loop", "scrolling_cursor"])
+def test_validation_reads_cursors(connection, name):
+    create_items(connection, 3)
+    create_key_function(connection, FUNCTION_BODIES[name])
+    connection.execute("ALTER TABLE item ADD CHECK (coalesce(get_key(size)::int, 0) = size + 2)")
+
+
 def test_workers_have_settings_of_their_session(node, connection):
     create_items(connection, WORKER_ROW_COUNT)
     create_key_function(connection, "result := current_setting('app.prefix') || number")

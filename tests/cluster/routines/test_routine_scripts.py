@@ -45,7 +45,13 @@ def run_script(connection_string, statements, setup="", is_extended=False):
     return outcomes
 
 
-@pytest.mark.parametrize("script_name", SCRIPT_NAMES)
+@pytest.mark.parametrize(
+    "script_name",
+    [
+        pytest.param(name, marks=[pytest.mark.sanitizer] if name == "trigger_order" else [])
+        for name in SCRIPT_NAMES
+    ],
+)
 def test_script_agrees_with_postgres(create_cluster, script_name):
     statements = read_statements(script_name)
     with run_postgres() as postgres_address:
