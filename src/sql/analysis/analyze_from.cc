@@ -136,6 +136,7 @@ const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) 
 QueryAnalyzer::AnalyzedItem QueryAnalyzer::finish_item(FromItem item, RangeEntry entry,
                                                        const PgQuery__Alias* alias) {
   std::vector<const Node*> column_aliases;
+  std::size_t leading_alias_count = 0;
   if (alias != nullptr) {
     entry.alias = alias->aliasname;
     entry.has_explicit_alias = true;
@@ -143,7 +144,21 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::finish_item(FromItem item, RangeEntry
     std::ranges::copy_if(
         QUORATE_NODES(*alias, colnames), std::back_inserter(column_aliases),
         [&](const Node* name) { return rules == nullptr || !rules->is_stale_alias(*name); });
-    apply_column_aliases(entry.columns, column_aliases, "table", entry.alias);
+    // A later column of a function's row type precedes the ordinality and the next function.
+    if (options_.bound_names != nullptr && item.find_source<FunctionSource>() != nullptr) {
+      std::vector<ScopeColumn> bound_columns;
+      std::ranges::copy_if(entry.columns, std::back_inserter(bound_columns),
+                           [&](const ScopeColumn& column) {
+                             return options_.bound_names->contains_column(column.attribute);
+                           });
+      apply_column_aliases(bound_columns, column_aliases, "table", entry.alias);
+      for (const ScopeColumn& column : bound_columns) {
+        entry.columns[column.index].name = column.name;
+      }
+    } else {
+      apply_column_aliases(entry.columns, column_aliases, "table", entry.alias);
+      leading_alias_count = column_aliases.size();
+    }
   }
   item.range = entry.range;
   item.alias = entry.relation == nullptr || alias != nullptr ? entry.alias : "";
@@ -163,7 +178,7 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::finish_item(FromItem item, RangeEntry
     }
   }
   if (!keeps_unbound_columns_) {
-    names_.hide_unbound_columns(entry, column_aliases.size());
+    names_.hide_unbound_columns(entry, leading_alias_count);
   }
   AnalyzedItem result{std::move(item)};
   result.entries.push_back(std::move(entry));

@@ -247,6 +247,9 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   } else if (options_.name_record != nullptr) {
     options_.name_record->schema_oids[call.location] = chosen->routine->schema_oid;
   }
+  if (options_.name_record != nullptr) {
+    options_.name_record->routine_oids.insert(chosen->routine->oid);
+  }
   ResolvedFunction function = arrange_arguments(*chosen, arguments, coercer_, catalog);
   FunctionDefinition signature = *function.definition;
   signature.output_columns = chosen->routine->list_result_fields();

@@ -27,6 +27,9 @@ struct BoundNames {
   bool has_aliased_columns = false;
   // The routine returns rows of this relation, so the `*` of a statement's own result follows it.
   Oid result_relation_oid = 0;
+  // The later columns of the targets of INSERT without a column list. Release 0.4.0 copied them, so
+  // `*` in its bodies includes a later column of such a name.
+  std::set<std::string> copied_column_names;
   // Ranks the objects that have one unqualified name. It may contain "$user" and "pg_temp".
   std::vector<std::string> search_path;
 
@@ -44,10 +47,12 @@ struct NameRecord {
   std::map<int, Oid> row_call_oids;
   // The references of the form `routine.parameter`.
   std::set<int> qualified_parameters;
-  // The constants of the literals whose meaning depends on the session or the catalog.
+  // The constants of the literals whose meaning depends on the session or the catalog. Null for
+  // any other reading of a literal.
   std::multimap<int, ResolvedPtr> literals;
-  // These two include what the resolved tree omits.
+  // These three include what the resolved tree omits.
   std::set<Oid> type_oids;
+  std::set<Oid> routine_oids;
   std::set<std::pair<Oid, std::size_t>> columns;
 
   void add_column(ColumnOrigin column);

@@ -297,10 +297,11 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   if (literal->value.is_null()) {
     return make_resolved_constant({}, type);
   }
-  if (options_.name_record != nullptr &&
-      (is_input_context_dependent(type) || depends_on_catalog(type))) {
+  if (options_.name_record != nullptr) {
     options_.name_record->literals.emplace(
-        literal->location, make_resolved_constant(parse_literal(*literal, cast), type));
+        literal->location, is_input_context_dependent(type) || depends_on_catalog(type)
+                               ? make_resolved_constant(parse_literal(*literal, cast), type)
+                               : nullptr);
   }
   // Its fields may depend on the session, and their domains may call users' functions.
   const bool has_fields = is_composite_or_its_array(type);

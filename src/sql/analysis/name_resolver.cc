@@ -86,11 +86,15 @@ void NameResolver::hide_unbound_columns(RangeEntry& entry, std::size_t alias_cou
   }
   if (bound_names_ != nullptr) {
     entry.row_columns = entry.columns;
-    entry.columns.erase(std::remove_if(first_unaliased, entry.columns.end(),
-                                       [&](const ScopeColumn& column) {
-                                         return !bound_names_->contains_column(column.attribute);
-                                       }),
-                        entry.columns.end());
+    entry.columns.erase(
+        std::remove_if(first_unaliased, entry.columns.end(),
+                       [&](const ScopeColumn& column) {
+                         // Only `*` passes such a column out of a subquery.
+                         return !bound_names_->contains_column(column.attribute) ||
+                                (bound_names_->copied_column_names.contains(column.name) &&
+                                 !bound_names_->contains_column(column.origin));
+                       }),
+        entry.columns.end());
   }
 }
 
@@ -210,6 +214,15 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
   if (const RangeEntry* entry = find_row_entry(reference)) {
     return {.value = make_whole_row(*entry)};
   }
+  // Release 0.4.0 recorded no reference for a column that analysis discards, as in (ROW(a, b)).f1.
+  for (const Scope* scope = scope_; scope != nullptr; scope = scope->parent) {
+    for (const RangeEntry& entry : scope->entries) {
+      if (const ScopeColumn* column = find_named_column(entry.row_columns, name);
+          column != nullptr && !scope->hides_entries) {
+        return select_column(*column);
+      }
+    }
+  }
   if (scope_->rejects_columns) {
     throw_sql_error(SqlState::feature_not_supported, "cannot use column reference in {}",
                     scope_->clause.name);
@@ -222,8 +235,16 @@ void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualif
     const bool is_result_row =
         scope_->parent == nullptr && entry.row_columns.size() > entry.columns.size() &&
         entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;
-    std::ranges::transform(is_result_row ? entry.row_columns : entry.columns,
-                           std::back_inserter(columns), &ScopeColumn::make_named_reference);
+    const bool has_hidden_columns = entry.row_columns.size() > entry.columns.size();
+    for (const ScopeColumn& column : has_hidden_columns ? entry.row_columns : entry.columns) {
+      if (!has_hidden_columns || is_result_row ||
+          bound_names_->copied_column_names.contains(column.name) ||
+          std::ranges::any_of(entry.columns, [&](const ScopeColumn& bound) {
+            return bound.range == column.range && bound.index == column.index;
+          })) {
+        columns.push_back(column.make_named_reference());
+      }
+    }
   };
   if (!qualifiers.empty()) {
     return append_entry(resolve_entry(qualifiers));

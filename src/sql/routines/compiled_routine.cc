@@ -112,7 +112,7 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
     resolve_types(trigger, context);
   }
   if (!routine.body_references.empty()) {
-    bound_names = load_bound_names(routine, context);
+    bound_names = load_bound_names(routine, program, context);
   }
   if (trigger != nullptr) {
     trigger_oid = trigger->trigger.oid;

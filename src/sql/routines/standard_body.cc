@@ -82,14 +82,19 @@ std::map<int, std::string> format_literals(const NameRecord& names, StatementCon
   const ScopedAssignment search_path(context.search_path, SearchPath());
   const ScopedAssignment default_settings(context.evaluation->uses_default_settings, true);
   std::map<int, std::set<std::string>> variants;
+  std::set<int> plain_locations;
   for (const auto& [location, constant] : names.literals) {
+    if (constant == nullptr) {
+      plain_locations.insert(location);
+      continue;
+    }
     variants[location].insert(format_value(
         RowConformer(*context.evaluation).conform_value(constant->value, constant->type),
         constant->type, *context.evaluation));
   }
   std::map<int, std::string> texts;
   for (const auto& [location, alternatives] : variants) {
-    if (alternatives.size() == 1) {
+    if (alternatives.size() == 1 && !plain_locations.contains(location)) {
       texts[location] = *alternatives.begin();
     }
   }
@@ -165,6 +170,28 @@ struct ArbiterCollector final : TreeVisitor {
   std::set<ObjectReference> references;
 };
 
+void add_copied_columns(BoundNames& names, const Node& statement, const Catalog& catalog) {
+  const auto add_target = [&](const Node& node) {
+    if (node.node_case != PG_QUERY__NODE__NODE_INSERT_STMT || node.insert_stmt->n_cols > 0) {
+      return true;
+    }
+    for (const Oid oid : names.oids) {
+      const Relation* target = catalog.find_relation(oid);
+      if (target == nullptr || target->name != node.insert_stmt->relation->relname) {
+        continue;
+      }
+      for (ColumnIndex index = 0; const Column& column : target->columns) {
+        if (!names.contains_column({oid, index++}) && column.is_visible()) {
+          names.copied_column_names.insert(column.name);
+        }
+      }
+    }
+    return true;
+  };
+  add_target(statement);
+  visit_nodes(statement, add_target);
+}
+
 StoredDefinition store_body_references(const AnalyzedBody& body) {
   ArbiterCollector arbiters;
   for (const QueryPtr& statement : body.statements) {
@@ -175,8 +202,10 @@ StoredDefinition store_body_references(const AnalyzedBody& body) {
     std::ranges::copy(collect_named_references(*statement),
                       std::inserter(references, references.end()));
   }
-  for (const Oid oid : body.names.type_oids) {
-    references.insert({oid});
+  for (const auto* oids : {&body.names.type_oids, &body.names.routine_oids}) {
+    for (const Oid oid : *oids) {
+      references.insert({oid});
+    }
   }
   for (const auto& [oid, column] : body.names.columns) {
     references.insert({oid, static_cast<ColumnIndex>(column)});
@@ -219,7 +248,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
   return columns;
 }
 
-std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine,
+std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine, const Program& program,
                                                    StatementContext& context) {
   auto names = std::make_shared<BoundNames>();
   names->columns.emplace();
@@ -234,6 +263,9 @@ std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine,
   names->has_aliased_columns = routine.has_qualified_body;
   if (!routine.has_qualified_body) {
     names->search_path = list_own_search_path(routine);
+    for (const SqlFragment& fragment : program.fragments) {
+      add_copied_columns(*names, *fragment.parsed.node, *context.catalog);
+    }
   }
   return names;
 }

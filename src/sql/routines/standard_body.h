@@ -6,6 +6,7 @@
 
 #include "sql/analysis/bound_names.h"
 #include "sql/catalog/routine.h"
+#include "sql/routines/program.h"
 
 namespace quorate::sql {
 
@@ -15,6 +16,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context);
 
 // Precondition: `routine` has body_references.
 [[nodiscard]] std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine,
+                                                                 const Program& program,
                                                                  StatementContext& context);
 
 }  // namespace quorate::sql

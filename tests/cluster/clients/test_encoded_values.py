@@ -124,6 +124,14 @@ def test_binary_copy_follows_own_change(shared_cluster, is_in_block):
         assert loader.execute("TABLE own").fetchall() == [(1500,)]
 
 
+def test_binary_copy_follows_rollback_of_own_change(shared_cluster):
+    with shared_cluster.nodes[0].open_connection() as loader:
+        loader.execute("CREATE TEMPORARY TABLE own (weight bigint)")
+        loader.execute("BEGIN; SAVEPOINT s; ALTER TABLE own ALTER weight TYPE float8")
+        loader.execute("TABLE own; ROLLBACK TO s")
+        assert copy_weight(loader, "own", "int8") == SUCCESS
+
+
 @pytest.mark.parametrize(
     ("ending", "migrator_node", "expected_rows"),
     [("ROLLBACK", 0, [(1, 200)]), ("COMMIT", 0, [(1, 200)]), ("ROLLBACK", 1, [])],

@@ -83,3 +83,25 @@ def test_routine_has_one_result_on_both_releases(start_cluster):
     wait_for_latest_version(cluster)
     wait_for_version_5_rules(cluster)
     assert list_results() == [[(True,)]] * 3
+
+
+def test_inherited_body_keeps_copying_later_column(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT n AS id, 5 AS weight FROM generate_series(1, 2) n",
+        "CREATE TABLE archive (LIKE parcels)",
+        """CREATE PROCEDURE archive_parcel(fee int) BEGIN ATOMIC
+             INSERT INTO archive SELECT * FROM parcels WHERE id = fee;
+             WITH moved AS (DELETE FROM parcels RETURNING *)
+             INSERT INTO archive SELECT * FROM moved WHERE id <> fee;
+           END""",
+        """CREATE FUNCTION get_weight() RETURNS int
+           RETURN (SELECT min((ROW(weight, id)).f1) FROM parcels)""",
+        "ALTER TABLE parcels ADD fee int DEFAULT 100",
+        "ALTER TABLE archive ADD fee int",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.open_connection()
+    assert fetch_value(connection, "SELECT get_weight()") == 5
+    connection.execute("CALL archive_parcel(1)")
+    assert connection.execute("TABLE archive ORDER BY id").fetchall() == [(1, 5, 100), (2, 5, 100)]

@@ -39,7 +39,9 @@ void ClientTypes::begin_transaction(bool has_changed_schema) {
 
 void ClientTypes::record_table(const Catalog& catalog, Oid table_oid,
                                const StatementContext& context, bool is_confirmed) {
-  if (table_oid < first_user_oid) {
+  // A savepoint may undo the transaction's own change, and any other one conflicts with it.
+  if (table_oid < first_user_oid ||
+      (context.transaction != nullptr && !context.transaction->get_catalog_version())) {
     return;
   }
   SeenTable& seen = tables_[table_oid];

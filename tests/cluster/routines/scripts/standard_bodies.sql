@@ -97,3 +97,10 @@ ALTER TYPE size ADD ATTRIBUTE weight int;
 SELECT get_literal(), get_row(3);
 CREATE FUNCTION get_escaped() RETURNS text RETURN concat(U&'\0070aid'::status, date U&'2020-01-0!0031' UESCAPE '!') || U&'\0061';
 SELECT get_escaped();
+CREATE TABLE boxes AS SELECT 1 AS id, 2 AS weight;
+CREATE FUNCTION get_position() RETURNS int
+    RETURN (SELECT n FROM unnest(ARRAY(SELECT b FROM boxes b)) WITH ORDINALITY u (i, w, n));
+CREATE FUNCTION get_mixed() RETURNS text RETURN (SELECT
+    concat((ROW(id, get_position())).f1, '2020-1-1' IN (date '1999-01-01', '2020-1-' || id)) FROM boxes);
+ALTER TABLE boxes ADD fee int DEFAULT 100;
+SELECT get_position(), get_mixed();
