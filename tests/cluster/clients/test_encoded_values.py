@@ -115,7 +115,7 @@ def test_binary_copy_is_refused_after_change_of_used_table(shared_cluster, first
 @pytest.mark.parametrize("is_in_block", [False, True])
 def test_binary_copy_follows_own_change(shared_cluster, is_in_block):
     with shared_cluster.nodes[0].open_connection() as loader:
-        loader.execute("CREATE TEMPORARY TABLE own (weight bigint)")
+        loader.execute("DROP TABLE IF EXISTS own; CREATE TABLE own (weight bigint)")
         if is_in_block:
             loader.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
         read_weight_type(loader, "own")
@@ -126,7 +126,7 @@ def test_binary_copy_follows_own_change(shared_cluster, is_in_block):
 
 def test_binary_copy_follows_rollback_of_own_change(shared_cluster):
     with shared_cluster.nodes[0].open_connection() as loader:
-        loader.execute("CREATE TEMPORARY TABLE own (weight bigint)")
+        loader.execute("DROP TABLE IF EXISTS own; CREATE TABLE own (weight bigint)")
         loader.execute("BEGIN; SAVEPOINT s; ALTER TABLE own ALTER weight TYPE float8")
         loader.execute("TABLE own; ROLLBACK TO s")
         assert copy_weight(loader, "own", "int8") == SUCCESS
