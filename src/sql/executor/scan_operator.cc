@@ -299,6 +299,7 @@ class IndexScanOperator final : public Operator {
     if (entry_encoder_ == nullptr) {
       entry_encoder_ =
           std::make_unique<IndexEntryEncoder>(*scan_.table->relation, *scan_.index->index, context);
+      entry_encoder_->omitted_key_mask = scan_.omitted_key_mask;
     }
     instance.storage_work += seek_work;
     return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation);

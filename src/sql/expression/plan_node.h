@@ -93,6 +93,9 @@ struct ScanNode {
   ExpressionList index_conditions;
   // Tested on an entry of a secondary index, before its row is fetched.
   ExpressionList entry_conditions;
+  // A bit for each key of the index with a call that the query does not make. The scan must not
+  // compute those, because they would run with the reader's role.
+  std::uint64_t omitted_key_mask = 0;
   std::vector<ColumnIndex> needed_columns;
   std::shared_ptr<const ScanLayout> layout;
 

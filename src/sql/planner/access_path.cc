@@ -148,20 +148,15 @@ class AccessPathPlanner {
     return is_found;
   }
 
-  // A scan computes the predicate and the key of each entry again, with the reader's role. That
+  // A scan computes the predicate and the keys of each entry again, with the reader's role. That
   // must make no call that the query does not make itself.
-  [[nodiscard]] bool calls_unnamed_routine(const BoundIndex& index) const {
+  [[nodiscard]] bool calls_unnamed_routine(const ExpressionPtr& expression) const {
     bool is_found = false;
-    const auto check_call = [&](const Expression& part) {
-      const bool is_call = part.cast.checks_domain || part.function.owned_definition != nullptr;
-      is_found = is_found || (is_call && !is_part_of_query(part));
-    };
-    for (const ExpressionList* expressions : {&index.keys, &index.predicate_conjuncts}) {
-      for (const ExpressionPtr& expression : *expressions) {
-        if (expression->calls_routine) {
-          visit_expression(*expression, check_call);
-        }
-      }
+    if (expression->calls_routine) {
+      visit_expression(*expression, [&](const Expression& part) {
+        const bool is_call = part.cast.checks_domain || part.function.owned_definition != nullptr;
+        is_found = is_found || (is_call && !is_part_of_query(part));
+      });
     }
     return is_found;
   }
@@ -199,10 +194,24 @@ class AccessPathPlanner {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           optimizer_.context_.catalog->is_index_unverified(index.index->oid) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
-          may_have_foreign_zone_rules(index) || calls_unnamed_routine(index)) {
+          may_have_foreign_zone_rules(index) ||
+          std::ranges::any_of(index.predicate_conjuncts, [this](const ExpressionPtr& conjunct) {
+            return calls_unnamed_routine(conjunct);
+          })) {
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));
+      for (std::size_t position = 0; position < index.index->keys.size(); ++position) {
+        if (calls_unnamed_routine(index.keys[position])) {
+          match.scan.omitted_key_mask |= std::uint64_t{1} << position;
+        }
+      }
+      // Such a scan would fetch every row.
+      if (match.scan.omitted_key_mask != 0 && !is_keyed(match.scan) &&
+          (request_.ordering.empty() || !match.is_ordered)) {
+        matches.pop_back();
+        continue;
+      }
       if (is_point_read(match)) {
         return {match};
       }

@@ -1,6 +1,7 @@
 #include "sql/table/index_cursor.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "sql/table/index_entry.h"
@@ -54,6 +55,7 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index)
     : ScanLayout(table, index, list_all_columns(table)) {}
 
 void IndexCursor::begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode) {
+  group_prefix_.clear();
   transaction_ = &transaction;
   mode_ = mode;
   direction_ = direction;
@@ -220,9 +222,38 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
   }
   layout_->decoder_.decode_value(row_value, row);
   std::string key;
-  return encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), context) !=
-             EntryKind::absent &&
-         key == entry_key_;
+  if (encoder.encode_existing_key(key, row, strip_storage_prefix(row_key_), context) ==
+      EntryKind::absent) {
+    return false;
+  }
+  return encoder.omitted_key_mask == 0 ? key == entry_key_
+                                       : try_accept_partial_key(key, encoder.omitted_key_mask);
+}
+
+bool IndexCursor::try_accept_partial_key(std::string_view key, std::uint64_t omitted_key_mask) {
+  std::string_view expected = strip_storage_prefix(key);
+  std::string_view stored = strip_storage_prefix(entry_key_);
+  const auto take_key = [](std::string_view& remaining, const IndexKey& index_key) {
+    const std::string_view bytes = remaining;
+    skip_key(remaining, index_key.order);
+    return bytes.substr(0, bytes.size() - remaining.size());
+  };
+  std::string_view prefix;
+  const std::vector<IndexKey>& keys = layout_->get_index().keys;
+  for (int position = 0; position < std::ssize(keys); ++position) {
+    if (position == std::countr_zero(omitted_key_mask)) {
+      prefix = std::string_view(entry_key_).substr(0, entry_key_.size() - stored.size());
+    }
+    if (take_key(expected, keys[position]) != take_key(stored, keys[position]) &&
+        ((omitted_key_mask >> position) & 1U) == 0) {
+      return false;
+    }
+  }
+  if (prefix != group_prefix_) {
+    group_prefix_ = prefix;
+    group_row_keys_.clear();
+  }
+  return group_row_keys_.insert(row_key_).second;
 }
 
 bool IndexCursor::fetch_row(std::span<Value> row) {

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "certification/key_interval_set.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/table/row_codec.h"
@@ -109,7 +111,8 @@ class IndexCursor {
   // Returns true if it needed a point read.
   bool fetch_row(std::span<Value> row);
   // Replaces fetch_row() if entries may be stale. Returns false unless the row exists and `encoder`
-  // gives it the current entry.
+  // gives it the current entry. If `encoder` omits keys, it accepts a row's first entry that has
+  // the other keys.
   [[nodiscard]] bool try_fetch_matching_row(std::span<Value> row, const IndexEntryEncoder& encoder,
                                             EvaluationContext& context);
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
@@ -130,6 +133,7 @@ class IndexCursor {
   void close() {
     cursor_.reset();
     row_cursor_.reset();
+    group_row_keys_.clear();
     state_ = State::exhausted;
   }
 
@@ -140,6 +144,7 @@ class IndexCursor {
 
   void begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode);
   [[nodiscard]] bool read_point_entry(std::span<Value> row);
+  [[nodiscard]] bool try_accept_partial_key(std::string_view key, std::uint64_t omitted_key_mask);
   // Tries to move row_cursor_ to row_key_.
   [[nodiscard]] bool find_in_row_cursor();
   void open_range(const IndexRange& range, ScanDirection direction);
@@ -155,6 +160,9 @@ class IndexCursor {
   std::string row_key_;
   // Set only if entries may be stale.
   std::string entry_key_;
+  // If keys are omitted: the keys before those, and the rows that have been accepted with them.
+  std::string group_prefix_;
+  absl::flat_hash_set<std::string> group_row_keys_;
   std::size_t prefix_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 

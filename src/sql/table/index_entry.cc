@@ -81,7 +81,8 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
   append_storage_prefix(key, index_->storage_id);
   bool has_null = false;
   for (std::size_t key_index = 0; key_index < index_->keys.size(); ++key_index) {
-    const Value value = evaluate_key(key_index, row, context);
+    const bool is_omitted = omitted_key_mask != 0 && ((omitted_key_mask >> key_index) & 1U) != 0;
+    const Value value = is_omitted ? Value() : evaluate_key(key_index, row, context);
     has_null |= value.is_null();
     append_key(key, value, index_->keys[key_index].order);
   }

@@ -61,6 +61,9 @@ class IndexEntryEncoder {
   // The columns that the keys and the predicate read, ascending.
   [[nodiscard]] const std::vector<ColumnIndex>& get_columns() const { return columns_; }
 
+  // A bit for each key that is encoded as NULL instead of being computed.
+  std::uint64_t omitted_key_mask = 0;
+
  private:
   [[nodiscard]] Value evaluate_key(std::size_t key_index, std::span<const Value> row,
                                    EvaluationContext& context) const;

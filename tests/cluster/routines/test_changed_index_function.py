@@ -50,3 +50,28 @@ def test_stale_entries_of_a_function_that_reads_a_table_are_skipped(create_clust
     query = "SELECT id FROM t WHERE make_key(value) BETWEEN 0 AND 25"
     assert "t_make_key_idx" in str(node.execute_sql(f"EXPLAIN {query}"))
     assert node.execute_sql(query) == [(2,)]
+
+
+@pytest.mark.parametrize("kind", ["INDEX", "UNIQUE INDEX"])
+def test_scan_by_leading_column_returns_each_current_row_once(create_cluster, kind):
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
+    node.execute_sql(f"""
+        CREATE TABLE shift AS SELECT 0 AS amount;
+        CREATE TABLE t (id int PRIMARY KEY, depot int, value int);
+        INSERT INTO t SELECT i, i / 4, 10 * i FROM generate_series(0, 3999) i;
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT $1 + amount FROM shift';
+        CREATE {kind} depots ON t (depot, make_key(value))""")
+    node.execute_sql("UPDATE shift SET amount = 1")
+    node.execute_sql("""DELETE FROM t WHERE id = 4; UPDATE t SET value = 52 WHERE id = 5;
+                        UPDATE t SET depot = 2000 WHERE id = 6""")
+    node.execute_sql("DROP TABLE shift")
+    repeated_query = """SELECT (SELECT count(*) FROM t WHERE depot = input.depot OFFSET 0)
+                        FROM (VALUES (1), (1), (2000)) input (depot)"""
+    for query, expected in [
+        ("SELECT id FROM t WHERE depot = 1", [(5,), (7,)]),
+        ("SELECT id FROM t WHERE depot IN (1, 2000)", [(5,), (6,), (7,)]),
+        (repeated_query, [(1,), (2,), (2,)]),
+    ]:
+        assert "depots" in str(node.execute_sql(f"EXPLAIN {query}"))
+        assert sorted(node.execute_sql(query)) == expected
