@@ -13,7 +13,7 @@ the server, transport and backups were not read line by line. "Ported" means nea
 |---|---|
 | A query read stale rows after its lock was taken again | [Rewritten](bugs/reads-trusted-after-lost-lock.md) |
 | Indexed functions ran as the reader, changed its session, or gave other entries on workers | [Rewritten](maintenance-scope.md) |
-| `WITH HOLD` and `SCROLL` cursors ran at `DECLARE` | [Ported](bugs/cursors-ran-at-declare.md) |
+| `WITH HOLD` and `SCROLL` cursors ran at `DECLARE` | [Ported](bugs/cursors-ran-at-declare.md), except for writing functions at `READ COMMITTED`, where the work gives 40001 |
 | Transition tables of cascades; `AFTER` triggers that sort before a foreign key's | [Ported](bugs/after-triggers-followed-foreign-keys.md) |
 | The order of referential actions | [Ported](bugs/referential-actions-in-table-order.md) |
 | `ARRAY[x]` of a domain over an array | [Ported](bugs/array-of-domain-over-array.md), with a version check. Stored definitions keep their result |

@@ -80,6 +80,13 @@ void materialize_rows(Portal& cursor, const StatementContext& context) {
   cursor.execution.reset();
 }
 
+// A fetch cannot run again, so a routine that writes in it could not wait for another writer
+// without 40001. See journal/bugs/cursors-ran-at-declare.md.
+bool runs_when_opened(const Portal& cursor, const StatementContext& context) {
+  return (cursor.is_holdable || cursor.is_scrollable) && cursor.statement->calls_writing_routine &&
+         context.transaction->is_read_committed();
+}
+
 void require_scrolling(const Portal& cursor) {
   if (!cursor.is_scrollable) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "cursor can only scan forward")
@@ -196,6 +203,9 @@ void run_declare_command(SessionState& session, Portal& portal) {
   run_in_portal(session, cursor, [&] {
     session.transaction.mark_snapshot_used();
     open_execution(session, cursor);
+    if (runs_when_opened(cursor, *cursor.context)) {
+      materialize_rows(cursor, *cursor.context);
+    }
   });
   session.send_command_complete("DECLARE CURSOR");
 }
@@ -301,8 +311,9 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   {
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (plan->is_writing || (transaction.is_read_committed() &&
-                             session.statement_retry_count >= max_streaming_retry_count)) {
+    if (plan->is_writing || runs_when_opened(cursor, context) ||
+        (transaction.is_read_committed() &&
+         session.statement_retry_count >= max_streaming_retry_count)) {
       materialize_rows(cursor, context);
     }
   }

@@ -9,7 +9,9 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
+#include "sql/planner/plan_body.h"
 #include "sql/routines/routine_runtime.h"
+#include "sql/routines/write_classification.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/routines/maintenance_host.h"
 #include "sql/session/routines/settings_host.h"
@@ -118,11 +120,11 @@ class SessionHost final : public SettingsHost {
     if (cursor_name.empty()) {
       throw SqlError(SqlState::invalid_cursor_name, "invalid cursor name: must not be empty");
     }
-    Portal& cursor = session_.portals.create_portal(
-        cursor_name, std::make_shared<CompiledStatement>(
-                         CompiledStatement{.text = std::string(query.parsed.text),
-                                           .kind = StatementKind::query,
-                                           .plan = query.plan}));
+    const auto statement = std::make_shared<CompiledStatement>(CompiledStatement{
+        .text = std::string(query.parsed.text), .kind = StatementKind::query, .plan = query.plan});
+    statement->calls_writing_routine = is_scrollable && query.plan->body->calls_routine &&
+                                       may_write_transitively(*query.parsed.node, context_);
+    Portal& cursor = session_.portals.create_portal(cursor_name, statement);
     cursor.is_cursor = cursor.is_started = true;
     cursor.is_scrollable = is_scrollable;
     cursor.parameters.assign(query.parameters.begin(), query.parameters.end());
