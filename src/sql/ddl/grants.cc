@@ -42,6 +42,9 @@ bool skip_unowned_object(DdlContext& ddl, const PgQuery__GrantStmt& statement,
       std::ranges::none_of(privilege_names, is_held)) {
     return false;
   }
+  for (const Node* node : QUORATE_NODES(statement, grantees)) {
+    std::ignore = ddl.resolve_role(*node->role_spec, true);
+  }
   const bool is_grant = statement.is_grant != 0;
   ddl.send_notice(fmt::format("no privileges {} for \"{}\"",
                               is_grant ? "were granted" : "could be revoked", name),
@@ -217,12 +220,12 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       for (const Relation* relation : resolve_relations(ddl, statement)) {
         require_privilege(ddl.catalog, ddl.context.role_oid,
                           ddl.catalog.get_schema(relation->schema_oid), Privilege::usage);
+        const std::uint16_t privileges = parse_privileges(
+            statement, get_all_privileges(*relation), relation->sequence ? "sequence" : "table");
         if (skip_unowned_object(ddl, statement, relation->access, relation->name)) {
           continue;
         }
         ddl.require_owner(*relation);
-        const std::uint16_t privileges = parse_privileges(
-            statement, get_all_privileges(*relation), relation->sequence ? "sequence" : "table");
         ddl.editor.edit_relation(relation->oid, [&](Relation& edited) {
           apply_grants(ddl, statement, edited.access, privileges);
         });
@@ -230,13 +233,14 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       return;
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       for (const Node* object : QUORATE_NODES(statement, objects)) {
+        const std::uint16_t privileges =
+            parse_privileges(statement, all_schema_privileges, "schema");
         if (const Schema& named = ddl.catalog.resolve_schema(get_string(*object));
             skip_unowned_object(ddl, statement, named.access, named.name)) {
           continue;
         }
         Schema schema = ddl.resolve_owned_schema(get_string(*object));
-        apply_grants(ddl, statement, schema.access,
-                     parse_privileges(statement, all_schema_privileges, "schema"));
+        apply_grants(ddl, statement, schema.access, privileges);
         ddl.editor.put_descriptor(std::move(schema));
       }
       return;

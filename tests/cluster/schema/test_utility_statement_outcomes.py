@@ -65,6 +65,19 @@ def test_privilege_change_by_grantee_only_warns(connection, statement, expected_
     assert not fetch_value(connection, "SELECT has_table_privilege('public', 'parcels', 'SELECT')")
 
 
+@pytest.mark.parametrize(
+    ("statement", "expected_sqlstate"),
+    [
+        ("GRANT bogus ON SCHEMA public TO PUBLIC", "42601"),
+        ("GRANT USAGE ON SCHEMA public TO missing", "42704"),
+    ],
+)
+@on_both_servers
+def test_invalid_grant_by_grantee_is_refused(connection, statement, expected_sqlstate):
+    connection.execute("CREATE ROLE clerk; SET ROLE clerk")
+    assert try_execute(connection, statement).sqlstate == expected_sqlstate
+
+
 @on_both_servers
 def test_table_lock_needs_usage_of_schema(connection):
     connection.execute(
