@@ -4,5 +4,7 @@
 - **Symptom:** `cardinality` and subscripts gave other values. So did `ARRAY(SELECT x)`, and a cast of the constructor to `text[]`.
 - **Cause:** a domain is its base type plus an OID, so the constructor took its values for subarrays.
 - **Fix:** they are elements. The cast then gives PostgreSQL's result, from [version 5](../version-5-rules.md) on. Every form whose result is an array of such a domain gets 0A000, as the type's name already did.
-- **Cost:** an error where PostgreSQL answers. An array whose elements are arrays needs a new stored format, and a type that names both levels. `ARRAY[x::int[]]` gives the former result, and stored definitions keep theirs. The error needs no version: it computes no entry that could differ between nodes.
+- **Cost:** an error where PostgreSQL answers. An array whose elements are arrays needs a new stored format, and a type that names both levels. `ARRAY[x::int[]]` gives the former result, and stored definitions keep theirs.
+- **Wrong guess:** that an error needs no version. A routine's body is analyzed again, so independent testing (a model) found an indexed table that refused all writes after the upgrade. The error now starts with version 5.
+- **Still open:** a routine that an index, a check or a generated column calls keeps the two-dimensional result, because an error there leaves rows undeletable. See `test_check_gets_no_stacked_array_of_domain`.
 - **Test:** `test_array_of_domain_over_array_is_unsupported`, `test_domain_rules_start_with_version_5` and `scripts/user_types.sql`.

@@ -291,10 +291,11 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
-  return make_resolved(
-      ResolvedKind::array_constructor,
-      has_subarrays ? get_stacked_type(*element_type) : get_array_type(*element_type),
-      std::move(elements));
+  return make_resolved(ResolvedKind::array_constructor,
+                       has_subarrays || is_domain_type(*element_type)
+                           ? coercer_.resolve_stacked_type(*element_type)
+                           : get_array_type(*element_type),
+                       std::move(elements));
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row) {

@@ -247,7 +247,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_subquery(const PgQuery__SubLink& link) {
   }
   const Type type = query->targets[0].value->type;
   return link.sub_link_type == PG_QUERY__SUB_LINK_TYPE__ARRAY_SUBLINK
-             ? make_subquery(SubqueryForm::array, std::move(query), get_stacked_type(type))
+             ? make_subquery(SubqueryForm::array, std::move(query),
+                             coercer_.resolve_stacked_type(type))
              : make_subquery(SubqueryForm::scalar, std::move(query), type);
 }
 

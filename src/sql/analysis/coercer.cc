@@ -376,6 +376,14 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
   return type;
 }
 
+Type Coercer::resolve_stacked_type(Type element_type) const {
+  const bool stacks_base_type =
+      is_array_type(element_type) && is_domain_type(element_type) &&
+      (!context_.catalog->has_version_5_rules() ||
+       (options_.variables != nullptr && options_.variables->is_in_stored_expression));
+  return get_stacked_type(stacks_base_type ? element_type.get_base_type() : element_type);
+}
+
 void Coercer::require_comparable_rows(const ResolvedExpression& left,
                                       const ResolvedExpression& right) const {
   if (!is_row_type(left.type) || !is_row_type(right.type) ||

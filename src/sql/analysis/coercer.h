@@ -41,6 +41,10 @@ class Coercer {
   [[nodiscard]] ResolvedFunction resolve_predicate(std::string_view name, Type left,
                                                    Type right) const;
 
+  // As get_stacked_type(). A domain over an array is stacked like its base type before version 5,
+  // and in a routine that a stored expression calls, whose table would otherwise refuse all writes.
+  [[nodiscard]] Type resolve_stacked_type(Type element_type) const;
+
   void require_comparable_type(Type type, std::string_view operator_kind) const;
   // Throws 42804 for two rows whose fields are known to be dissimilar. Joins, set operations and
   // indexes compare encoded keys, which have no types.

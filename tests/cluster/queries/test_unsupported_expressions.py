@@ -49,3 +49,18 @@ def test_grouping_of_dissimilar_records_is_refused(shared_cluster):
         rows = "SELECT ROW(1) UNION ALL SELECT ROW(date '2000-01-02')"
         outcome = try_execute(connection, f"SELECT count(DISTINCT r) FROM ({rows}) t (r)")
     assert outcome.sqlstate == "42804" or outcome.rows == [(2,)], outcome
+
+
+@pytest.mark.known_bug("an error in a stored expression would leave existing rows undeletable")
+def test_check_gets_no_stacked_array_of_domain(shared_cluster):
+    with shared_cluster.nodes[0].open_connection() as connection:
+        connection.execute(
+            """BEGIN;
+            CREATE DOMAIN route AS int[];
+            CREATE FUNCTION count_dimensions(route) RETURNS int IMMUTABLE LANGUAGE plpgsql
+              AS 'BEGIN RETURN array_ndims(ARRAY[$1]); END';
+            CREATE TABLE trips (stops route CHECK (count_dimensions(stops) = 1))"""
+        )
+        outcome = try_execute(connection, "INSERT INTO trips VALUES ('{1}')")
+        connection.execute("ROLLBACK")
+    assert outcome.sqlstate in (SUCCESS, FEATURE_NOT_SUPPORTED), outcome
