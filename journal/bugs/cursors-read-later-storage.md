@@ -5,9 +5,10 @@
   zero rows after another session created an index.
 - **Cause:** The first was planned at `DECLARE`, but reads the snapshot of its first fetch. The second is planned with the current
   catalog, but reads the cursor's snapshot.
-- **Fix:** A locking cursor is planned again at its first fetch. A portal keeps the catalog of its view, and `ViewCatalogScope` plans
-  the statements of such functions with it. Where no portal has that catalog, a routine's scan checks that the descriptor in its view has the index.
-- **Failed attempt:** That check alone gave 40001 to a read-only transaction, where PostgreSQL returns the rows.
-- **Rejected, without code:** Running the whole fetch with the old catalog. A volatile function would write without the new indexes, and `nextval` would use an old sequence.
-- **Cost:** 40001 if the function opens a cursor, and 55006 after a schema change within the calling statement.
+- **Fix:** A locking cursor is planned again at its first fetch. A routine's scan checks that the descriptor in its view has the index.
+- **Failed attempt:** 6cde0748 planned the function's statements with the cursor's catalog, and gave the rows. Its variables and result type
+  still followed the current one, so after `DROP COLUMN` a `%ROWTYPE` variable silently returned another column, as independent testing
+  of that change (a model) showed. A function that opened a cursor got 40001 after any schema change. It was undone: every cache of a
+  routine needs both catalogs, since a volatile function that it calls must write with the current one.
+- **Cost:** 40001 where PostgreSQL returns the rows, or 55006 after the transaction's own change.
 - **Test:** `tests/cluster/cursors/test_cursor_schema_changes.py`.

@@ -36,8 +36,6 @@ struct StatementContext {
   Transaction* transaction = nullptr;
   // The schema as of `transaction`, including its own DDL.
   const Catalog* catalog = nullptr;
-  // While a cursor or portal that calls a routine is fetched: the schema as of its view.
-  const Catalog* view_catalog = nullptr;
   const FunctionRegistry* functions = nullptr;
   // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
   EvaluationContext* evaluation = nullptr;

@@ -5,7 +5,6 @@
 #include "common/assert.h"
 #include "sql/catalog/privileges.h"
 #include "sql/executor/plan_instance.h"
-#include "sql/executor/view_catalog_scope.h"
 #include "sql/types/evaluation_scope.h"
 
 namespace quorate::sql {
@@ -20,9 +19,8 @@ std::string_view get_command_name(CommandKind command) {
 }  // namespace
 
 Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> parameters,
-                     StatementContext& context) {
-  const ViewCatalogScope catalog_scope(context, context.routine_depth > 0 && !plan->is_writing);
-  plan_ = select_plan_variant(std::move(plan), parameters, context);
+                     StatementContext& context)
+    : plan_(select_plan_variant(std::move(plan), parameters, context)) {
   QUORATE_ASSERT(parameters.size() == plan_->parameter_types.size(),
                  "the plan takes {} parameters, not {}", plan_->parameter_types.size(),
                  parameters.size());

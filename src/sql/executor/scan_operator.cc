@@ -93,8 +93,8 @@ class RangeMerger {
   IndexCursor* current_ = nullptr;
 };
 
-// For a STABLE function without a ViewCatalogScope, as after a schema change within its caller's
-// own statement. A later index or a rewritten table has no entries in its view.
+// A STABLE function is planned with the current catalog, but reads through its caller's view, in
+// which a later index or a rewritten table has no entries.
 void require_index_in_view(Transaction& transaction, const Relation& table, const Index& index) {
   const std::string key = make_descriptor_key(table.oid);
   std::string value;

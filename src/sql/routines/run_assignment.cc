@@ -1,6 +1,5 @@
 #include <algorithm>
 
-#include "sql/executor/view_catalog_scope.h"
 #include "sql/expression/evaluator.h"
 #include "sql/routines/activation.h"
 #include "sql/types/array.h"
@@ -46,7 +45,6 @@ PreparedPointer Activation::prepare_fragment(FragmentIndex fragment, bool allows
       }
     }
   }
-  const ViewCatalogScope catalog_scope(*context_, !is_volatile_);
   return routine_->prepare_fragment(fragment, variables_, allows_expression, *context_);
 }
 

@@ -1,7 +1,6 @@
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "sql/analysis/analysis.h"
-#include "sql/executor/view_catalog_scope.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
 #include "sql/routines/program_builder.h"
@@ -61,7 +60,6 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   }
   for (const SqlFragment& fragment : program->fragments) {
     visit_fragment(fragment, values, [&] {
-      const ViewCatalogScope catalog_scope(*context_, !is_volatile_);
       auto prepared = boost::make_local_shared<PreparedFragment>(
           fragment,
           VariableSet{types, values, NameConflict::use_column, &routine_->transition_tables},

@@ -8,7 +8,6 @@
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
-#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -294,12 +293,6 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   StatementContext& context = session.environment.get_context();
   Transaction& transaction = *context.transaction;
   const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
-  // A STABLE function has planned it for an older view. See ViewCatalogScope.
-  if (context.view_catalog != nullptr &&
-      plan->body->catalog->get_version() != context.catalog->get_version()) {
-    throw ConflictError({}, {}, transaction.get_snapshot_sequence_number());
-  }
-  cursor.view_catalog = session.environment.get_schema().get_uncertified_catalog();
   cursor.has_failed = true;
   cursor.context = &context;
   cursor.write_position = transaction.get_write_position();
@@ -340,8 +333,6 @@ void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__Fet
                        RowVisitor visit_row) {
   StatementContext& context = session.environment.get_context();
   std::optional<ReadView> view;
-  const ScopedAssignment view_catalog(context.view_catalog,
-                                      cursor.view ? cursor.view_catalog.get() : nullptr);
   std::optional<StatementFrame> frame;
   if (cursor.execution) {
     frame.emplace(*context.transaction,

@@ -8,10 +8,8 @@
 
 #include "common/assert.h"
 #include "sql/parser/nodes.h"
-#include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
-#include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -149,8 +147,6 @@ class FrameRunner final : public RetryController {
   void run_frame(absl::FunctionRef<void()> action) {
     session_.statement_retry_count = retry_count_;
     const StatementFrame frame(get_attempt(), open_view(), this);
-    const ScopedAssignment view_catalog(session_.environment.get_context().view_catalog,
-                                        has_earlier_view_ ? portal_->view_catalog.get() : nullptr);
     const absl::Cleanup record_effects = [&] {
       effects_ = frame.get_effects();
       session_.effects |= effects_;
@@ -206,9 +202,6 @@ class FrameRunner final : public RetryController {
       Transaction& attempt = get_attempt();
       portal_->view.emplace(attempt, portal_->write_position.value_or(attempt.get_write_position()),
                             portal_->is_named);
-      if (portal_->statement->plan && portal_->statement->plan->body->calls_routine) {
-        portal_->view_catalog = session_.environment.get_schema().get_uncertified_catalog();
-      }
       portal_->view_output_position = output_position_;
       portal_->view_statement_count = session_.statement_count;
     }

@@ -89,7 +89,6 @@ void Portal::record_locks(Transaction& transaction) {
 void Portal::rewind() {
   execution.reset();
   view.reset();
-  view_catalog = nullptr;
   rows.clear();
   position = lock_position = 0;
   is_past_end = false;

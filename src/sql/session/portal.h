@@ -77,8 +77,6 @@ struct Portal {
   std::optional<WritePosition> write_position;
   // Between its commands, it has a view only if streams_table_rows().
   std::optional<ReadView> view;
-  // The catalog at the creation of the view, if its statement calls a routine.
-  std::shared_ptr<const Catalog> view_catalog;
   // The session's, at the creation of the view.
   std::uint64_t view_output_position = 0;
   std::uint64_t view_statement_count = 0;

@@ -10,38 +10,30 @@ SCHEMA = """
     INSERT INTO parcels SELECT i, i, 1 FROM generate_series(1, 3000) i;
     CREATE FUNCTION count_parcels(int) RETURNS bigint STABLE LANGUAGE sql
     AS 'SELECT count(*) FROM parcels WHERE route = $1';
-    CREATE FUNCTION count_dynamically(int) RETURNS bigint STABLE LANGUAGE plpgsql AS $$
-    DECLARE result bigint;
-    BEGIN EXECUTE 'SELECT count(*) FROM parcels WHERE route = $1' INTO result USING $1;
-    RETURN result; END $$;
-    CREATE FUNCTION count_as_volatile(int) RETURNS bigint LANGUAGE plpgsql
-    AS 'BEGIN RETURN count_parcels($1); END';
     CREATE FUNCTION fetch_id(c refcursor) RETURNS int LANGUAGE plpgsql
     AS 'DECLARE id int; BEGIN FETCH c INTO id; RETURN id; END';"""
 CREATE_INDEX = "CREATE INDEX ON parcels (route)"
 REWRITE = "ALTER TABLE parcels ALTER weight TYPE text"
 
 
-@pytest.mark.sanitizer
-@pytest.mark.parametrize("change", [CREATE_INDEX, REWRITE], ids=["index", "rewrite"])
-@pytest.mark.parametrize("is_own", [False, True], ids=["other_session", "own_transaction"])
-@pytest.mark.parametrize("function", ["count_parcels", "count_dynamically", "count_as_volatile"])
-def test_function_in_cursor_reads_storage_of_its_snapshot(sessions, function, is_own, change):
+@pytest.mark.parametrize(
+    ("change", "is_own", "expected"),
+    [
+        (CREATE_INDEX, False, "40001"),
+        (REWRITE, False, "40001"),
+        (CREATE_INDEX, True, "55006"),
+        ("CREATE INDEX ON parcels (weight)", False, [(1,), (1,)]),
+    ],
+    ids=["index", "rewrite", "own_index", "control_unused_index"],
+)
+def test_stable_function_reads_no_later_storage(sessions, change, is_own, expected):
     sessions.create_schema(SCHEMA)
     reader = sessions.begin_block(
-        0, f"DECLARE counts CURSOR FOR SELECT {function}(id) FROM routes; FETCH counts"
+        0, "DECLARE counts CURSOR FOR SELECT count_parcels(id) FROM routes; FETCH counts"
     )
     (reader if is_own else sessions.open_connection(0)).execute(change)
-    for statement in ["SELECT count_parcels(1)", "FETCH counts"] * 2:
-        assert reader.execute(statement).fetchall() == [(1,)]
-
-
-def test_function_reads_no_index_that_its_statement_has_added(sessions):
-    sessions.create_schema(
-        f"{SCHEMA} CREATE FUNCTION add_index() RETURNS void LANGUAGE sql AS '{CREATE_INDEX}'"
-    )
-    outcome = try_execute(sessions.begin_block(), "SELECT add_index(), count_parcels(1)")
-    assert outcome.sqlstate == "55006", outcome
+    outcome = try_execute(reader, "SELECT 1; FETCH ALL counts")
+    assert (outcome.rows or outcome.sqlstate) == expected
 
 
 @pytest.mark.parametrize("change", ["DROP INDEX parcels_route_idx", REWRITE])
@@ -56,3 +48,38 @@ def test_locking_cursor_is_planned_at_first_fetch(sessions, change, fetch):
     sessions.open_connection(0, change)
     outcome = try_execute(reader, fetch)
     assert outcome.rows == [(5,)], outcome
+
+
+@pytest.mark.known_bug("a STABLE function is planned with a later catalog than its view has")
+def test_stable_function_returns_rows_after_later_index(sessions):
+    sessions.create_schema(SCHEMA)
+    reader = sessions.begin_block(
+        0, "DECLARE counts CURSOR FOR SELECT count_parcels(id) FROM routes; FETCH counts"
+    )
+    sessions.open_connection(0).execute(CREATE_INDEX)
+    assert try_execute(reader, "SELECT 1; FETCH ALL counts").rows == [(1,), (1,)]
+
+
+@pytest.mark.parametrize(
+    ("call", "change"),
+    [
+        ("get_recipient(i)", "ALTER TABLE labels DROP note"),
+        ("(get_label(i)).recipient", "ALTER TABLE labels ADD weight int"),
+    ],
+    ids=["drop_column", "add_column"],
+)
+def test_stable_function_keeps_its_fields_after_column_change(sessions, call, change):
+    sessions.create_schema(
+        """CREATE TABLE labels (id int PRIMARY KEY, note text, sender text, recipient text);
+           INSERT INTO labels SELECT i, 'fragile', 'north', 'south' FROM generate_series(1, 3) i;
+           CREATE FUNCTION get_recipient(int) RETURNS text STABLE LANGUAGE plpgsql AS $$
+           DECLARE label labels%ROWTYPE;
+           BEGIN SELECT * INTO label FROM labels WHERE id = $1; RETURN label.recipient; END $$;
+           CREATE FUNCTION get_label(int) RETURNS labels STABLE LANGUAGE sql
+           AS 'SELECT * FROM labels WHERE id = $1'"""
+    )
+    reader = sessions.begin_block(
+        0, f"DECLARE recipients CURSOR FOR SELECT {call} FROM generate_series(1, 3) i"
+    )
+    sessions.open_connection(0).execute(change)
+    assert try_execute(reader, "SELECT 1; FETCH ALL recipients").rows == [("south",)] * 3
