@@ -44,3 +44,12 @@ def test_writing_function_of_held_cursor_sees_later_writes(start_cluster, level)
     connection.execute(f"BEGIN ISOLATION LEVEL {level}; DECLARE c CURSOR WITH HOLD FOR {QUERY}")
     connection.execute("UPDATE counters SET n = 10; COMMIT")
     assert fetch_value(connection, "FETCH c") == 11
+
+
+@pytest.mark.known_bug("a fetch cannot run again after another writer's commit")
+def test_writing_function_of_plain_cursor_follows_other_writer(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(*SETUP)
+    connection.execute(f"BEGIN ISOLATION LEVEL READ COMMITTED; DECLARE c CURSOR FOR {QUERY}")
+    cluster.open_connection().execute("UPDATE counters SET n = 10")
+    assert fetch_value(connection, "FETCH c") == 11
