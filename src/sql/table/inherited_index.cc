@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "sql/catalog/catalog.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/table/pending_change_wait.h"
 
@@ -92,7 +93,10 @@ std::optional<std::string> InheritedIndex::find_row(std::string_view entry_key,
   const auto is_unverified = [&](Transaction& reader) {
     return reader.contains(make_unverified_index_key(encoder_.get_index().storage_id), probe_mode);
   };
-  if (!is_unverified(transaction)) {
+  // The catalog lists an index over a routine if the routine's results may have changed.
+  const bool are_entries_current =
+      encoder_.calls_routine() && !context_.catalog->is_index_unverified(encoder_.get_index().oid);
+  if (are_entries_current || !is_unverified(transaction)) {
     return std::nullopt;
   }
   for (Cursor rows = transaction.scan_prefix(row_prefix_, ScanDirection::forward, probe_mode);

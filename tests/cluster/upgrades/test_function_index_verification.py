@@ -109,6 +109,11 @@ def test_index_is_withdrawn_only_if_results_may_change(start_cluster, expression
     assert poll_until(lambda: try_execute(connection, probe).sqlstate == SUCCESS, 60)
 
     assert uses_index(cluster) != is_withdrawn
+    if not is_withdrawn:
+        # Comparing the table's rows would take 100 s.
+        connection.execute("SET statement_timeout = '20s'")
+        assert try_execute(connection, "INSERT INTO parcels VALUES (0)").sqlstate == SUCCESS
+        assert try_execute(connection, "INSERT INTO parcels VALUES (0)").sqlstate == "23505"
 
     connection.execute("DELETE FROM delays")
     wait_for_version_5_rules(cluster)
