@@ -137,7 +137,8 @@ void QueryAnalyzer::analyze_common_table(const PgQuery__CommonTableExpr& definit
 }
 
 QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& definition,
-                                                CommonTableBinding& binding, bool ignores_domains) {
+                                                CommonTableBinding& binding,
+                                                std::vector<std::size_t> base_type_indexes) {
   const Node& statement = *definition.ctequery;
   if (statement.node_case != PG_QUERY__NODE__NODE_SELECT_STMT ||
       statement.select_stmt->op != PG_QUERY__SET_OPERATION__SETOP_UNION) {
@@ -160,15 +161,18 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
   binding.columns = list_table_columns(definition, *initial);
   for (NamedValue& column : binding.columns) {
     // Only the type carries over: later iterations may yield records with other fields.
-    const Type type = column.value->type;
-    column = {column.name,
-              make_resolved_constant({}, ignores_domains ? type.get_base_type() : type)};
+    column = {column.name, make_resolved_constant({}, column.value->type)};
+  }
+  for (const std::size_t index : base_type_indexes) {
+    auto& value = binding.columns[index].value;
+    value = make_resolved_constant({}, value->type.get_base_type());
   }
   binding.subquery_depth = subquery_depth_;
   open_recursive_tables_.push_back(&binding);
   combine_queries(select, initial, analyze_select(*select.rarg, UnknownTypes::keep));
   open_recursive_tables_.pop_back();
 
+  const std::size_t base_type_count = base_type_indexes.size();
   for (std::size_t index = 0; binding.self_reference && index < initial->column_count; ++index) {
     const Type initial_type = initial->targets[index].value->type;
     const Type type = query->targets[index].value->type;
@@ -181,13 +185,16 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
                                  format_type(type, coercer_.get_type_catalog())))
           .with_hint("Cast the output of the non-recursive term to the correct type.");
     }
-    if (type != initial_type && !ignores_domains) {
-      // The recursive term yields values that the domain has not checked, so it must not read them
-      // as values of the domain.
-      scope.reset();
-      binding.self_reference.reset();
-      return analyze_recursive_query(definition, binding, /*ignores_domains=*/true);
+    if (type != initial_type && std::ranges::count(base_type_indexes, index) == 0) {
+      base_type_indexes.push_back(index);
     }
+  }
+  if (base_type_indexes.size() > base_type_count) {
+    // The recursive term yields values that the domain has not checked, so it must not read them
+    // as values of the domain.
+    scope.reset();
+    binding.self_reference.reset();
+    return analyze_recursive_query(definition, binding, std::move(base_type_indexes));
   }
   return query;
 }

@@ -72,8 +72,10 @@ class QueryAnalyzer final : public ExpressionAnalyzer {
                        const MutableQuery& right);
   void analyze_with_clause(const PgQuery__WithClause* clause);
   void analyze_common_table(const PgQuery__CommonTableExpr& definition, bool may_be_recursive);
+  // The recursive term reads the columns at `base_type_indexes` without their domains.
   QueryPtr analyze_recursive_query(const PgQuery__CommonTableExpr& definition,
-                                   CommonTableBinding& binding, bool ignores_domains = false);
+                                   CommonTableBinding& binding,
+                                   std::vector<std::size_t> base_type_indexes = {});
   [[nodiscard]] CommonTableBinding* find_common_table(std::string_view name) const;
   AnalyzedItem analyze_common_table_reference(CommonTableBinding& binding,
                                               const PgQuery__Alias* alias);

@@ -139,3 +139,9 @@ CREATE VIEW paths AS WITH RECURSIVE r AS (
   UNION ALL SELECT d.id, a || d.id, array_append(b, d.id), c || ARRAY[d.id] FROM depots d JOIN r ON d.parent = r.id)
   SELECT id::int, a::text, b::text, c::text FROM r
 TABLE paths
+CREATE FUNCTION format_id(depot_id) RETURNS text LANGUAGE sql RETURN 'depot'
+CREATE FUNCTION format_id(int) RETURNS text LANGUAGE sql RETURN 'integer'
+WITH RECURSIVE r AS (
+  SELECT id, ARRAY[id] AS path, format_id(id) AS label FROM depots WHERE parent IS NULL
+  UNION ALL SELECT d.id, path || d.id, format_id(r.id) FROM depots d JOIN r ON d.parent = r.id)
+  SELECT label FROM r
