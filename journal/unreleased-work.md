@@ -38,7 +38,7 @@ the server, transport and backups were not read line by line. "Ported" means nea
 | Concurrent temporary objects and schema changes got 40001 | No. It needs catalog merges, a new commit path |
 | `pg_dump --jobs`; `pg_blocking_pids` and signals across nodes; a `COPY` of over 1 GiB with foreign keys, domains or expression indexes | No. They are features, and the manual states the limits |
 | `Applier::read_applied_commits` from the middle of a batch | No. No failure is known without the change feed |
-| `WriteArena` left poisoned memory under AddressSanitizer | No. No failure is known without the work |
+| `WriteArena` left poisoned memory under AddressSanitizer | Ported, as a precaution. No failure is known without the work |
 | Bulk work and reconnect storms slowed other clients | No. That is speed work |
 
 Its README also lists a `GRANT` by a non-owner, which release 0.4.0 shares. That is [fixed](bugs/grant-by-non-owner.md).

@@ -66,15 +66,15 @@ void run_unless_suspended(const std::string& job_name, const StatementContext& c
   }
 }
 
-ConversionProgress run_catalog_step(const std::string& job_name,
-                                    ConversionProgress (&commit_step)(StatementContext&),
-                                    StatementContext& context) {
-  ConversionProgress progress{};
-  run_unless_suspended(job_name, context, [&] { progress = commit_step(context); });
-  return progress;
-}
-
 }  // namespace
+
+struct UpgradeService::CatalogJob {
+  std::string name;
+  ClusterVersion min_cluster_version;
+  ConversionProgress (*commit_step)(StatementContext&);
+  std::string_view completion_message;
+  bool is_complete = false;
+};
 
 UpgradeService::UpgradeService(SchemaService& schema_service, const FunctionRegistry& functions)
     : schema_service_(schema_service),
@@ -109,6 +109,10 @@ void UpgradeService::prepare_inherited_tables() {
 }
 
 void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) {
+  CatalogJob conversion{"convert-definitions", ClusterVersion::v4, commit_conversion_step,
+                        "no definition is left to convert after an upgrade"};
+  CatalogJob activation{"activate-rules", ClusterVersion::v5, commit_activation_step,
+                        "every index follows the rules of cluster version 5"};
   set_thread_name("upgrade");
   CommitHistory history(schema_service_.get_transaction_manager());
   std::size_t failure_count = 0;
@@ -120,13 +124,13 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
       if (!is_prepared_) {
         continue;
       }
-      if (convert_definitions(stop_token) || activate_rules(stop_token) ||
+      if (run_catalog_step(conversion, stop_token) || run_catalog_step(activation, stop_token) ||
           commit_verification_step(history, failure_count, stop_token)) {
         delay = std::min(SystemClock().get_monotonic_time() - start_time, retry_delay);
         continue;
       }
       // An online rewrite can make an index with duplicates unverified again.
-      delay = are_definitions_converted_ && are_rules_active_ ? idle_delay : retry_delay;
+      delay = conversion.is_complete && activation.is_complete ? idle_delay : retry_delay;
       if (!std::exchange(has_logged_completion, true)) {
         spdlog::info("no table is left to verify after an upgrade");
       }
@@ -141,44 +145,24 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
   }
 }
 
-bool UpgradeService::convert_definitions(const std::stop_token& stop_token) {
-  if (are_definitions_converted_) {
+bool UpgradeService::run_catalog_step(CatalogJob& job, const std::stop_token& stop_token) {
+  if (job.is_complete) {
     return false;
   }
   Transaction transaction = schema_service_.get_transaction_manager().begin();
-  if (transaction.get_cluster_version() < ClusterVersion::v4) {
+  if (transaction.get_cluster_version() < job.min_cluster_version) {
     return false;
   }
   StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
   standalone.context.transaction = &transaction;
   standalone.context.functions = &functions_;
   standalone.session.refresh_catalog();
-  const ConversionProgress progress =
-      run_catalog_step("convert-definitions", commit_conversion_step, standalone.context);
+  ConversionProgress progress{};
+  run_unless_suspended(job.name, standalone.context,
+                       [&] { progress = job.commit_step(standalone.context); });
   if (progress == ConversionProgress::complete) {
-    are_definitions_converted_ = true;
-    spdlog::info("no definition is left to convert after an upgrade");
-  }
-  return progress == ConversionProgress::committed;
-}
-
-bool UpgradeService::activate_rules(const std::stop_token& stop_token) {
-  if (are_rules_active_) {
-    return false;
-  }
-  Transaction transaction = schema_service_.get_transaction_manager().begin();
-  if (transaction.get_cluster_version() < ClusterVersion::v5) {
-    return false;
-  }
-  StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
-  standalone.context.transaction = &transaction;
-  standalone.context.functions = &functions_;
-  standalone.session.refresh_catalog();
-  const ConversionProgress progress =
-      run_catalog_step("activate-rules", commit_activation_step, standalone.context);
-  if (progress == ConversionProgress::complete) {
-    are_rules_active_ = true;
-    spdlog::info("every index follows the rules of cluster version 5");
+    job.is_complete = true;
+    spdlog::info("{}", job.completion_message);
   }
   return progress == ConversionProgress::committed;
 }

@@ -24,20 +24,18 @@ class UpgradeService {
   void prepare_inherited_tables();
 
  private:
+  struct CatalogJob;
+
   void verify_inherited_tables(const std::stop_token& stop_token);
   // Returns false once nothing is left. Each failed step passes the turn to another table.
   [[nodiscard]] bool commit_verification_step(CommitHistory& history, std::size_t failure_count,
                                               const std::stop_token& stop_token);
 
-  // Both return whether they have committed a step.
-  [[nodiscard]] bool convert_definitions(const std::stop_token& stop_token);
-  [[nodiscard]] bool activate_rules(const std::stop_token& stop_token);
+  // Returns whether it has committed a step.
+  [[nodiscard]] bool run_catalog_step(CatalogJob& job, const std::stop_token& stop_token);
 
   SchemaService& schema_service_;
   const FunctionRegistry& functions_;
-  // Only the thread uses these two.
-  bool are_definitions_converted_ = false;
-  bool are_rules_active_ = false;
   std::atomic<bool> is_prepared_ = false;
   // Concurrent steps would only conflict.
   std::atomic<bool> is_preparing_ = false;
