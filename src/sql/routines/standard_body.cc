@@ -180,9 +180,10 @@ void add_copied_columns(BoundNames& names, const Node& statement, const Catalog&
       if (target == nullptr || target->name != node.insert_stmt->relation->relname) {
         continue;
       }
+      std::size_t later_column_count = 0;
       for (ColumnIndex index = 0; const Column& column : target->columns) {
         if (!names.contains_column({oid, index++}) && column.is_visible()) {
-          names.copied_column_names.insert(column.name);
+          names.copied_column_indexes.emplace(column.name, later_column_count++);
         }
       }
     }

@@ -1,5 +1,6 @@
 """A RETURN or BEGIN ATOMIC body that release 0.4.0 stored names what it named at its creation."""
 
+import pytest
 from outcomes import fetch_value
 from release_upgrades import (
     start_release,
@@ -105,3 +106,31 @@ def test_inherited_body_keeps_copying_later_column(start_cluster):
     assert fetch_value(connection, "SELECT get_weight()") == 5
     connection.execute("CALL archive_parcel(1)")
     assert connection.execute("TABLE archive ORDER BY id").fetchall() == [(1, 5, 100), (2, 5, 100)]
+
+
+def test_inherited_body_copies_no_later_column_into_another(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 AS id",
+        "CREATE TABLE archive (id int)",
+        "CREATE PROCEDURE copy_all() BEGIN ATOMIC INSERT INTO archive SELECT * FROM parcels; END",
+        "ALTER TABLE parcels ADD size int DEFAULT 3, ADD tax int DEFAULT 7, ADD fee int DEFAULT 9",
+        "ALTER TABLE archive ADD size int, ADD parcel_tax int, ADD fee int",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.open_connection()
+    connection.execute("CALL copy_all()")
+    assert connection.execute("TABLE archive").fetchall() == [(1, 3, None, None)]
+
+
+@pytest.mark.known_bug("release 0.4.0 stored no reference for a discarded field")
+@pytest.mark.parametrize("fields", ["p.id, p.weight", "id, get_size(id)"])
+def test_inherited_body_resolves_discarded_field(start_cluster, fields):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 AS id, 5 AS weight",
+        "CREATE FUNCTION get_size(int) RETURNS int RETURN abs($1)",
+        f"CREATE FUNCTION get_id() RETURNS int RETURN (SELECT (ROW({fields})).f1 FROM parcels p)",
+    )
+    upgrade_with_full_stop(cluster)
+    assert fetch_value(cluster.open_connection(), "SELECT get_id()") == 1
