@@ -6,5 +6,6 @@
 - **Fix:** they are elements. The cast then gives PostgreSQL's result, from [version 5](../version-5-rules.md) on. Every form whose result is an array of such a domain gets 0A000, as the type's name already did.
 - **Cost:** an error where PostgreSQL answers. An array whose elements are arrays needs a new stored format, and a type that names both levels. `ARRAY[x::int[]]` gives the former result, and stored definitions keep theirs.
 - **Wrong guess:** that an error needs no version. A routine's body is analyzed again, so independent testing (a model) found an indexed table that refused all writes after the upgrade. The error now starts with version 5.
-- **Still open:** a routine that an index, a check or a generated column calls keeps the two-dimensional result, because an error there leaves rows undeletable. See `test_check_gets_no_stacked_array_of_domain`.
+- **Failed attempt:** exempting only the routines that a stored expression calls. It missed a cast of the constructor, so a unique index admitted a duplicate, and it gave one function a result that depended on its caller.
+- **Still open:** every routine keeps the two-dimensional result, because an error there can leave rows undeletable. See `test_check_gets_no_stacked_array_of_domain`.
 - **Test:** `test_array_of_domain_over_array_is_unsupported`, `test_domain_rules_start_with_version_5` and `scripts/user_types.sql`.

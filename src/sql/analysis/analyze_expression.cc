@@ -274,10 +274,8 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                            ? analyze_array(*node->a_array_expr, element_type)
                            : analyze_expression(*node));
   }
-  const bool has_subarrays = std::ranges::any_of(get_types(elements), [this](Type type) {
-    return is_array_type(type) &&
-           !(is_domain_type(type) && context_.catalog->has_version_5_rules());
-  });
+  const bool has_subarrays = std::ranges::any_of(
+      get_types(elements), [this](Type type) { return coercer_.is_subarray_type(type); });
   if (element_type) {
     if (!is_vector_type(*element_type) && has_subarrays) {
       element_type = get_array_type(*element_type);

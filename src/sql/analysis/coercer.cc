@@ -376,11 +376,14 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
   return type;
 }
 
+bool Coercer::is_subarray_type(Type type) const {
+  return is_array_type(type) &&
+         (!is_domain_type(type) || context_.routine_depth > 0 || options_.variables != nullptr ||
+          !context_.catalog->has_version_5_rules());
+}
+
 Type Coercer::resolve_stacked_type(Type element_type) const {
-  const bool stacks_base_type =
-      is_array_type(element_type) && is_domain_type(element_type) &&
-      (!context_.catalog->has_version_5_rules() ||
-       (options_.variables != nullptr && options_.variables->is_in_stored_expression));
+  const bool stacks_base_type = is_domain_type(element_type) && is_subarray_type(element_type);
   return get_stacked_type(stacks_base_type ? element_type.get_base_type() : element_type);
 }
 

@@ -41,8 +41,10 @@ class Coercer {
   [[nodiscard]] ResolvedFunction resolve_predicate(std::string_view name, Type left,
                                                    Type right) const;
 
-  // As get_stacked_type(). A domain over an array is stacked like its base type before version 5,
-  // and in a routine that a stored expression calls, whose table would otherwise refuse all writes.
+  // Whether an array constructor gains a dimension from such a value. A domain over an array does
+  // so before version 5, and in routines, on whose results stored expressions may depend.
+  [[nodiscard]] bool is_subarray_type(Type type) const;
+  // As get_stacked_type(), but by the rule of is_subarray_type().
   [[nodiscard]] Type resolve_stacked_type(Type element_type) const;
 
   void require_comparable_type(Type type, std::string_view operator_kind) const;

@@ -31,8 +31,6 @@ struct StatementVariables {
   NameConflict name_conflict = NameConflict::error;
   // By name, the set-returning function without parameters that reads each transition table.
   std::map<std::string, ResolvedFunction, std::less<>> tables;
-  // See RoutineRuntime::is_in_stored_expression().
-  bool is_in_stored_expression = false;
   // Set for a RETURN or BEGIN ATOMIC body.
   std::shared_ptr<const BoundNames> bound_names;
 };

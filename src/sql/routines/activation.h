@@ -37,7 +37,6 @@ class Activation {
   // Both may be null.
   [[nodiscard]] const TriggerCall* get_trigger() const { return trigger_; }
   [[nodiscard]] const Activation* get_caller() const { return caller_; }
-  [[nodiscard]] bool is_in_stored_expression() const { return is_in_stored_expression_; }
 
  private:
   struct ProtectedBlock {

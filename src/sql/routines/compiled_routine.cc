@@ -33,7 +33,6 @@ class RoutineCache {
       for (const CompiledPointer& routine : entry->second) {
         if (std::ranges::equal(routine->argument_types, argument_types) &&
             routine->uses_default_settings == context.evaluation->uses_default_settings &&
-            routine->is_in_stored_expression == RoutineRuntime::is_in_stored_expression(context) &&
             routine->stamp.try_reuse(context)) {
           return routine;
         }
@@ -86,7 +85,6 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
       stamp(context),
       argument_types(call_types.begin(), call_types.end()),
       uses_default_settings(context.evaluation->uses_default_settings),
-      is_in_stored_expression(RoutineRuntime::is_in_stored_expression(context)),
       program(parse_routine(routine)),
       prepared_fragments_(program.fragments.size()) {
   const CatalogReadRecorder recorder(context, stamp.reads);

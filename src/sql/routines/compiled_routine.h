@@ -41,8 +41,6 @@ class CompiledRoutine {
   Oid trigger_oid = 0;
   // As in EvaluationContext. It decides the search path of the declarations.
   bool uses_default_settings;
-  // As in StatementVariables.
-  bool is_in_stored_expression;
   Program program;
   std::vector<Type> variable_types;
   std::vector<VariableIndex> argument_variables;

@@ -6,7 +6,6 @@
 #include "sql/catalog/privileges.h"
 #include "sql/expression/stored_expression.h"
 #include "sql/parser/nodes.h"
-#include "sql/routines/routine_runtime.h"
 
 namespace quorate::sql {
 namespace {
@@ -75,10 +74,8 @@ PreparedFragment::PreparedFragment(const SqlFragment& fragment, const VariableSe
 
 void PreparedFragment::bind_variables(const SqlFragment& fragment, const VariableSet& variable_set,
                                       bool passes_all_variables, StatementContext& context) {
-  StatementVariables bound{
-      .name_conflict = variable_set.name_conflict,
-      .is_in_stored_expression = RoutineRuntime::is_in_stored_expression(context),
-      .bound_names = variable_set.bound_names};
+  StatementVariables bound{.name_conflict = variable_set.name_conflict,
+                           .bound_names = variable_set.bound_names};
   if (variable_set.tables != nullptr) {
     bound.tables = *variable_set.tables;
   }

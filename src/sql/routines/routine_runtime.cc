@@ -52,13 +52,6 @@ RoutineRuntime& RoutineRuntime::from_context(const EvaluationContext& evaluation
   return static_cast<RoutineRuntime&>(evaluation.get_service<SchemaSession>().get_routine_runner());
 }
 
-bool RoutineRuntime::is_in_stored_expression(const StatementContext& context) {
-  const Activation* innermost =
-      context.routine_depth > 0 ? from_context(*context.evaluation).activation : nullptr;
-  return context.evaluation->uses_default_settings ||
-         (innermost != nullptr && innermost->is_in_stored_expression());
-}
-
 Value RoutineRuntime::call_function(const FunctionCall& call) {
   Activation callee(*this, call.function, call.arguments);
   callee.run_body();

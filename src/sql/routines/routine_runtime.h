@@ -17,8 +17,6 @@ class RoutineRuntime final : public RoutineRunner {
       : context(statement_context), host(std::move(routine_host)) {}
 
   [[nodiscard]] static RoutineRuntime& from_context(const EvaluationContext& evaluation);
-  // Whether the outermost caller computes an index entry, a generated column or a CHECK.
-  [[nodiscard]] static bool is_in_stored_expression(const StatementContext& context);
 
   [[nodiscard]] Value call_function(const FunctionCall& call) override;
   [[nodiscard]] std::unique_ptr<RowGenerator> call_set_function(const FunctionCall& call) override;

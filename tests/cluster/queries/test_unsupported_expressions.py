@@ -21,7 +21,10 @@ def test_time_at_time_zone_succeeds_or_is_unsupported(start_cluster):
         "ARRAY(SELECT x)",
         "array_fill(x, ARRAY[2])",
         "array_append(NULL, x)",
-        "count_dimensions(x)",
+        pytest.param(
+            "count_dimensions(x)",
+            marks=pytest.mark.known_bug("stored expressions may depend on a routine's result"),
+        ),
         "count_arguments(x, x)",
         "'{}'::route[]",
         "'{}'::_route",

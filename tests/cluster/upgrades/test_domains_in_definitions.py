@@ -4,6 +4,7 @@ from outcomes import fetch_value, try_execute
 from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
 
 CALLS = "SELECT get_type_name(1::digit) || ' ' || array_ndims(ARRAY['{1}'::route]::text[])"
+FORMATTED_ROUTE = "[[1],[1]][[1]][[1]]1"
 WRITES = "UPDATE trips SET stops = '{2}'; DELETE FROM trips; INSERT INTO trips VALUES ('{1}')"
 
 
@@ -18,18 +19,20 @@ def test_domain_rules_start_with_version_5(start_cluster):
            ARRAY(SELECT '{1}'::route)::text AS b""",
         "CREATE TABLE trips (stops route)",
         """CREATE FUNCTION format_route(x route) RETURNS text IMMUTABLE LANGUAGE plpgsql
-           AS 'BEGIN RETURN concat(to_json(ARRAY[x, x]), to_json(ARRAY(SELECT x))); END'""",
+           AS 'BEGIN RETURN concat(to_json(ARRAY[x, x]), to_json(ARRAY(SELECT x)),
+                                   to_json(ARRAY[x]::int[]), (ARRAY[x]::text[])[1][1]); END'""",
         "CREATE INDEX ON trips (format_route(stops))",
         "INSERT INTO trips VALUES ('{1}')",
     )
     upgrade_nodes(cluster, [0])
     cluster.open_connection().execute(WRITES)
-    assert fetch_value(cluster.open_connection(), "SELECT format_route('{1}')") == "[[1],[1]][[1]]"
+    assert fetch_value(cluster.open_connection(), "SELECT format_route('{1}')") == FORMATTED_ROUTE
     assert fetch_value(cluster.open_connection(), CALLS) == "integer 2"
 
     upgrade_nodes(cluster, [1, 2])
     wait_for_version_5_rules(cluster)
     connection = cluster.open_connection()
     connection.execute(WRITES)
+    assert fetch_value(connection, "SELECT format_route('{1}')") == FORMATTED_ROUTE
     assert fetch_value(connection, CALLS) == "digit 1"
     assert try_execute(connection, "TABLE stored").rows == [("integer", "{{1}}", "{{1}}")]
