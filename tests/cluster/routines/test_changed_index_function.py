@@ -75,3 +75,18 @@ def test_scan_by_leading_column_returns_each_current_row_once(create_cluster, ki
     ]:
         assert "depots" in str(node.execute_sql(f"EXPLAIN {query}"))
         assert sorted(node.execute_sql(query)) == expected
+
+
+def test_scan_by_leading_column_is_chosen_only_for_small_range(create_cluster):
+    """Such a scan keeps the keys of its range's rows in memory."""
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
+    node.execute_sql("""
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT abs($1)';
+        CREATE TABLE t (id int PRIMARY KEY, depot int, value int);
+        CREATE INDEX depots ON t (depot, make_key(value));
+        INSERT INTO t SELECT i, greatest(i, 150000), i FROM generate_series(1, 200000) i""")
+    node.execute_sql("ANALYZE t")
+    for depot, row_count, uses_index in [(150000, 150000, False), (150001, 1, True)]:
+        query = f"SELECT count(*) FROM t WHERE depot = {depot}"
+        assert ("depots" in str(node.execute_sql(f"EXPLAIN {query}"))) == uses_index
+        assert node.execute_sql(query) == [(row_count,)]
