@@ -12,6 +12,6 @@
 
 **Cost.** A column that a body reads only through `*` cannot take a name that the body mentions. One that an alias list or a `ROW` covers cannot be dropped. `*` no longer includes later columns, except where it is the result of a routine that returns that row type, which PostgreSQL breaks. A body of release 0.4.0 keeps its pinned path for its callees, since that cannot be told from a user's clause, and its time literals still follow the caller: create it again.
 
-**Found in the fix**, by independent testing (a model). An old body's `INSERT ... SELECT *` stopped copying a column that both tables had gained, so `*` there still includes a later column whose name the target has too, though not through an unqualified `*` over a join. Matching by name alone then shifted a column into that of an omitted one, so its position must match too. An alias list of a function took a later column for the ordinality. A routine that only a discarded field calls had no reference. A literal that is read as a date and as text was rewritten.
+**Found in the fix**, by independent testing (a model). An old body's `INSERT ... SELECT *` stopped copying a column that both tables had gained, so `*` there still includes a later column whose name the target has too, though not through an unqualified `*` over a join. Matching by name alone then shifted a column into that of an omitted one, and matching one index for each name failed with two targets. Now `*` includes only a prefix of the later columns, so each value that it stores is where release 0.4.0 stored it. An alias list of a function took a later column for the ordinality. A routine that only a discarded field calls had no reference. A literal that is read as a date and as text was rewritten.
 
 **Test.** `tests/cluster/routines/scripts/standard_bodies.sql`, `tests/cluster/upgrades/test_inherited_standard_bodies.py`.

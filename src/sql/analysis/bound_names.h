@@ -27,10 +27,10 @@ struct BoundNames {
   bool has_aliased_columns = false;
   // The routine returns rows of this relation, so the `*` of a statement's own result follows it.
   Oid result_relation_oid = 0;
-  // The later columns of the targets of INSERT without a column list, each with its index among its
-  // table's later columns. Release 0.4.0 copied them, so `*` in its bodies includes a later column
-  // of such a name if that gives it the same index.
-  std::map<std::string, std::size_t> copied_column_indexes;
+  // For each target of an INSERT without a column list, every prefix of the names of its later
+  // columns. Release 0.4.0 copied those, so `*` in its bodies includes later columns for as long as
+  // their names form such a prefix. Omitting only the last ones shifts no other.
+  std::set<std::vector<std::string>> copied_column_prefixes;
   // Ranks the objects that have one unqualified name. It may contain "$user" and "pg_temp".
   std::vector<std::string> search_path;
 

@@ -85,16 +85,19 @@ void NameResolver::hide_unbound_columns(RangeEntry& entry, std::size_t alias_cou
                   [&](const ScopeColumn& column) { name_record_->add_column(column.attribute); });
   }
   if (bound_names_ != nullptr) {
+    const auto is_copied = [&](const ScopeColumn& column) {
+      return std::ranges::any_of(bound_names_->copied_column_prefixes,
+                                 [&](const auto& names) { return names.back() == column.name; });
+    };
     entry.row_columns = entry.columns;
-    entry.columns.erase(
-        std::remove_if(first_unaliased, entry.columns.end(),
-                       [&](const ScopeColumn& column) {
-                         // Only `*` passes such a column out of a subquery.
-                         return !bound_names_->contains_column(column.attribute) ||
-                                (bound_names_->copied_column_indexes.contains(column.name) &&
-                                 !bound_names_->contains_column(column.origin));
-                       }),
-        entry.columns.end());
+    entry.columns.erase(std::remove_if(first_unaliased, entry.columns.end(),
+                                       [&](const ScopeColumn& column) {
+                                         // Only `*` passes such a column out of a subquery.
+                                         return !bound_names_->contains_column(column.attribute) ||
+                                                (is_copied(column) &&
+                                                 !bound_names_->contains_column(column.origin));
+                                       }),
+                        entry.columns.end());
   }
 }
 
@@ -236,17 +239,17 @@ void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualif
         scope_->parent == nullptr && entry.row_columns.size() > entry.columns.size() &&
         entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;
     const bool has_hidden_columns = entry.row_columns.size() > entry.columns.size();
-    std::size_t copied_column_count = 0;
+    std::vector<std::string> later_names;
     for (const ScopeColumn& column : has_hidden_columns ? entry.row_columns : entry.columns) {
       if (!has_hidden_columns || is_result_row ||
           std::ranges::any_of(entry.columns, [&](const ScopeColumn& bound) {
             return bound.range == column.range && bound.index == column.index;
           })) {
         columns.push_back(column.make_named_reference());
-      } else if (const auto copied = bound_names_->copied_column_indexes.find(column.name);
-                 copied != bound_names_->copied_column_indexes.end() &&
-                 copied->second == copied_column_count) {
-        ++copied_column_count;
+        continue;
+      }
+      later_names.push_back(column.name);
+      if (bound_names_->copied_column_prefixes.contains(later_names)) {
         columns.push_back(column.make_named_reference());
       }
     }

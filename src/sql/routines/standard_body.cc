@@ -180,10 +180,11 @@ void add_copied_columns(BoundNames& names, const Node& statement, const Catalog&
       if (target == nullptr || target->name != node.insert_stmt->relation->relname) {
         continue;
       }
-      std::size_t later_column_count = 0;
+      std::vector<std::string> later_names;
       for (ColumnIndex index = 0; const Column& column : target->columns) {
         if (!names.contains_column({oid, index++}) && column.is_visible()) {
-          names.copied_column_indexes.emplace(column.name, later_column_count++);
+          later_names.push_back(column.name);
+          names.copied_column_prefixes.insert(later_names);
         }
       }
     }

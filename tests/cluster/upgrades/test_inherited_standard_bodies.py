@@ -123,6 +123,29 @@ def test_inherited_body_copies_no_later_column_into_another(start_cluster):
     assert connection.execute("TABLE archive").fetchall() == [(1, 3, None, None)]
 
 
+@pytest.mark.parametrize(
+    ("tax_name", "expected_row"), [("tax", (1, 7, 9)), ("parcel_tax", (1, None, None))]
+)
+def test_inherited_body_copies_later_columns_to_each_target(start_cluster, tax_name, expected_row):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE letters AS SELECT 2 AS id; CREATE TABLE old_letters (id int)",
+        "CREATE TABLE parcels AS SELECT 1 AS id; CREATE TABLE old_parcels (id int)",
+        """CREATE PROCEDURE copy_all() BEGIN ATOMIC
+             INSERT INTO old_letters SELECT * FROM letters;
+             INSERT INTO old_parcels SELECT * FROM parcels;
+           END""",
+        "ALTER TABLE letters ADD fee int DEFAULT 5; ALTER TABLE old_letters ADD fee int",
+        "ALTER TABLE parcels ADD tax int DEFAULT 7, ADD fee int DEFAULT 9",
+        f"ALTER TABLE old_parcels ADD {tax_name} int, ADD fee int",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.open_connection()
+    connection.execute("CALL copy_all()")
+    assert connection.execute("TABLE old_letters").fetchall() == [(2, 5)]
+    assert connection.execute("TABLE old_parcels").fetchall() == [expected_row]
+
+
 @pytest.mark.known_bug("release 0.4.0 stored no reference for a discarded field")
 @pytest.mark.parametrize("fields", ["p.id, p.weight", "id, get_size(id)"])
 def test_inherited_body_resolves_discarded_field(start_cluster, fields):
