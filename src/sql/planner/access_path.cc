@@ -22,8 +22,6 @@ constexpr std::size_t max_index_union_size = 16;
 constexpr std::size_t max_considered_union_count = 8;
 // Each merged range has an open cursor.
 constexpr double max_merged_range_count = 100;
-// A scan that omits keys of its index keeps the row keys of a range in memory.
-constexpr double max_retained_row_key_count = 100'000;
 
 // The entries of such an index follow the default settings, and a query those of its session.
 bool depends_on_settings(const BoundIndex& index, Estimator& estimator) {
@@ -321,11 +319,6 @@ class AccessPathPlanner {
 
   void consider_match(const IndexMatch& match, const IndexMatch* filtering_match) {
     const Estimate entries = estimate_entries(match.scan);
-    if (match.scan.omitted_key_mask != 0 &&
-        entries.row_count * request_.get_read_fraction(result_row_count_, match.is_ordered) >
-            max_retained_row_key_count * std::max(estimate_seek_count(match.scan), 1.0)) {
-      return;
-    }
     Estimate estimate = entries;
     estimate.row_count *= estimate_selectivity(match.scan.entry_conditions);
     std::vector<PlanNodePtr> children;

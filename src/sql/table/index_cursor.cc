@@ -4,6 +4,8 @@
 #include <bit>
 #include <tuple>
 
+#include <xxhash.h>
+
 #include "sql/table/index_entry.h"
 
 namespace quorate::sql {
@@ -253,7 +255,8 @@ bool IndexCursor::try_accept_partial_key(std::string_view key, std::uint64_t omi
     group_prefix_ = prefix;
     group_row_keys_.clear();
   }
-  return group_row_keys_.insert(row_key_).second;
+  const XXH128_hash_t hash = XXH3_128bits(row_key_.data(), row_key_.size());
+  return group_row_keys_.emplace(hash.high64, hash.low64).second;
 }
 
 bool IndexCursor::fetch_row(std::span<Value> row) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <absl/container/flat_hash_set.h>
@@ -160,9 +161,9 @@ class IndexCursor {
   std::string row_key_;
   // Set only if entries may be stale.
   std::string entry_key_;
-  // If keys are omitted: the keys before those, and the rows that have been accepted with them.
+  // If keys are omitted: the keys before those, and the hashes of the rows accepted with them.
   std::string group_prefix_;
-  absl::flat_hash_set<std::string> group_row_keys_;
+  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> group_row_keys_;
   std::size_t prefix_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 

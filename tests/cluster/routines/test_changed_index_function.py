@@ -77,8 +77,8 @@ def test_scan_by_leading_column_returns_each_current_row_once(create_cluster, ki
         assert sorted(node.execute_sql(query)) == expected
 
 
-def test_scan_by_leading_column_is_chosen_only_for_small_range(create_cluster):
-    """Such a scan keeps the keys of its range's rows in memory."""
+def test_scan_by_leading_column_is_not_chosen_for_most_rows(create_cluster):
+    """Such a scan fetches each row, and keeps its hash in memory."""
     node = create_cluster(node_count=1).initialize_cluster().nodes[0]
     node.execute_sql("""
         CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT abs($1)';
@@ -90,3 +90,19 @@ def test_scan_by_leading_column_is_chosen_only_for_small_range(create_cluster):
         query = f"SELECT count(*) FROM t WHERE depot = {depot}"
         assert ("depots" in str(node.execute_sql(f"EXPLAIN {query}"))) == uses_index
         assert node.execute_sql(query) == [(row_count,)]
+
+
+def test_writers_of_different_large_ranges_commit(create_cluster):
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
+    node.execute_sql("""
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT abs($1)';
+        CREATE TABLE t (id int PRIMARY KEY, depot int, value int, scan_count int);
+        CREATE INDEX depots ON t (depot, make_key(value));
+        INSERT INTO t SELECT i, i % 3, i, 0 FROM generate_series(1, 390000) i""")
+    node.execute_sql("ANALYZE t")
+    with node.open_connection() as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        connection.execute("UPDATE t SET scan_count = 1 WHERE depot = 1 AND value = 1")
+        node.execute_sql("UPDATE t SET scan_count = 1 WHERE depot = 2 AND value = 2")
+        connection.execute("COMMIT")
+    assert node.execute_sql("SELECT sum(scan_count) FROM t") == [(2,)]
