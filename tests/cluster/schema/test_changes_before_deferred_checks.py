@@ -23,9 +23,28 @@ def test_check_stays_pending_after_a_schema_change(start_cluster):
             (f"{other_table} ALTER n TYPE text", ForeignKeyViolation),
             (f"{other_table} ALTER id TYPE bigint", ForeignKeyViolation),
         ]:
+            connection.execute(f"BEGIN; {write}")
+            failing_statement = f"ALTER TABLE {change}"
+            if expected_error is ForeignKeyViolation:
+                connection.execute(failing_statement)
+                failing_statement = "COMMIT"
             with pytest.raises(expected_error):
-                connection.execute(f"BEGIN; {write}; ALTER TABLE {change}; COMMIT")
+                connection.execute(failing_statement)
             connection.execute("ROLLBACK")
         change = f"ALTER TABLE {other_table} ALTER n TYPE text"
         connection.execute(f"BEGIN; {write}; {change}; {repair}; COMMIT")
     assert connection.execute("SELECT id FROM parent").fetchall() == [(2,)]
+
+
+@pytest.mark.parametrize("altered_table", ["parent", "unrelated"], ids=["parent", "control"])
+def test_parent_can_be_inserted_after_a_schema_change(create_cluster, altered_table):
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
+    node.execute_sql(
+        "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE unrelated ();"
+        "CREATE TABLE child (id int REFERENCES parent INITIALLY DEFERRED)"
+    )
+    with node.open_connection() as connection, connection.transaction():
+        connection.execute("INSERT INTO child VALUES (1)")
+        connection.execute(f"ALTER TABLE {altered_table} ADD label text")
+        connection.execute("INSERT INTO parent VALUES (1)")
+    assert node.execute_sql("TABLE child") == [(1,)]
