@@ -10,7 +10,6 @@ from typing import Any
 
 import psycopg
 import pytest
-from cluster import Cluster
 from postgres_server import run_postgres
 
 ROW_COUNT = 6000
@@ -123,11 +122,13 @@ def compare_seed(
 
 
 @pytest.mark.sanitizer
-def test_skewed_queries_agree_with_postgres(shared_cluster: Cluster) -> None:
+def test_skewed_queries_agree_with_postgres(create_cluster) -> None:
+    # Under ThreadSanitizer, certifying one load can outlast the timeout for a sequencer's peers.
+    node = create_cluster(node_count=1).initialize_cluster().nodes[0]
     with (
         run_postgres(jit="off") as address,
         psycopg.connect(address, autocommit=True) as postgres,
-        shared_cluster.nodes[0].open_connection() as quorate,
+        node.open_connection() as quorate,
     ):
         plans = "".join(compare_seed(quorate, postgres, seed) for seed in range(8))
     for node_name in (
