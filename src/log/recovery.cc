@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "common/status_macros.h"
 
@@ -106,6 +107,21 @@ void drop_segments_before_gap(const FileSystem& file_system, const SegmentSizes&
     return !check_closed_segment(file_system, sizes, extent, manifest);
   });
   extents.erase(extents.begin(), gap.base());
+}
+
+// Keeps the closed extents after the last one that starts later than its successor.
+void drop_misordered_extents(const ScannedSegment& active_segment, Manifest& manifest) {
+  auto& extents = manifest.extents;
+  SequenceNumber next_base = active_segment.extents.get_base_position().sequence_number;
+  const auto misordered = std::find_if(extents.rbegin(), extents.rend(), [&](const Extent& extent) {
+    const SequenceNumber base = extent.base_position.sequence_number;
+    return base > std::exchange(next_base, base);
+  });
+  if (misordered != extents.rend()) {
+    record_damage(manifest, fmt::format("\"{}\" starts after the segment that follows it",
+                                        format_segment_name(misordered->segment_id)));
+    extents.erase(extents.begin(), misordered.base());
+  }
 }
 
 // Makes the first closed segment that is missing or truncated the active one.
@@ -217,6 +233,9 @@ absl::StatusOr<RecoveredLog> recover_log(FileSystem& file_system, ManifestStore&
   }
   QUORATE_DECLARE_OR_RETURN(active_segment, scan_active_segment(file_system, manifest));
   drop_segments_before_gap(file_system, sizes, manifest);
+  if (active_segment) {
+    drop_misordered_extents(*active_segment, manifest);
+  }
   RecoveredLog recovered{std::move(manifest), std::move(active_segment)};
   if (options.access_mode == AccessMode::read_write) {
     QUORATE_RETURN_IF_ERROR(
