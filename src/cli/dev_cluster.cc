@@ -185,7 +185,7 @@ void DevCluster::write_endpoints(const Configuration& configuration,
 }
 
 std::optional<pid_t> DevCluster::find_node_process(const std::string& node_name) const {
-  return find_process(directory_ / (node_name + ".pid"), configuration_path_);
+  return find_process(directory_ / (node_name + ".pid"), {configuration_path_, node_name});
 }
 
 void DevCluster::start_nodes(const Configuration& configuration,

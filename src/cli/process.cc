@@ -1,7 +1,10 @@
 #include "cli/process.h"
 
+#include <algorithm>
 #include <fstream>
 
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
@@ -51,17 +54,19 @@ bool run_process(const std::vector<std::string>& arguments, const std::filesyste
 }
 
 std::optional<pid_t> find_process(const std::filesystem::path& pid_file,
-                                  const std::string& expected_argument) {
+                                  const std::vector<std::string>& expected_arguments) {
   pid_t process_id = 0;
-  if (std::ifstream(pid_file) >> process_id) {
-    std::ifstream command_line(fmt::format("/proc/{}/cmdline", process_id));
-    for (std::string argument; std::getline(command_line, argument, '\0');) {
-      if (argument == expected_argument) {
-        return process_id;
-      }
-    }
-  }
-  return std::nullopt;
+  std::ifstream(pid_file) >> process_id;
+  const std::vector<std::string> arguments =
+      absl::StrSplit(read_whole_file(fmt::format("/proc/{}/cmdline", process_id)), '\0');
+  const bool has_arguments = std::ranges::all_of(expected_arguments, [&](const auto& argument) {
+    return std::ranges::count(arguments, argument) > 0;
+  });
+  // A thread has its process's arguments under its own ID.
+  const bool is_process =
+      absl::StrContains(read_whole_file(fmt::format("/proc/{}/status", process_id)),
+                        fmt::format("\nTgid:\t{}\n", process_id));
+  return has_arguments && is_process ? std::optional(process_id) : std::nullopt;
 }
 
 std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file) {

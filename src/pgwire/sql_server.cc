@@ -7,7 +7,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <netdb.h>
@@ -21,6 +20,7 @@
 #include "common/descriptor_reserve.h"
 #include "common/file_descriptor.h"
 #include "pgwire/connection_loop.h"
+#include "runtime/tcp_sockets.h"
 
 namespace quorate {
 namespace {
@@ -37,37 +37,38 @@ bool set_socket_option(int descriptor, int level, int option, int value) {
   return setsockopt(descriptor, level, option, &value, sizeof(value)) == 0;
 }
 
-absl::StatusOr<int> open_listener(const SqlServerOptions& options) {
+absl::StatusOr<std::vector<FileDescriptor>> open_listeners(const SqlServerOptions& options) {
   const auto make_error = [&options](std::string_view reason) {
     return absl::UnavailableError(
         fmt::format("cannot listen on sql_address {}:{}: {}", options.host, options.port, reason));
   };
-  const addrinfo hints{.ai_flags = AI_PASSIVE, .ai_socktype = SOCK_STREAM};
-  addrinfo* address = nullptr;
-  if (const int error = getaddrinfo(options.host.c_str(), std::to_string(options.port).c_str(),
-                                    &hints, &address)) {
-    return make_error(gai_strerror(error));
+  std::vector<FileDescriptor> listeners;
+  try {
+    boost::asio::io_context io_context;
+    for (auto& acceptor : bind_acceptors(io_context, options.host, options.port)) {
+      acceptor.non_blocking(true);
+      listeners.emplace_back(acceptor.release());
+    }
+  } catch (const boost::system::system_error& error) {
+    return make_error(error.code().message());
   }
-  const absl::Cleanup free_address = [address] { freeaddrinfo(address); };
-  const int descriptor = socket(address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  // Accepted sockets inherit these options. Keep-alive finds a vanished client in 25 s.
-  if (descriptor < 0 || !set_socket_option(descriptor, SOL_SOCKET, SO_REUSEADDR, 1) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1) ||
-      !set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 10) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3) ||
-      !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5) ||
-      bind(descriptor, address->ai_addr, address->ai_addrlen) != 0 ||
-      listen(descriptor, listen_backlog) != 0) {
-    absl::Status error = make_error(std::generic_category().message(errno));
-    close(descriptor);
-    return error;
+  for (const FileDescriptor& listener : listeners) {
+    const int descriptor = listener.get();
+    // Accepted sockets inherit these options. Keep-alive finds a vanished client in 25 s.
+    if (!set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1) ||
+        !set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1) ||
+        !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 10) ||
+        !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3) ||
+        !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 5) ||
+        listen(descriptor, listen_backlog) != 0) {
+      return make_error(std::generic_category().message(errno));
+    }
+    // Bounds the interval between the probes of a closed window, which otherwise grows to 2
+    // minutes. Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
+    constexpr int max_retransmission_timeout_option = 44;
+    set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
   }
-  // Bounds the interval between the probes of a closed window, which otherwise grows to 2 minutes.
-  // Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
-  constexpr int max_retransmission_timeout_option = 44;
-  set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
-  return descriptor;
+  return listeners;
 }
 
 pgwire::ClientOrigin describe_address(const sockaddr_storage& address, socklen_t address_size) {
@@ -93,15 +94,15 @@ pgwire::ClientOrigin describe_local_address(int descriptor) {
 
 // Accepts on a thread of its own, so that a connection storm is spread evenly over the loops.
 struct SqlServer::State final : DescriptorHandler {
-  State(sql::Engine& engine, SqlServerOptions options, int listener_descriptor)
-      : context{.engine = engine, .options = std::move(options)}, listener(listener_descriptor) {
+  State(sql::Engine& engine, SqlServerOptions options, std::vector<FileDescriptor> sockets)
+      : context{.engine = engine, .options = std::move(options)}, listeners(std::move(sockets)) {
     for (std::size_t index = 0; index < std::max<std::size_t>(context.options.thread_count, 1);
          ++index) {
       loops.push_back(
           std::make_unique<pgwire::ConnectionLoop>(context, fmt::format("sql-{}", index)));
     }
     loops.push_back(std::make_unique<pgwire::ConnectionLoop>(context, "sql-refusal"));
-    port = describe_local_address(listener).port;
+    port = describe_local_address(listeners.front().get()).port;
     update_connection_limit();
   }
 
@@ -120,6 +121,7 @@ struct SqlServer::State final : DescriptorHandler {
 
   void handle_events(std::uint32_t /*events*/) override {
     update_connection_limit();
+    std::size_t empty_backlog_count = 0;
     // The bound lets drain() stop this thread during a flood.
     for (int accepted_count = 0; accepted_count < 256; ++accepted_count) {
       context.is_handshake_limit_reached = check_handshake_limit();
@@ -135,11 +137,13 @@ struct SqlServer::State final : DescriptorHandler {
       }
       sockaddr_storage address{};
       socklen_t address_size = sizeof(address);
+      const int listener = listeners[next_listener_index++ % listeners.size()].get();
       const int descriptor = accept4(listener, reinterpret_cast<sockaddr*>(&address), &address_size,
                                      SOCK_NONBLOCK | SOCK_CLOEXEC);
+      empty_backlog_count = descriptor < 0 && errno == EAGAIN ? empty_backlog_count + 1 : 0;
       if (descriptor >= 0) {
         assign_connection(descriptor, describe_address(address, address_size));
-      } else if (errno == EAGAIN) {
+      } else if (empty_backlog_count == listeners.size()) {
         return;
       } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
         retry_accept_later(errno);
@@ -178,7 +182,7 @@ struct SqlServer::State final : DescriptorHandler {
         context.options.is_node_stalled()) {
       return false;
     }
-    const FileDescriptor lowest_free_descriptor(fcntl(listener, F_DUPFD_CLOEXEC, 0));
+    const FileDescriptor lowest_free_descriptor(fcntl(listeners.front().get(), F_DUPFD_CLOEXEC, 0));
     return exceeds_socket_limit(lowest_free_descriptor.get());
   }
 
@@ -206,7 +210,8 @@ struct SqlServer::State final : DescriptorHandler {
       static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
   // The last one gets only the connections that arrive while the node is stalled.
   std::vector<std::unique_ptr<pgwire::ConnectionLoop>> loops;
-  int listener;
+  std::vector<FileDescriptor> listeners;
+  std::size_t next_listener_index = 0;
   std::uint16_t port = 0;
   std::size_t next_loop_index = 0;
   bool is_retry_pending = false;
@@ -216,15 +221,17 @@ struct SqlServer::State final : DescriptorHandler {
 
 absl::StatusOr<std::unique_ptr<SqlServer>> SqlServer::start(sql::Engine& engine,
                                                             SqlServerOptions options) {
-  const absl::StatusOr<int> listener = open_listener(options);
-  if (!listener.ok()) {
-    return listener.status();
+  auto listeners = open_listeners(options);
+  if (!listeners.ok()) {
+    return listeners.status();
   }
   std::unique_ptr<SqlServer> server(
-      new SqlServer(std::make_unique<State>(engine, std::move(options), *listener)));
+      new SqlServer(std::make_unique<State>(engine, std::move(options), *std::move(listeners))));
   State& state = *server->state_;
-  if (!state.accept_loop.watch_descriptor(*listener, EPOLLIN | EPOLLET, state)) {
-    return absl::UnavailableError(fmt::format("cannot watch the SQL listener: errno={}", errno));
+  for (const FileDescriptor& listener : state.listeners) {
+    if (!state.accept_loop.watch_descriptor(listener.get(), EPOLLIN | EPOLLET, state)) {
+      return absl::UnavailableError(fmt::format("cannot watch the SQL listener: errno={}", errno));
+    }
   }
   return server;
 }
@@ -242,7 +249,7 @@ SqlServer::~SqlServer() {
 void SqlServer::drain(Duration timeout) {
   std::call_once(state_->stop_listening_flag, [this] {
     state_->accept_loop.stop();
-    close(state_->listener);
+    state_->listeners.clear();
   });
   for (const auto& loop : state_->loops) {
     loop->close_connections_when_idle();

@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include <poll.h>
 #include <spdlog/pattern_formatter.h>
 #include <unistd.h>
 
@@ -22,6 +23,10 @@ void write_text(int descriptor, std::string_view text) {
     const ssize_t written_size = write(descriptor, text.data(), text.size());
     if (written_size >= 0) {
       text.remove_prefix(written_size);
+    } else if (errno == EAGAIN) {
+      // Another process that shares the descriptor may have made it non-blocking.
+      pollfd request{.fd = descriptor, .events = POLLOUT};
+      poll(&request, 1, -1);
     } else if (errno != EINTR) {
       return;
     }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <utility>
+#include <vector>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -9,6 +10,7 @@
 #include <boost/beast/http.hpp>
 
 #include "runtime/io_context.h"
+#include "runtime/tcp_sockets.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -36,26 +38,28 @@ struct Exchange {
 
 class HttpServer::Implementation {
  public:
-  Implementation(const HostAndPort& address, Handler handler)
-      : handler_(std::move(handler)), acceptor_(get_io_context(loop_)) {
+  Implementation(const HostAndPort& address, Handler handler) : handler_(std::move(handler)) {
     try {
-      const auto endpoints =
-          tcp::resolver(get_io_context(loop_)).resolve(address.host, std::to_string(address.port));
-      acceptor_ = tcp::acceptor(get_io_context(loop_), *endpoints.begin());
+      acceptors_ = bind_acceptors(get_io_context(loop_), address.host, address.port);
+      for (tcp::acceptor& acceptor : acceptors_) {
+        acceptor.listen();
+      }
     } catch (const boost::system::system_error& error) {
       throw OperationError("cannot listen on http_address={}: {}", format_address(address),
                            error.code().message());
     }
-    loop_.post([this] { accept_connection(); });
+    for (tcp::acceptor& acceptor : acceptors_) {
+      loop_.post([this, &acceptor] { accept_connection(acceptor); });
+    }
   }
 
   ~Implementation() { loop_.stop(); }
 
  private:
-  void accept_connection() {
-    acceptor_.async_accept([this](const error_code& error, tcp::socket socket) {
+  void accept_connection(tcp::acceptor& acceptor) {
+    acceptor.async_accept([this, &acceptor](const error_code& error, tcp::socket socket) {
       if (error) {
-        loop_.post_after(accept_retry_interval, [this] { accept_connection(); });
+        loop_.post_after(accept_retry_interval, [this, &acceptor] { accept_connection(acceptor); });
         return;
       }
       std::erase_if(exchanges_, [](const auto& exchange) { return exchange.expired(); });
@@ -67,7 +71,7 @@ class HttpServer::Implementation {
       const auto exchange = std::make_shared<Exchange>(std::move(socket));
       exchanges_.push_back(exchange);
       read_request(exchange);
-      accept_connection();
+      accept_connection(acceptor);
     });
   }
 
@@ -104,7 +108,7 @@ class HttpServer::Implementation {
   // Oldest first. The loop's pending handlers own them.
   std::deque<std::weak_ptr<Exchange>> exchanges_;
   EventLoop loop_{"http"};
-  tcp::acceptor acceptor_;
+  std::vector<tcp::acceptor> acceptors_;
 };
 
 HttpServer::HttpServer(const HostAndPort& address, Handler handler)

@@ -30,7 +30,7 @@ constexpr std::string_view status_page =
 }  // namespace
 
 Node::Node(const Configuration& configuration, const NodeConfiguration& node,
-           std::function<void()> request_restart)
+           std::function<void()> request_restart, const std::function<void()>& handle_lock)
     : configuration_(configuration),
       node_(node),
       resources_(compute_resources(node.settings, configuration.count_nodes_on_host(node))),
@@ -46,6 +46,7 @@ Node::Node(const Configuration& configuration, const NodeConfiguration& node,
     thread->post(shorten_scheduler_slice);
   }
   try {
+    handle_lock();
     open_data_directory();
     adopt_runtime_records(node, find_intact_incarnation(data_directory_.get_log()),
                           runtime_directory_.get());
@@ -276,8 +277,6 @@ void Node::start_services() {
   watched_executors.push_back(&protocol_thread_);
   thread_watchdog_.start_watching(watched_executors, apply_thread_,
                                   [this] { handle_apply_stall(); });
-  http_server_ = std::make_unique<HttpServer>(
-      node_.http_address, [this](std::string_view path) { return handle_http_request(path); });
 }
 
 void Node::reload_certificates() {
@@ -306,7 +305,6 @@ void Node::drain_and_leave() {
 // their tasks use is destroyed.
 void Node::stop_threads() {
   thread_watchdog_.stop();
-  http_server_.reset();
   is_started_ = false;
   std::promise<void> admin_requests_ended;
   protocol_thread_.post([&admin_requests_ended] { admin_requests_ended.set_value(); });
@@ -375,9 +373,6 @@ HttpResponse Node::report_readiness(unsigned draining_status_code) const {
 }
 
 HttpResponse Node::handle_http_request(std::string_view path) const {
-  if (path == "/live") {
-    return {.body = "live\n"};
-  }
   if (path == "/ready") {
     return report_readiness(/*draining_status_code=*/503);
   }

@@ -20,14 +20,17 @@ namespace quorate {
 class Node {
  public:
   // Throws OperationError. `request_restart` is invoked, on any thread, when the data must be
-  // replaced: the caller then destroys this node and constructs another.
+  // replaced: the caller then destroys this node and constructs another. `handle_lock` is invoked
+  // once the data directory is locked, before its contents are opened.
   Node(const Configuration& configuration, const NodeConfiguration& node,
-       std::function<void()> request_restart);
+       std::function<void()> request_restart, const std::function<void()>& handle_lock);
   ~Node();
 
   void reload_certificates();
   // Ends client connections, hands the sequencer's role over and leaves the group.
   void drain_and_leave();
+  // Answers every path but /live. Thread-safe.
+  [[nodiscard]] HttpResponse handle_http_request(std::string_view path) const;
 
  private:
   void open_data_directory();
@@ -41,7 +44,6 @@ class Node {
   [[nodiscard]] std::int32_t get_node_index() const;
   [[nodiscard]] NodeReport collect_report() const;
   [[nodiscard]] HttpResponse report_readiness(unsigned draining_status_code) const;
-  [[nodiscard]] HttpResponse handle_http_request(std::string_view path) const;
 
   const Configuration& configuration_;
   const NodeConfiguration& node_;
@@ -74,7 +76,6 @@ class Node {
   std::unique_ptr<Verifier> verifier_;
   std::unique_ptr<AdminService> admin_service_;
   std::unique_ptr<SqlServer> sql_server_;
-  std::unique_ptr<HttpServer> http_server_;
 };
 
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #include "server/node_process.h"
 
 #include <csignal>
+#include <mutex>
 
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/sinks/stdout_sinks.h>
@@ -18,6 +19,7 @@ namespace {
 
 constexpr int restart_signal = SIGUSR1;
 constexpr std::chrono::seconds stop_timeout{45};
+constexpr std::chrono::milliseconds signal_poll_interval{100};
 
 // Threads inherit the mask, so only sigwait() receives these signals.
 sigset_t block_control_signals() {
@@ -51,6 +53,59 @@ void reload_nodes(Configuration& configuration, std::string_view node_name) {
   }
 }
 
+// Serves the HTTP port for as long as the process runs, also while it has no Node.
+class HttpEndpoint {
+ public:
+  void start_listening(const HostAndPort& address) {
+    if (!server_) {
+      server_.emplace(address, [this](std::string_view path) { return handle_request(path); });
+    }
+  }
+
+  // Waits for a request that the previous node is answering.
+  void set_node(const Node* node) {
+    const std::scoped_lock lock(mutex_);
+    node_ = node;
+  }
+
+ private:
+  HttpResponse handle_request(std::string_view path) {
+    if (path == "/live") {
+      return {.body = "live\n"};
+    }
+    const std::scoped_lock lock(mutex_);
+    return node_ != nullptr ? node_->handle_http_request(path)
+                            : HttpResponse{.status_code = 503, .body = "starting or stopping\n"};
+  }
+
+  std::mutex mutex_;
+  const Node* node_ = nullptr;
+  std::optional<HttpServer> server_;
+};
+
+// A hung disk must not keep the process alive. Exiting at any instant is safe.
+void schedule_exit(WorkerThread& watchdog, Duration drain_timeout) {
+  watchdog.post_after(drain_timeout + stop_timeout, [] {
+    spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
+    std::_Exit(EXIT_FAILURE);
+  });
+}
+
+// Bounds a stop that is requested while the main thread constructs the node. The signal stays
+// pending, so a start that ends in time is followed by a clean stop.
+void watch_pending_signals(WorkerThread& watchdog, Duration drain_timeout,
+                           const std::atomic<bool>& is_starting) {
+  sigset_t signals;
+  sigpending(&signals);
+  if (sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1) {
+    schedule_exit(watchdog, drain_timeout);
+  } else if (is_starting) {
+    watchdog.post_after(signal_poll_interval, [&watchdog, drain_timeout, &is_starting] {
+      watch_pending_signals(watchdog, drain_timeout, is_starting);
+    });
+  }
+}
+
 }  // namespace
 
 void configure_logging(const std::string& level) {
@@ -70,20 +125,25 @@ void run_node_process(const Configuration& configuration, std::string_view node_
   InterruptAvoidance interrupt_avoidance;
   int signal_number = restart_signal;
   Configuration current_configuration = configuration;
+  const Duration drain_timeout = node_configuration.settings.drain_timeout;
+  HttpEndpoint http_endpoint;
   while (signal_number == restart_signal) {
+    std::atomic<bool> is_starting = true;
+    WorkerThread watchdog("watchdog");
+    watch_pending_signals(watchdog, drain_timeout, is_starting);
     reload_nodes(current_configuration, node_name);
-    std::optional<WorkerThread> watchdog;
-    Node node(current_configuration, node_configuration, [] { kill(getpid(), restart_signal); });
+    // The lock comes first, so that a second process for this node reports it and not the port.
+    Node node(
+        current_configuration, node_configuration, [] { kill(getpid(), restart_signal); },
+        [&] { http_endpoint.start_listening(node_configuration.http_address); });
+    is_starting = false;
+    http_endpoint.set_node(&node);
+    const absl::Cleanup detach_node = [&http_endpoint] { http_endpoint.set_node(nullptr); };
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
       node.reload_certificates();
     }
     spdlog::info("draining: signal={}", signal_number);
-    // A hung disk must not keep the process alive. Exiting at any instant is safe.
-    watchdog.emplace("watchdog")
-        .post_after(node_configuration.settings.drain_timeout + stop_timeout, [] {
-          spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
-          std::_Exit(EXIT_FAILURE);
-        });
+    schedule_exit(watchdog, drain_timeout);
     node.drain_and_leave();
   }
   spdlog::info("stopped");

@@ -5,11 +5,11 @@
 #include <vector>
 
 #include <absl/strings/escaping.h>
-#include <boost/asio/connect.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
+#include <netinet/tcp.h>
 
 #include "common/assert.h"
 #include "common/codec.h"
@@ -23,6 +23,9 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 
 constexpr Duration lookup_poll_interval = std::chrono::milliseconds(5);
+// TCP does not discover an MTU without ICMP. Announced by the client, this size keeps both
+// directions within the smallest supported MTU of 1,024, after the headers of IPv6 and TCP.
+constexpr int max_segment_byte_count = 1024 - 40 - 20;
 
 auto store_error(boost::system::error_code& error) {
   return asio::redirect_error(asio::use_awaitable, error);
@@ -163,8 +166,21 @@ asio::awaitable<void> TlsConnection::connect_socket(std::string address, HostRes
         fmt::format("host \"{}\" has no IPv{} address, which the local peer_address requires",
                     target.host, address_family_ == AF_INET ? 4 : 6)));
   }
-  remote_endpoint_ =
-      co_await asio::async_connect(stream_.next_layer(), endpoints, store_error(error));
+  tcp::socket& socket = stream_.next_layer();
+  for (const tcp::endpoint& endpoint : endpoints) {
+    throw_if_failed({});
+    remote_endpoint_ = endpoint;
+    socket = tcp::socket(stream_.get_executor());
+    error = socket.open(endpoint.protocol(), error);
+    if (!error) {
+      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_MAXSEG, &max_segment_byte_count,
+                 sizeof(max_segment_byte_count));
+      co_await socket.async_connect(endpoint, store_error(error));
+    }
+    if (!error) {
+      break;
+    }
+  }
   throw_if_failed(error);
 }
 

@@ -215,6 +215,10 @@ class Node:
     def is_live(self) -> bool:
         return self.fetch_http("/live")[0] == 200
 
+    def has_started(self) -> bool:
+        """Whether the node has opened its data, and accepts the operator's commands."""
+        return self.fetch_http("/status")[0] == 200
+
     def get_metrics(self) -> dict[str, float]:
         lines = self.fetch_http("/metrics")[1].splitlines()
         samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
@@ -353,7 +357,7 @@ class Cluster:
     def confirm_nodes(self, nodes: Iterable[Node]) -> None:
         """Runs `quorate node confirm` for each of the started nodes, once it answers."""
         for node in nodes:
-            wait_until(node.is_live, f"node {node.name} answers")
+            wait_until(node.has_started, f"node {node.name} answers")
             self.run_command("node", "confirm", "--node", node.name)
 
     def initialize_cluster(self) -> "Cluster":

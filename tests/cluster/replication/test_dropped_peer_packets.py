@@ -26,7 +26,6 @@ def drop_packets(matches):
     subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 
 
-@pytest.mark.known_bug("the TLS handshake of a link ignores the path MTU", strict=False)
 def test_node_rejoins_over_small_path_mtu(private_network, start_cluster):
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"], check=True)
     cluster = start_cluster(memory_budget_mib=256)

@@ -156,7 +156,7 @@ def start_before_contact(cluster):
         node.send_signal(signal.SIGSTOP)
     try:
         first_node.start_process()
-        wait_until(first_node.is_live, "the first node runs")
+        wait_until(first_node.has_started, "the first node runs")
         return poll_until(lambda: first_node.get_status()["state"] == "synced", 60)
     finally:
         for node in added_nodes:
