@@ -16,4 +16,4 @@ Found by an independent listing of the promises (a model): 27 pairs of statement
 | SQLSTATEs, catalogs, privileges, cancellation, 1 GiB | The measured differences; `pg_trigger`; routines and types; 250 ms for sequences; which `COPY` |
 | Manual pages | `--salvage`, `function-sort` and `tpcc` |
 
-Two were bugs, and have their own files: [`ARRAY[x]`](array-of-domain-over-array.md), and the certificate of a removed node. Texts have no test.
+Two have their own files: [`ARRAY[x]`](array-of-domain-over-array.md), and the [certificate of a removed node](removed-node-certificate.md). Texts have no test.

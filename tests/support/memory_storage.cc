@@ -39,12 +39,27 @@ struct MemoryImage {
 
 class MemorySnapshot final : public Snapshot {
  public:
-  // Without `history`, reads it from the table.
+  // Without `history`, reads it from the table, which fails if it is malformed.
+  static absl::StatusOr<std::shared_ptr<const MemorySnapshot>> create_snapshot(
+      const std::shared_ptr<VersionTable>& table, const StorageState& state,
+      SequenceNumber catalog_version, std::shared_ptr<const ExpiryHistory> history) {
+    if (history == nullptr) {
+      auto loaded_history =
+          ExpiryHistory::load(MemorySnapshot(table, state, catalog_version, nullptr));
+      if (!loaded_history.ok()) {
+        return loaded_history.status();
+      }
+      history = *std::move(loaded_history);
+    }
+    return std::make_shared<MemorySnapshot>(table, state, catalog_version, std::move(history));
+  }
+
   MemorySnapshot(std::shared_ptr<VersionTable> table, StorageState state,
                  SequenceNumber catalog_version, std::shared_ptr<const ExpiryHistory> history)
       : table_(std::move(table)), state_(std::move(state)), catalog_version_(catalog_version) {
-    expiry_ = {history != nullptr ? std::move(history) : ExpiryHistory::load(*this).value(),
-               state_.timestamp};
+    if (history != nullptr) {
+      expiry_ = {std::move(history), state_.timestamp};
+    }
   }
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
@@ -163,8 +178,9 @@ class MemorySnapshot final : public Snapshot {
 std::shared_ptr<const MemorySnapshot> load_image(MemoryImage image) {
   auto table = std::make_shared<VersionTable>();
   table->versions_by_key = std::move(image.versions_by_key);
-  return std::make_shared<MemorySnapshot>(std::move(table), image.state,
-                                          image.state.position.sequence_number, nullptr);
+  return MemorySnapshot::create_snapshot(table, image.state, image.state.position.sequence_number,
+                                         nullptr)
+      .value();
 }
 
 std::uint64_t compute_checkpoint_id(std::string_view bytes) {
@@ -260,8 +276,10 @@ class MemoryStorageImplementation final : public MemoryStorage {
     QUORATE_ASSERT(state.position.sequence_number >= previous, "position={} is before {}",
                    state.position, previous);
     table_lock.unlock();
-    applied_ = std::make_shared<MemorySnapshot>(table, state, catalog_version, std::move(history));
-    return absl::OkStatus();
+    const auto snapshot =
+        MemorySnapshot::create_snapshot(table, state, catalog_version, std::move(history));
+    applied_ = snapshot.value_or(applied_);
+    return snapshot.status();
   }
 
   // Unlike DiskStorage, it copies the rows at once.
