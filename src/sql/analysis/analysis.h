@@ -30,9 +30,9 @@ class StoredTextRules {
                                              std::size_t column_index) const = 0;
   // Whether an element of a join's alias list belongs to a dropped column.
   [[nodiscard]] virtual bool is_stale_alias(const PgQuery__Node& alias) const = 0;
-  // The relation that a regclass literal names. Nullopt if the usual rules apply.
-  [[nodiscard]] virtual std::optional<Oid> resolve_relation_literal(
-      std::string_view text) const = 0;
+  // The value of a literal for which is_object_name_type(type). Null if the usual rules apply.
+  [[nodiscard]] virtual ResolvedPtr resolve_object_literal(std::string_view text,
+                                                           Type type) const = 0;
 };
 
 struct AnalysisOptions {
@@ -45,7 +45,7 @@ struct AnalysisOptions {
   // If set, a literal such as 'now' is read once, in this context, instead of in each execution.
   const EvaluationContext* literal_context = nullptr;
   // Chooses the conversions that release 0.3 does: both operands of a comparison of date types get
-  // one type, and a column of an inner join's USING is the left one.
+  // one type, a column of an inner join's USING is the left one, and pg_size_pretty() rounds.
   bool uses_version_3_types = false;
   // Set for such text. Its names need no privilege, and its clauses match by
   // Equivalence::same_value.

@@ -269,13 +269,6 @@ ResolvedPtr Coercer::coerce_exactly(const ResolvedPtr& expression, Type type) {
 }
 
 Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast) {
-  const StoredTextRules* rules = options_.stored_text_rules;
-  if (rules != nullptr && cast.target_type.is(types::regclass)) {
-    if (const std::optional<Oid> oid =
-            rules->resolve_relation_literal(literal.value.get_string())) {
-      return Value::from_integer(*oid);
-    }
-  }
   const ScopedAssignment role(context_.role_oid,
                               options_.is_stored() && is_object_name_type(cast.target_type)
                                   ? administrator_role_oid
@@ -296,6 +289,12 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   const Type type = cast.target_type;
   if (literal->value.is_null()) {
     return make_resolved_constant({}, type);
+  }
+  if (const StoredTextRules* rules = options_.stored_text_rules;
+      rules != nullptr && is_object_name_type(type)) {
+    if (ResolvedPtr objects = rules->resolve_object_literal(literal->value.get_string(), type)) {
+      return objects;
+    }
   }
   if (options_.name_record != nullptr) {
     options_.name_record->literals.emplace(
@@ -423,6 +422,11 @@ void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& 
 }
 
 ResolvedFunction Coercer::resolve_call(std::string_view name, ResolvedList& arguments) {
+  // Release 0.3 rounded this argument.
+  if (options_.uses_version_3_types && name == "pg_size_pretty" && arguments.size() == 1 &&
+      arguments[0]->type.is(types::numeric)) {
+    arguments[0] = coerce(arguments[0], types::int8, CastContext::explicit_cast);
+  }
   ResolvedFunction function =
       context_.functions->resolve_function(name, get_types(arguments), get_type_catalog());
   coerce_arguments(arguments, function);

@@ -14,7 +14,13 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
       return type;
     }
   }
-  if (name.schema.empty() || name.schema == "pg_catalog" || name.name == citext_extension.name) {
+  // An extension's type belongs to any schema that has no type of that name. An index may store the
+  // results of a routine, for which release 0.4 disregarded the schema.
+  const bool is_extension_type =
+      name.name == citext_extension.name && !name.schema.empty() &&
+      ((context.routine_depth > 0 && !context.catalog->has_version_5_rules()) ||
+       !context.catalog->find_type(name, context.search_path));
+  if (name.schema.empty() || name.schema == "pg_catalog" || is_extension_type) {
     if (const std::optional<Type> type = find_builtin_type(name.name)) {
       return type;
     }

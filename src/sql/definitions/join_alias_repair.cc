@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include <spdlog/spdlog.h>
+
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/definitions/stored_definition.h"
@@ -147,7 +149,17 @@ QueryPtr repair_join_aliases(const Relation& view, const Node& select, Statement
       match = std::move(interpretation);
       is_text_unchanged = stale_aliases.empty();
     } else if (interpretation.is_match && interpretation.read_columns != match->read_columns) {
-      throw_shifted_aliases();
+      if (!is_text_unchanged) {
+        throw_shifted_aliases();
+      }
+      // A correct view that was created after the drop is stored in the same way.
+      if (!stores_definitions_as_text(context)) {
+        spdlog::warn(
+            "a view keeps join aliases that an earlier release may have shifted; compare its "
+            "definition with its source: view={:?}",
+            view.name);
+      }
+      break;
     }
   }
   // An incomplete search does not show that a repair is the only one.

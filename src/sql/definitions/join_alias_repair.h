@@ -13,8 +13,8 @@
 namespace quorate::sql {
 
 // `select` is the view's text, and `analyze` resolves it without the given aliases. Returns the
-// only meaning that has the dependencies and types which the view recorded. Throws 42P17 if there
-// are several, or if there is none and the text reads other columns.
+// meaning that has the dependencies and types which the view recorded, preferring that of the
+// unchanged text. Throws 42P17 if the text is known to be damaged and has no unique repair.
 [[nodiscard]] QueryPtr repair_join_aliases(const Relation& view, const Node& select,
                                            StatementContext& context,
                                            absl::FunctionRef<QueryPtr(NodeList)> analyze);

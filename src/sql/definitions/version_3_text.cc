@@ -7,6 +7,7 @@
 #include <re2/re2.h>
 
 #include "sql/analysis/analysis.h"
+#include "sql/analysis/bound_names.h"
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
@@ -15,21 +16,34 @@
 #include "sql/definitions/join_alias_repair.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
+#include "sql/types/catalog_types.h"
 #include "sql/types/text.h"
+#include "sql/types/value_io.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
 
+bool may_precede_release_3(const Relation& relation, const StatementContext& context) {
+  std::string limit;
+  return context.transaction == nullptr ||
+         (context.transaction->get(inherited_oid_limit_key, limit) &&
+          relation.oid < decode<Oid>(limit));
+}
+
+// While it exists, `context` has only the functions and operators of release 0.3.
 class Version3Rules final : public StoredTextRules {
  public:
   // `owner` is the view or the table that has the text.
-  Version3Rules(const Relation& owner, const StatementContext& context, NodeList stale_aliases = {})
+  Version3Rules(const Relation& owner, StatementContext& context, NodeList stale_aliases = {})
       : owner_(owner),
+        context_(context),
         catalog_(*context.catalog),
-        transaction_(context.transaction),
-        stale_aliases_(stale_aliases) {}
+        evaluation_(*context.evaluation),
+        stale_aliases_(stale_aliases),
+        functions_(context.functions, &context.functions->get_version_3_subset()) {}
 
   [[nodiscard]] AnalysisOptions make_options() const {
     return {.uses_version_3_types = true, .stored_text_rules = this};
@@ -49,43 +63,90 @@ class Version3Rules final : public StoredTextRules {
     return std::ranges::count(stale_aliases_, &alias) > 0;
   }
 
-  // Release 0.1 stored some regclass constants without their schema. No search path tells which
-  // relation their author meant.
-  [[nodiscard]] std::optional<Oid> resolve_relation_literal(std::string_view text) const override {
-    if (text == "-" || std::ranges::all_of(text, is_digit)) {
-      reject_renumbered_view(text);
-      return std::nullopt;
-    }
-    const std::vector<std::string> parts = split_identifiers(text);
-    if (parts.size() != 1 || catalog_.find_class_oid(pg_catalog_schema_oid, parts[0]) != 0) {
-      return std::nullopt;
-    }
-    std::vector<Oid> oids;
-    for (const auto& [schema_oid, schema] : catalog_.get_schemas()) {
-      if (const Oid oid = catalog_.find_class_oid(schema_oid, parts[0]); oid != 0) {
-        oids.push_back(oid);
+  // Release 0.1 stored some constants without their schema, and resolved them at each use.
+  [[nodiscard]] ResolvedPtr resolve_object_literal(std::string_view text,
+                                                   Type type) const override {
+    const Type element_type = get_scalar_type(type);
+    const Value names = is_array_type(type)
+                            ? parse_text_value(text, get_array_type(types::text), evaluation_)
+                            : Value::from_string(text);
+    const ScopedAssignment role(context_.role_oid, administrator_role_oid);
+    std::vector<Value> objects;
+    for (const Value& name : is_array_type(type) ? names.get_elements() : std::span(&names, 1)) {
+      const std::vector<Oid> oids =
+          name.is_null() ? std::vector<Oid>() : list_named_objects(name.get_string(), element_type);
+      if (oids.size() > 1) {
+        // Only the search path of each use tells which one is meant.
+        return make_resolved(ResolvedKind::cast, type,
+                             {make_resolved_constant(Value::from_string(text), types::text)});
       }
+      objects.push_back(name.is_null() ? Value() : Value::from_integer(oids[0]));
     }
-    if (oids.empty()) {
-      return std::nullopt;
-    }
-    if (oids.size() > 1) {
-      // A view depends on the relation that its constant named.
-      std::erase_if(oids, [&](Oid oid) { return find_dependency(oid) == nullptr; });
-    }
-    if (oids.size() != 1) {
-      throw_sql_error(SqlState::ambiguous_alias,
-                      "it names relation \"{}\", which several schemas have", parts[0]);
-    }
-    return oids[0];
+    return make_resolved_constant(
+        is_array_type(type) ? Value::from_array(std::move(objects), names.list_dimensions())
+                            : objects[0],
+        type);
   }
 
  private:
-  // These numbers denoted other system views in release 0.1, and no definition records its release.
+  // Throws unless some search path gives `name` a meaning.
+  [[nodiscard]] std::vector<Oid> list_named_objects(std::string_view name, Type type) const {
+    const bool is_number = name == "-" || std::ranges::all_of(name, is_digit);
+    if (is_number && type.is(types::regclass)) {
+      reject_renumbered_view(name);
+    }
+    std::set<Oid> oids;
+    if (!is_number && type.is(types::regclass)) {
+      collect_relations(oids, name);
+    } else if (!is_number && type.is(types::regtype)) {
+      collect_types(oids, name);
+    }
+    if (oids.empty()) {
+      return {parse_object_reference(name, type, evaluation_)};
+    }
+    // A view depends on the relation that its constant named.
+    std::vector<Oid> dependencies;
+    std::ranges::copy_if(oids, std::back_inserter(dependencies),
+                         [&](Oid oid) { return find_dependency(oid) != nullptr; });
+    return dependencies.size() == 1 ? dependencies : std::vector(oids.begin(), oids.end());
+  }
+
+  void collect_relations(std::set<Oid>& oids, std::string_view name) const {
+    for (const auto& [schema_oid, schema] : catalog_.get_schemas()) {
+      const ScopedAssignment search_path(context_.search_path, SearchPath(&schema->name, 1));
+      if (const std::optional<Oid> oid = find_referenced_oid(name, types::regclass, evaluation_)) {
+        oids.insert(*oid);
+      }
+    }
+  }
+
+  // Enums were the only users' types, and no built-in type of a later release hid them.
+  void collect_types(std::set<Oid>& oids, std::string_view name) const {
+    std::string_view base_name = trim_whitespace(name);
+    const bool has_brackets = base_name.ends_with("[]");
+    base_name.remove_suffix(has_brackets ? 2 : 0);
+    const std::string identifier =
+        base_name.find('.') != std::string_view::npos ? "" : get_last_identifier(base_name);
+    for (const auto& [oid, enumeration] : catalog_.get_enums()) {
+      if (identifier == enumeration->name || identifier == "_" + enumeration->name) {
+        const bool is_array = has_brackets || identifier != enumeration->name;
+        oids.insert(is_array ? get_array_type(enumeration->get_type()).oid : oid);
+      }
+    }
+    if (!oids.empty() && std::ranges::any_of(get_builtin_types(), [&](const TypeDescriptor& type) {
+          return !type.needs_version_4 && (type.name == identifier || type.sql_name == identifier);
+        })) {
+      oids.clear();
+    }
+  }
+
+  // These numbers denoted other system views in release 0.1. Later releases write the key of a
+  // name when they create a relation.
   void reject_renumbered_view(std::string_view number) const {
-    if (std::string limit;
-        number.size() == 5 && number >= "12003" && number <= "12030" && transaction_ != nullptr &&
-        transaction_->get(inherited_oid_limit_key, limit) && owner_.oid < decode<Oid>(limit)) {
+    if (number.size() == 5 && number >= "12003" && number <= "12030" &&
+        context_.transaction != nullptr && may_precede_release_3(owner_, context_) &&
+        !context_.transaction->contains(
+            make_name_key({NameKind::relation, owner_.schema_oid, owner_.name}))) {
       throw_sql_error(SqlState::ambiguous_alias,
                       "it names a system view by the OID {}, which release 0.2 gave to another one",
                       number);
@@ -112,9 +173,11 @@ class Version3Rules final : public StoredTextRules {
   }
 
   const Relation& owner_;
+  StatementContext& context_;
   const Catalog& catalog_;
-  Transaction* transaction_;
+  const EvaluationContext& evaluation_;
   NodeList stale_aliases_;
+  ScopedAssignment<const FunctionRegistry*> functions_;
 };
 
 // Removes the outer queries that only give a view's columns their names.
@@ -252,10 +315,13 @@ ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table
 QueryPtr resolve_view_text(const Relation& view, StatementContext& context) {
   const ParsedStatement parsed = parse_statements(view.view_query.bytes).at(0);
   const Node& select = *unwrap_view_query(parsed.node);
-  QueryPtr query = repair_join_aliases(view, select, context, [&](NodeList stale_aliases) {
+  const auto analyze_query = [&](NodeList stale_aliases) {
     const Version3Rules rules(view, context, stale_aliases);
     return analyze_statement(select, context, rules.make_options()).query;
-  });
+  };
+  QueryPtr query = may_precede_release_3(view, context)
+                       ? repair_join_aliases(view, select, context, analyze_query)
+                       : analyze_query({});
   if (query->column_count < view.columns.size()) {
     throw_sql_error(SqlState::invalid_object_definition, "it returns {} columns instead of {}",
                     query->column_count, view.columns.size());

@@ -17,7 +17,7 @@ namespace quorate::sql {
 [[nodiscard]] ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table,
                                                   std::optional<Type> target_type,
                                                   StatementContext& context);
-// Throws 42P17 if the text may name other columns than its author did.
+// Throws 42P17 if the text names other columns than its author did.
 [[nodiscard]] QueryPtr resolve_view_text(const Relation& view, StatementContext& context);
 
 // Both throw 55000 unless the text resolves to the same tree again.

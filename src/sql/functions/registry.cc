@@ -8,6 +8,7 @@
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/postgresql_functions.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -33,15 +34,27 @@ std::string describe_operator(std::string_view name, std::span<const Type> argum
 
 }  // namespace
 
-FunctionDefinition& FunctionRegistry::add_definition(OverloadMap& overloads,
+FunctionDefinition& FunctionRegistry::add_definition(OverloadMap FunctionRegistry::* overloads,
                                                      FunctionDefinition definition) {
   FunctionDefinition& stored = definitions_.emplace_back(std::move(definition));
   assign_parameter_names(stored);
-  std::vector<const FunctionDefinition*>& same_name_overloads = overloads[stored.name];
-  std::erase_if(same_name_overloads, [&stored](const FunctionDefinition* other) {
-    return other->parameter_types == stored.parameter_types;
-  });
-  same_name_overloads.push_back(&stored);
+  stored.needs_version_4 = is_adding_version_4_;
+  const auto add_overload = [&](FunctionRegistry& registry) {
+    Overloads& same_name_overloads = (registry.*overloads)[stored.name];
+    std::erase_if(same_name_overloads, [&stored](const FunctionDefinition* other) {
+      return other->parameter_types == stored.parameter_types;
+    });
+    same_name_overloads.push_back(&stored);
+  };
+  add_overload(*this);
+  if (!stored.needs_version_4 && std::ranges::none_of(stored.parameter_types, [](Type type) {
+        return get_descriptor(type).needs_version_4;
+      })) {
+    if (version_3_subset_ == nullptr) {
+      version_3_subset_ = std::make_unique<FunctionRegistry>();
+    }
+    add_overload(*version_3_subset_);
+  }
   return stored;
 }
 
@@ -49,23 +62,25 @@ FunctionDefinition& FunctionRegistry::add_function(std::string name,
                                                    std::vector<Type> parameter_types,
                                                    Type result_type, ScalarFunction function,
                                                    FunctionOptions options) {
-  return add_definition(functions_, {std::move(name), FunctionKind::scalar,
-                                     std::move(parameter_types), result_type, options, function});
+  return add_definition(&FunctionRegistry::functions_,
+                        {std::move(name), FunctionKind::scalar, std::move(parameter_types),
+                         result_type, options, function});
 }
 
 FunctionDefinition& FunctionRegistry::add_operator(std::string name,
                                                    std::vector<Type> parameter_types,
                                                    Type result_type, ScalarFunction function,
                                                    FunctionOptions options) {
-  return add_definition(operators_, {std::move(name), FunctionKind::scalar,
-                                     std::move(parameter_types), result_type, options, function});
+  return add_definition(&FunctionRegistry::operators_,
+                        {std::move(name), FunctionKind::scalar, std::move(parameter_types),
+                         result_type, options, function});
 }
 
 FunctionDefinition& FunctionRegistry::add_aggregate(std::string name,
                                                     std::vector<Type> parameter_types,
                                                     Type result_type, AccumulatorFactory factory,
                                                     FunctionOptions options) {
-  return add_definition(functions_,
+  return add_definition(&FunctionRegistry::functions_,
                         {std::move(name), FunctionKind::aggregate, std::move(parameter_types),
                          result_type, options, nullptr, factory});
 }
@@ -75,18 +90,19 @@ FunctionDefinition& FunctionRegistry::add_set_returning_function(
     GeneratorFactory factory, FunctionOptions options) {
   const Type result_type = output_columns.size() == 1 ? output_columns[0].type : types::record;
   return add_definition(
-      functions_, {std::move(name), FunctionKind::set_returning, std::move(parameter_types),
-                   result_type, options, nullptr, nullptr, factory, std::move(output_columns)});
+      &FunctionRegistry::functions_,
+      {std::move(name), FunctionKind::set_returning, std::move(parameter_types), result_type,
+       options, nullptr, nullptr, factory, std::move(output_columns)});
 }
 
 FunctionDefinition& FunctionRegistry::add_window_function(std::string name,
                                                           std::vector<Type> parameter_types,
                                                           Type result_type) {
-  return add_definition(functions_, {std::move(name),
-                                     FunctionKind::window,
-                                     std::move(parameter_types),
-                                     result_type,
-                                     {.is_strict = false}});
+  return add_definition(&FunctionRegistry::functions_, {std::move(name),
+                                                        FunctionKind::window,
+                                                        std::move(parameter_types),
+                                                        result_type,
+                                                        {.is_strict = false}});
 }
 
 std::span<const FunctionDefinition* const> FunctionRegistry::get_overloads(
@@ -102,11 +118,8 @@ std::span<const FunctionDefinition* const> FunctionRegistry::get_operators(
 }
 
 void FunctionRegistry::add_version_4_definitions(void (*register_definitions)(FunctionRegistry&)) {
-  const std::size_t first_index = definitions_.size();
+  const ScopedAssignment version(is_adding_version_4_, true);
   register_definitions(*this);
-  for (std::size_t index = first_index; index < definitions_.size(); ++index) {
-    definitions_[index].needs_version_4 = true;
-  }
 }
 
 const FunctionDefinition& FunctionRegistry::resolve_signature(

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -50,6 +51,10 @@ class FunctionRegistry {
 
   // Sets FunctionDefinition::needs_version_4 for all that `register_definitions` adds.
   void add_version_4_definitions(void (*register_definitions)(FunctionRegistry&));
+  // Resolves names among the definitions of release 0.3 alone.
+  [[nodiscard]] const FunctionRegistry& get_version_3_subset() const {
+    return version_3_subset_ != nullptr ? *version_3_subset_ : *this;
+  }
 
   // Resolves a function of any kind. `name` has no schema; count(*) is "count" with no arguments.
   // Throws 42883, 42725 or 42804, or 0A000 for a PostgreSQL function that is not implemented.
@@ -78,11 +83,15 @@ class FunctionRegistry {
  private:
   using OverloadMap = std::map<std::string, std::vector<const FunctionDefinition*>, std::less<>>;
 
-  FunctionDefinition& add_definition(OverloadMap& overloads, FunctionDefinition definition);
+  FunctionDefinition& add_definition(OverloadMap FunctionRegistry::* overloads,
+                                     FunctionDefinition definition);
 
   std::deque<FunctionDefinition> definitions_;
   OverloadMap functions_;
   OverloadMap operators_;
+  bool is_adding_version_4_ = false;
+  // Its maps point into `definitions_` of this registry.
+  std::unique_ptr<FunctionRegistry> version_3_subset_;
 };
 
 // Every function that needs nothing but an EvaluationContext. Window functions, and functions of

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/ddl/indexed_routines.h"
 #include "sql/ddl/schema_objects.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/upgrade/bindable_indexes.h"
 
 namespace quorate::sql {
@@ -18,6 +20,7 @@ bool may_change_result(const Routine& routine) {
   };
   const auto search_path = routine.settings.find("search_path");
   return mentions_keyword("distinct") || mentions_keyword("array") || mentions_keyword("execute") ||
+         mentions_keyword("citext") ||
          (mentions_keyword("declare") &&
           (routine.is_security_definer || !routine.settings.empty())) ||
          (search_path != routine.settings.end() &&
@@ -25,21 +28,40 @@ bool may_change_result(const Routine& routine) {
          std::ranges::any_of(routine.parameters, is_polymorphic_type, &RoutineParameter::type);
 }
 
+// Release 0.3 rounded the argument of pg_size_pretty(numeric), and release 0.4 converted its text
+// to a call that does not.
+bool calls_size_formatter(StatementContext& context, const Relation& table, const Index& index) {
+  const auto is_size_call = [](const ResolvedExpression& node, std::size_t /*depth*/) {
+    return node.call != nullptr && node.get_overload().name == "pg_size_pretty" &&
+           node.get_overload().parameter_types == std::vector{types::numeric};
+  };
+  const auto has_size_call = [&](const StoredDefinition& definition) {
+    return !definition.empty() &&
+           contains_node(*load_expression(definition, table, std::nullopt, context), is_size_call);
+  };
+  return has_size_call(index.predicate) ||
+         std::ranges::any_of(index.keys, has_size_call, &IndexKey::expression);
+}
+
 ConversionProgress activate_rules(StatementContext& context) {
   const Catalog old_catalog(*context.catalog, nullptr);
   std::vector<Oid> index_oids;
+  std::vector<Oid> outdated_index_oids;
   for (const auto& [oid, table] : old_catalog.get_relations()) {
     if (std::ranges::none_of(table->indexes, &Index::has_expressions)) {
       continue;
     }
     context.role_oid = table->access.owner;
     for (const IndexEntryEncoder& encoder : bind_valid_indexes(context, *table)) {
-      if (encoder.calls_routine()) {
-        if (!table->list_pending_oids().empty()) {
-          return ConversionProgress::waiting;
-        }
-        index_oids.push_back(encoder.get_index().oid);
+      if (calls_size_formatter(context, *table, encoder.get_index())) {
+        outdated_index_oids.push_back(encoder.get_index().oid);
+      } else if (!encoder.calls_routine()) {
+        continue;
       }
+      if (!table->list_pending_oids().empty()) {
+        return ConversionProgress::waiting;
+      }
+      index_oids.push_back(encoder.get_index().oid);
     }
   }
   // Otherwise the entries are as good as before, and stay in use during their verification.
@@ -55,7 +77,8 @@ ConversionProgress activate_rules(StatementContext& context) {
     context.transaction->put(make_unverified_index_key(table.find_index(index_oid)->storage_id),
                              {});
   }
-  editor.set_version_5_rules(are_entries_outdated ? std::move(index_oids) : std::vector<Oid>());
+  editor.set_version_5_rules(are_entries_outdated ? std::move(index_oids)
+                                                  : std::move(outdated_index_oids));
   editor.finish();
   context.transaction->commit();
   return ConversionProgress::committed;

@@ -418,7 +418,7 @@ def test_regclass_default_of_first_release_is_printed_as_it_is_stored(start_clus
     assert default.rows == [("'depot.parcels'::regclass",)]
 
 
-@pytest.mark.parametrize("release", [1, 3])
+@pytest.mark.parametrize("release", [1, 2, 3])
 def test_system_view_constant_never_names_another_view(start_cluster, release):
     cluster = create_regclass_default(start_cluster, release, "'pg_tables'::regclass")
     if release == 1:
@@ -500,13 +500,12 @@ def test_earlier_releases_store_one_text_for_two_meanings(start_cluster, histori
     assert first == second
 
 
-def test_ambiguous_regclass_constant_of_earlier_release_is_refused(start_cluster, tmp_path):
+def test_regclass_constant_without_schema_names_its_only_candidate(start_cluster, tmp_path):
     cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE SCHEMA depot; SET search_path = depot; CREATE TABLE parcels ()",
         "CREATE TABLE revisions (source regclass DEFAULT 'parcels')",
         "CREATE TABLE labels (); CREATE TABLE public.labels ()",
-        "CREATE TABLE prints (source regclass DEFAULT 'labels')",
         "CREATE VIEW sources AS SELECT coalesce(NULL::regclass, 'labels')::text",
     )
     upgrade_with_full_stop(cluster)
@@ -514,9 +513,6 @@ def test_ambiguous_regclass_constant_of_earlier_release_is_refused(start_cluster
     insert = "INSERT INTO depot.{} DEFAULT VALUES RETURNING source::text"
 
     assert fetch_rows(connection, "TABLE depot.sources") == [("depot.labels",)]
-    assert try_execute(connection, insert.format("prints")).sqlstate == "42P09"
-    connection.execute("ALTER TABLE depot.prints ALTER source SET DEFAULT 'depot.labels'")
-    assert fetch_rows(connection, insert.format("prints")) == [("depot.labels",)]
 
     connection.execute("DROP VIEW depot.sources")
     restore = dump_and_restore(cluster, tmp_path / "dump")
