@@ -6,4 +6,6 @@ Found by independent testing of the platform (a model). Process IDs repeat in a 
 
 **Fix.** The node's name must be an argument too, and the ID must be that of a process.
 
+That alone failed 2 of 12 runs. A node that had just been spawned had no command line yet, so it passed for an exiting process under another node's stale ID, and `dev up` waited for its exit. All PID files are now read before the first node starts.
+
 **Test.** `test_dev_up_starts_every_node_in_restarted_container`.

@@ -191,7 +191,9 @@ std::optional<pid_t> DevCluster::find_node_process(const std::string& node_name)
 void DevCluster::start_nodes(const Configuration& configuration,
                              const std::vector<std::string>& node_names) {
   const auto get_log_path = [&](const auto& name) { return directory_ / "logs" / (name + ".log"); };
-  std::map<std::string, pid_t> started_processes;
+  // Before the first start: a stale PID file may name a new process, which looks like an exiting
+  // one until it has its command line.
+  std::vector<std::string> stopped_names;
   for (const std::string& name : node_names) {
     if (find_node_process(name)) {
       continue;
@@ -200,6 +202,10 @@ void DevCluster::start_nodes(const Configuration& configuration,
     if (const auto process_id = find_exiting_process(directory_ / (name + ".pid"))) {
       wait_for_exit(*process_id, stop_timeout);
     }
+    stopped_names.push_back(name);
+  }
+  std::map<std::string, pid_t> started_processes;
+  for (const std::string& name : stopped_names) {
     std::vector<std::string> command;
     if (!read_emulated_sites().empty()) {
       command = make_emulator_command("exec");
