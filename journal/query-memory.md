@@ -11,7 +11,7 @@ memory.
 | Option | Outcome |
 |---|---|
 | Partition both inputs (Grace hash join) | Not built. The look-up operator answers one probe at a time for a nested loop or a correlated subquery, and keeps the outer order, which the planner relies on. It would need a second join operator, and would not help `IN` or recursive `UNION`. |
-| Index pages through `pread` and `pwrite` | Not built. Two system calls per insert, for data that is in the page cache anyway. |
+| Index pages through `pread` and `pwrite` | Not built at first: two system calls per insert, for data that is in the page cache anyway. It [replaced the mapping](bugs/mapped-hash-table-blocked-thread.md) later. |
 | Give Abseil's hash set an allocator that maps a file | Not built. Its resize is not exception-safe, and cannot yield. |
 | An own open-addressing table in an array that becomes a mapped temporary file | Built. The same array holds the chains of duplicates, block offsets, match flags and counters. |
 

@@ -45,11 +45,6 @@ std::string_view BlockChecksums::get_covering_blocks(std::string_view file, std:
   return file.substr(begin, count_blocks(offset + size, block_size_) * block_size_ - begin);
 }
 
-void BlockChecksums::record_range(std::string_view file, std::size_t offset, std::size_t size) {
-  const std::string_view blocks = get_covering_blocks(file, offset, size);
-  record_blocks(blocks.data() - file.data(), blocks);
-}
-
 bool BlockChecksums::is_range_intact(std::string_view file, std::size_t offset,
                                      std::size_t size) const {
   const std::string_view blocks = get_covering_blocks(file, offset, size);

@@ -20,8 +20,7 @@ class BlockChecksums {
   void record_blocks(std::size_t offset, std::string_view bytes);
   [[nodiscard]] bool are_blocks_intact(std::size_t offset, std::string_view bytes) const;
 
-  // The same for the blocks of a mapped `file` that overlap [offset, offset + size).
-  void record_range(std::string_view file, std::size_t offset, std::size_t size);
+  // The same check for the blocks of a mapped `file` that overlap [offset, offset + size).
   [[nodiscard]] bool is_range_intact(std::string_view file, std::size_t offset,
                                      std::size_t size) const;
 

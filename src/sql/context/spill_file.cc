@@ -6,9 +6,7 @@
 #include <system_error>
 
 #include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/mman.h>
-#include <sys/statfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "common/descriptor_reserve.h"
@@ -19,7 +17,6 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::size_t write_buffer_size = std::size_t{64} << 10U;
-constexpr std::size_t block_size = BlockChecksums::default_block_size;
 
 [[noreturn]] void throw_file_error(std::string_view operation, int error_number) {
   throw_sql_error(error_number == ENOSPC ? SqlState::disk_full : SqlState::io_error,
@@ -29,12 +26,25 @@ constexpr std::size_t block_size = BlockChecksums::default_block_size;
 
 }  // namespace
 
-void throw_damaged_spill_file() {
-  throw_sql_error(SqlState::io_error, "a temporary file is damaged: checksum mismatch");
+SpillFile::SpillFile(const StatementContext& context) : SpillFile(context, "spill") {}
+
+SpillFile::SpillFile(const StatementContext& context, std::size_t block_size,
+                     std::size_t block_count)
+    : SpillFile(context, "array") {
+  const std::size_t size = block_size * block_count;
+  require_space(size);
+  run_on_reader_thread([&] {
+    if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
+      throw_file_error("extend", error_number);
+    }
+  });
+  block_size_ = block_size;
+  flushed_size_ = size;
+  checksums_ = BlockChecksums(size, block_size);
 }
 
-SpillFile::SpillFile(const StatementContext& context) {
-  std::string path = fmt::format("{}/spill-XXXXXX", context.temporary_directory);
+SpillFile::SpillFile(const StatementContext& context, std::string_view name_prefix) {
+  std::string path = fmt::format("{}/{}-XXXXXX", context.temporary_directory, name_prefix);
   run_on_reader_thread([&] {
     descriptor_ = mkostemp(path.data(), O_CLOEXEC);
     if (descriptor_ < 0) {
@@ -74,49 +84,56 @@ void SpillFile::require_space(std::uint64_t size) const {
 }
 
 void SpillFile::write_bytes(std::uint64_t offset, std::string_view bytes) const {
-  run_on_reader_thread([&] {
-    for (std::size_t done_size = 0; done_size < bytes.size();) {
-      const ssize_t written_size = pwrite(descriptor_, &bytes[done_size], bytes.size() - done_size,
-                                          static_cast<off_t>(offset + done_size));
-      if (written_size < 0 && errno != EINTR) {
-        throw_file_error("write", errno);
-      }
-      done_size += std::max<ssize_t>(written_size, 0);
+  for (std::size_t done_size = 0; done_size < bytes.size();) {
+    const ssize_t written_size = pwrite(descriptor_, &bytes[done_size], bytes.size() - done_size,
+                                        static_cast<off_t>(offset + done_size));
+    if (written_size < 0 && errno != EINTR) {
+      throw_file_error("write", errno);
     }
-  });
+    done_size += std::max<ssize_t>(written_size, 0);
+  }
 }
 
 void SpillFile::flush() {
   require_space(get_size());
   const std::string_view blocks(write_buffer_.data(),
-                                write_buffer_.size() / block_size * block_size);
+                                write_buffer_.size() / block_size_ * block_size_);
   checksums_.record_blocks(flushed_size_, blocks);
-  write_bytes(flushed_size_, blocks);
+  run_on_reader_thread([&] { write_bytes(flushed_size_, blocks); });
   flushed_size_ += blocks.size();
   write_buffer_.erase(0, blocks.size());
 }
 
-bool SpillFile::is_overwritten_in_place() const {
-  struct statfs file_system{};
-  return fstatfs(descriptor_, &file_system) == 0 &&
-         (file_system.f_type == EXT4_SUPER_MAGIC || file_system.f_type == XFS_SUPER_MAGIC ||
-          file_system.f_type == TMPFS_MAGIC);
-}
-
-void* SpillFile::map_bytes(std::size_t size) const {
-  require_space(size);
+void SpillFile::overwrite_blocks(const std::map<std::uint64_t, std::string>& blocks) {
   run_on_reader_thread([&] {
-    if (const int error_number = posix_fallocate(descriptor_, 0, static_cast<off_t>(size))) {
-      throw_file_error("extend", error_number);
+    for (const auto& [offset, block] : blocks) {
+      checksums_.record_blocks(offset, block);
+      write_bytes(offset, block);
     }
   });
-  void* address =
-      mmap(nullptr, size, is_overwritten_in_place() ? PROT_READ | PROT_WRITE : PROT_READ,
-           MAP_SHARED, descriptor_, 0);
-  if (address == MAP_FAILED) {
-    throw_file_error("map", errno);
+}
+
+void SpillFile::read_bytes(std::uint64_t offset, std::span<char> bytes) const {
+  const iovec buffer{bytes.data(), bytes.size()};
+  const ssize_t cached_size =
+      preadv2(descriptor_, &buffer, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+  const auto read_remainder = [&] {
+    for (std::size_t done_size = std::max<ssize_t>(cached_size, 0); done_size < bytes.size();) {
+      const ssize_t read_size = pread(descriptor_, &bytes[done_size], bytes.size() - done_size,
+                                      static_cast<off_t>(offset + done_size));
+      if (read_size > 0) {
+        done_size += read_size;
+      } else if (read_size == 0 || errno != EINTR) {
+        throw_file_error("read", read_size == 0 ? EIO : errno);
+      }
+    }
+  };
+  // tmpfs refuses RWF_NOWAIT, and has no disk to wait for.
+  if (cached_size < 0 && errno == EOPNOTSUPP) {
+    read_remainder();
+  } else if (cached_size < std::ssize(bytes)) {
+    run_on_reader_thread(read_remainder);
   }
-  return address;
 }
 
 void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output) const {
@@ -124,7 +141,7 @@ void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output
       offset < flushed_size_ ? std::min<std::uint64_t>(size, flushed_size_ - offset) : 0;
   if (flushed_part_size > 0) {
     // Growing twice would double the memory of a large value.
-    output.reserve(output.size() + size + 2 * block_size);
+    output.reserve(output.size() + size + 2 * block_size_);
     read_flushed_bytes(offset, flushed_part_size, output);
   }
   if (size > flushed_part_size) {
@@ -135,22 +152,15 @@ void SpillFile::read(std::uint64_t offset, std::size_t size, std::string& output
 
 void SpillFile::read_flushed_bytes(std::uint64_t offset, std::size_t size,
                                    std::string& output) const {
-  const std::size_t skipped_size = offset % block_size;
+  const std::size_t skipped_size = offset % block_size_;
   const std::uint64_t block_offset = offset - skipped_size;
-  const std::size_t total_size = (skipped_size + size + block_size - 1) / block_size * block_size;
+  const std::size_t total_size =
+      (skipped_size + size + block_size_ - 1) / block_size_ * block_size_;
   const std::size_t start = output.size();
   output.resize(start + total_size);
-  for (std::size_t done_size = 0; done_size < total_size;) {
-    const ssize_t read_size = pread(descriptor_, &output[start + done_size], total_size - done_size,
-                                    static_cast<off_t>(block_offset + done_size));
-    if (read_size > 0) {
-      done_size += read_size;
-    } else if (read_size == 0 || errno != EINTR) {
-      throw_file_error("read", read_size == 0 ? EIO : errno);
-    }
-  }
+  read_bytes(block_offset, std::span(output).subspan(start));
   if (!checksums_.are_blocks_intact(block_offset, std::string_view(output).substr(start))) {
-    throw_damaged_spill_file();
+    throw_sql_error(SqlState::io_error, "a temporary file is damaged: checksum mismatch");
   }
   output.erase(start, skipped_size).resize(start + size);
 }

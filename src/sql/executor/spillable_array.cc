@@ -4,12 +4,12 @@
 #include <cstdlib>
 #include <new>
 
-#include <sys/mman.h>
-
 #include "sql/executor/plan_instance.h"
 
 namespace quorate::sql {
 namespace {
+
+constexpr std::size_t max_changed_byte_count = std::size_t{128} << 10U;
 
 // Each access reads a whole block, so blocks are as small as 256 KiB of checksums allow.
 std::size_t choose_block_size(std::size_t byte_count) {
@@ -21,18 +21,54 @@ std::size_t choose_block_size(std::size_t byte_count) {
 
 }  // namespace
 
+SpillableBuffer::BufferedFile::BufferedFile(const StatementContext& context, std::size_t byte_count)
+    : block_size_(choose_block_size(byte_count)),
+      file_(context, block_size_, (byte_count + block_size_ - 1) / block_size_) {}
+
+const std::string& SpillableBuffer::BufferedFile::read_block(std::size_t block_offset) {
+  if (const auto changed = changed_blocks_.find(block_offset); changed != changed_blocks_.end()) {
+    return changed->second;
+  }
+  if (cached_block_.empty() || cached_block_offset_ != block_offset) {
+    std::string block = std::exchange(cached_block_, {});
+    block.clear();
+    file_.read(block_offset, block_size_, block);
+    cached_block_ = std::move(block);
+    cached_block_offset_ = block_offset;
+  }
+  return cached_block_;
+}
+
+void SpillableBuffer::BufferedFile::read_bytes(std::size_t offset, std::span<char> bytes) {
+  for (std::size_t done_size = 0; done_size < bytes.size();) {
+    const std::size_t start = (offset + done_size) % block_size_;
+    done_size += read_block(offset + done_size - start)
+                     .copy(&bytes[done_size], bytes.size() - done_size, start);
+  }
+}
+
+void SpillableBuffer::BufferedFile::write_bytes(std::size_t offset, std::string_view bytes) {
+  for (std::size_t done_size = 0; done_size < bytes.size();) {
+    if (changed_blocks_.size() * block_size_ >= max_changed_byte_count) {
+      cached_block_.clear();
+      file_.overwrite_blocks(changed_blocks_);
+      changed_blocks_.clear();
+    }
+    const std::size_t start = (offset + done_size) % block_size_;
+    const std::size_t block_offset = offset + done_size - start;
+    std::string& block =
+        changed_blocks_.try_emplace(block_offset, read_block(block_offset)).first->second;
+    done_size += bytes.copy(&block[start], block_size_ - start, done_size);
+  }
+}
+
 void SpillableBuffer::grow_to(std::size_t byte_count) {
   SpillableBuffer grown(*instance_);
-  grown.byte_count_ = byte_count;
-  grown.is_mapped_ = byte_count >= min_charged_size && instance_->memory.should_map(byte_count);
-  if (grown.is_mapped_) {
-    grown.checksums_ = BlockChecksums(byte_count, choose_block_size(byte_count));
-    auto file = std::make_unique<SpillFile>(instance_->get_context());
-    grown.data_ = file->map_bytes(byte_count);
-    if (!file->is_overwritten_in_place()) {
-      grown.read_only_file_ = std::move(file);
-    }
+  if (byte_count >= min_charged_size && instance_->memory.should_map(byte_count)) {
+    grown.file_ = std::make_unique<BufferedFile>(instance_->get_context(), byte_count);
+    grown.byte_count_ = byte_count;
   } else {
+    grown.byte_count_ = byte_count;
     if (byte_count >= min_charged_size) {
       instance_->memory.add_bytes(byte_count);
     }
@@ -43,43 +79,24 @@ void SpillableBuffer::grow_to(std::size_t byte_count) {
     }
   }
   constexpr std::size_t copy_step_size = std::size_t{64} << 10U;
+  std::string step_bytes(std::min(copy_step_size, byte_count_), '\0');
   for (std::size_t offset = 0; offset < byte_count_; offset += copy_step_size) {
     instance_->get_context().check_interrupts(offset == 0 ? 1 : 256);
     const std::size_t size = std::min(copy_step_size, byte_count_ - offset);
-    grown.write_bytes(offset, read_bytes(offset, size), size);
+    read_bytes(offset, step_bytes.data(), size);
+    grown.write_bytes(offset, step_bytes.data(), size);
   }
   swap_bytes(grown);
 }
 
-void SpillableBuffer::verify_mapped_bytes(std::size_t offset, std::size_t size) const {
-  if (!checksums_.is_range_intact(get_bytes(), offset, size)) {
-    throw_damaged_spill_file();
-  }
-}
-
-void SpillableBuffer::write_mapped_bytes(std::size_t offset, std::string_view bytes) {
-  // The new checksums also cover the other bytes of those blocks.
-  verify_mapped_bytes(offset, bytes.size());
-  if (read_only_file_ != nullptr) {
-    read_only_file_->write_bytes(offset, bytes);
-  } else {
-    bytes.copy(static_cast<char*>(data_) + offset, bytes.size());
-  }
-  checksums_.record_range(get_bytes(), offset, bytes.size());
-}
-
 void SpillableBuffer::release_bytes() {
-  if (!is_mapped_) {
+  if (file_ == nullptr) {
     instance_->memory.remove_bytes(byte_count_ >= min_charged_size ? byte_count_ : 0);
     std::free(data_);
-  } else if (data_ != nullptr) {
-    munmap(data_, byte_count_);
   }
   data_ = nullptr;
+  file_.reset();
   byte_count_ = 0;
-  is_mapped_ = false;
-  checksums_ = BlockChecksums();
-  read_only_file_.reset();
 }
 
 void SpillableBuffer::clear_bytes() {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
+#include <map>
 #include <memory>
+#include <string>
 #include <type_traits>
 #include <utility>
 
@@ -13,8 +15,8 @@ namespace quorate::sql {
 
 class PlanInstance;
 
-// Zero-initialized bytes: on the heap while the statement's memory lasts, and otherwise a mapping
-// of a temporary file, which the kernel pages in and out. See journal/query-memory.md.
+// Zero-initialized bytes: on the heap while the statement's memory lasts, and otherwise in a
+// temporary file. See journal/query-memory.md.
 class SpillableBuffer {
  public:
   // Smaller buffers are not charged, and may be kept between executions.
@@ -31,43 +33,52 @@ class SpillableBuffer {
   void swap_bytes(SpillableBuffer& other) {
     std::swap(data_, other.data_);
     std::swap(byte_count_, other.byte_count_);
-    std::swap(is_mapped_, other.is_mapped_);
-    std::swap(checksums_, other.checksums_);
-    std::swap(read_only_file_, other.read_only_file_);
+    std::swap(file_, other.file_);
   }
-  // Throws SqlError.
+  // Both throw SqlError.
   void write_bytes(std::size_t offset, const void* source, std::size_t size) {
-    if (is_mapped_) [[unlikely]] {
-      write_mapped_bytes(offset, {static_cast<const char*>(source), size});
+    if (file_ != nullptr) [[unlikely]] {
+      file_->write_bytes(offset, {static_cast<const char*>(source), size});
     } else {
       std::memcpy(static_cast<char*>(data_) + offset, source, size);
     }
   }
+  void read_bytes(std::size_t offset, void* destination, std::size_t size) const {
+    if (file_ != nullptr) [[unlikely]] {
+      file_->read_bytes(offset, {static_cast<char*>(destination), size});
+    } else {
+      std::memcpy(destination, static_cast<const char*>(data_) + offset, size);
+    }
+  }
   // Releases a charged buffer, and fills a smaller one with zeros.
   void clear_bytes();
-  // Returns the address of [offset, offset + size). Throws SqlError if a file has damaged it.
-  [[nodiscard]] const void* read_bytes(std::size_t offset, std::size_t size) const {
-    if (is_mapped_) [[unlikely]] {
-      verify_mapped_bytes(offset, size);
-    }
-    return static_cast<const char*>(data_) + offset;
-  }
   [[nodiscard]] std::size_t get_byte_count() const { return byte_count_; }
 
  private:
-  void verify_mapped_bytes(std::size_t offset, std::size_t size) const;
-  void write_mapped_bytes(std::size_t offset, std::string_view bytes);
-  [[nodiscard]] std::string_view get_bytes() const {
-    return {static_cast<const char*>(data_), byte_count_};
-  }
+  // Collects changed blocks, so that one suspension of the fiber writes many.
+  class BufferedFile {
+   public:
+    BufferedFile(const StatementContext& context, std::size_t byte_count);
+
+    void read_bytes(std::size_t offset, std::span<char> bytes);
+    void write_bytes(std::size_t offset, std::string_view bytes);
+
+   private:
+    const std::string& read_block(std::size_t block_offset);
+
+    std::size_t block_size_;
+    SpillFile file_;
+    std::map<std::uint64_t, std::string> changed_blocks_;
+    // The block that was last read from file_, or empty.
+    std::string cached_block_;
+    std::size_t cached_block_offset_ = 0;
+  };
 
   PlanInstance* instance_;
+  // At most one of them is set.
   void* data_ = nullptr;
+  std::unique_ptr<BufferedFile> file_;
   std::size_t byte_count_ = 0;
-  bool is_mapped_ = false;
-  BlockChecksums checksums_;
-  // Null unless data_ is a read-only mapping of it.
-  std::unique_ptr<SpillFile> read_only_file_;
 };
 
 // A growing array for what an operator keeps per row and accesses at random. New elements are zero.
@@ -78,8 +89,9 @@ class SpillableArray {
   explicit SpillableArray(PlanInstance& instance) : buffer_(instance) {}
 
   [[nodiscard]] Element operator[](std::size_t index) const {
-    return *static_cast<const Element*>(
-        buffer_.read_bytes(index * sizeof(Element), sizeof(Element)));
+    Element element{};
+    buffer_.read_bytes(index * sizeof(Element), &element, sizeof(Element));
+    return element;
   }
   void set_element(std::size_t index, Element element) {
     buffer_.write_bytes(index * sizeof(Element), &element, sizeof(Element));

@@ -12,13 +12,13 @@ NOTE = "repeat('amount=100 ', 90)"
 DAMAGE_CASES = pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "control"])
 
 
-def list_temporary_files(cluster, kind):
+def list_temporary_files(cluster, kind, name_prefix=""):
     """`kind` is fd for open files, and map_files for mapped ones."""
     require_root()
     paths = []
     for link in Path(f"/proc/{cluster.get_pid(0)}/{kind}").iterdir():
         with contextlib.suppress(FileNotFoundError):
-            if "/temporary/" in os.readlink(link):
+            if f"/temporary/{name_prefix}" in os.readlink(link):
                 paths.append(link)
     return paths
 
@@ -44,23 +44,23 @@ def change_amounts(cluster):
 
 @DAMAGE_CASES
 @pytest.mark.parametrize(
-    ("query", "kind"),
+    ("query", "name_prefix"),
     [
         pytest.param(
             """WITH kept AS MATERIALIZED (TABLE numbers)
                SELECT id FROM kept WHERE id > (SELECT min(id) - 1 FROM kept)""",
-            "fd",
+            "spill-",
             id="rows",
         ),
-        pytest.param("SELECT id FROM numbers ORDER BY note", "fd", id="sort"),
+        pytest.param("SELECT id FROM numbers ORDER BY note", "spill-", id="sort"),
         pytest.param(
             "SELECT id FROM numbers INTERSECT ALL SELECT id FROM numbers",
-            "map_files",
+            "array-",
             id="hash_table",
         ),
     ],
 )
-def test_query_reports_zeroed_file(start_cluster, query, kind, is_damaged):
+def test_query_reports_zeroed_file(start_cluster, query, name_prefix, is_damaged):
     row_count = 300_000
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
@@ -71,7 +71,7 @@ def test_query_reports_zeroed_file(start_cluster, query, kind, is_damaged):
     )
     first_id = fetch_value(connection, "FETCH ids")
     if is_damaged:
-        overwrite_with_zeros(list_temporary_files(cluster, kind))
+        overwrite_with_zeros(list_temporary_files(cluster, "fd", name_prefix))
 
     outcome = try_execute(connection, "FETCH ALL ids")
 

@@ -149,6 +149,8 @@ def test_a_hash_index_on_btrfs_is_never_mapped_writable(mount_disk, create_clust
     with node.open_connection(autocommit=False) as connection:
         connection.execute("SET quorate.statement_memory_limit = '1MB'")
         connection.execute(f"DECLARE remaining CURSOR FOR {query}; FETCH remaining")
-        mappings = Path(f"/proc/{node.process.pid}/maps").read_text().splitlines()
-        assert {line.split()[1] for line in mappings if "/spill-" in line} == {"r--s"}
+        process_directory = Path(f"/proc/{node.process.pid}")
+        assert "/temporary/" not in (process_directory / "maps").read_text()
+        links = (process_directory / "fd").iterdir()
+        assert any("/temporary/array-" in os.path.realpath(link) for link in links)
         assert connection.execute("MOVE ALL FROM remaining").rowcount == 19_999

@@ -3,7 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
 from disk_damage import mount_freezable_disk
 from outcomes import try_execute
 
@@ -14,7 +13,6 @@ QUERY = """SELECT count(*) FROM (
     EXCEPT ALL SELECT generate_series(1, 500000)) difference"""
 
 
-@pytest.mark.known_bug("a write to a mapped hash table blocks its SQL thread", strict=False)
 def test_stalled_disk_blocks_no_other_connection(start_cluster):
     cluster = start_cluster(memory_budget_mib=2000, sql_thread_count=1)
     with ThreadPoolExecutor(2) as executor, mount_freezable_disk(cluster, 0) as freeze_disk:
