@@ -102,15 +102,38 @@ class PartitionMerge {
         has_stored_rows =
             read_next_row(*state_.snapshot->scan(range, ScanDirection::forward)) != nullptr;
       }
-      const std::string_view key = segment.get_key(index);
-      if (std::exchange(previous_key, key) == key ||
-          (*has_stored_rows && read_row(*state_.snapshot, key, nullptr).is_present())) {
+      const Mutation put = segment.get_put(index);
+      if (previous_key == put.key ||
+          (*has_stored_rows && read_row(*state_.snapshot, put.key, nullptr).is_present())) {
         record_duplicate(segment, index);
+      }
+      if (put.expiry == expired_put_expiry) {
+        has_expired_puts_ = true;
+      } else {
+        previous_key = put.key;
       }
       count_step();
     }
     find_written_duplicates(segment, range);
     return duplicate_;
+  }
+
+  // Call it after find_duplicate(). Nullopt if no put remains.
+  [[nodiscard]] std::optional<RowSegment> remove_expired_puts(RowSegment segment) {
+    if (!has_expired_puts_) {
+      return segment;
+    }
+    RowSegmentBuilder builder;
+    for (std::size_t index = 0; index < segment.get_count(); ++index) {
+      if (const Mutation put = segment.get_put(index); put.expiry != expired_put_expiry) {
+        builder.add_put(put.key, put.value, put.expiry, segment.get_row_number(index));
+      }
+      count_step();
+    }
+    if (builder.get_encoded_size() == 0) {
+      return std::nullopt;
+    }
+    return std::move(builder).build_segment(state_.services.write_memory);
   }
 
  private:
@@ -162,6 +185,7 @@ class PartitionMerge {
   std::optional<DuplicateKey> duplicate_;
   std::string key_;
   std::size_t step_count_ = 0;
+  bool has_expired_puts_ = false;
 };
 
 std::vector<RowSegment> slice_segments(const std::vector<RowSegment>& segments,
@@ -245,8 +269,9 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
         slice_segments(segments, spans, {bounds[index], bounds[index + 1]});
     if (!slices.empty()) {
       PartitionMerge merge(state_, options, tasks);
-      duplicates[index] =
-          merge.find_duplicate(partitions[index].emplace(merge.merge_slices(slices)));
+      RowSegment partition = merge.merge_slices(slices);
+      duplicates[index] = merge.find_duplicate(partition);
+      partitions[index] = merge.remove_expired_puts(std::move(partition));
     }
   };
   run_background_tasks(partitions.size(), lane_count, merge_partition, options.check_interrupts);
@@ -263,7 +288,7 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
     verify_segment_files(merged);
     return std::ranges::min(duplicates);
   }
-  if (state_.is_read_committed()) {
+  if (state_.is_read_committed() || merged.empty()) {
     put_each_row(merged, options);
     verify_segment_files(merged);
     return std::nullopt;

@@ -16,6 +16,10 @@
 
 namespace quorate {
 
+// The expiry of a numbered put whose row has already expired. It can be a duplicate, but is never
+// written, so it makes no later put one.
+inline constexpr WallTime expired_put_expiry = WallTime::min();
+
 struct DuplicateKey {
   // The lowest number of a row whose key exists, or occurs with a lower number.
   std::uint32_t row_number = 0;

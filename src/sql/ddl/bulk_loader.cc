@@ -1,6 +1,7 @@
 #include "sql/ddl/bulk_loader.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "sql/expression/expression.h"
@@ -65,6 +66,12 @@ bool BulkLoader::can_load_table(const WritePlan& plan, const CopyRowParser& pars
          table.list_pending_oids().empty() && std::ranges::all_of(table.indexes, is_loadable) &&
          inserter.get_expiry_time() != WallTime::min() &&
          !inserter.get_memory_pool().spill_directory.empty();
+}
+
+bool BulkLoader::is_record_error(const SqlError& error) {
+  // Connection, resources, cancellation, system.
+  constexpr std::array<std::string_view, 4> other_classes = {"08", "53", "57", "58"};
+  return std::ranges::count(other_classes, format_sqlstate(error.sqlstate).substr(0, 2)) == 0;
 }
 
 BulkLoader::BulkLoader(const WritePlan& plan, const CopyRowParser& parser,
@@ -150,8 +157,7 @@ std::unique_ptr<CopyChunk> BulkLoader::collect_chunk(std::unique_ptr<CopyChunk> 
       chunk.record_ends.empty() ? std::nullopt : encoder_.encode_chunk(chunk, context_);
   chunk.workspace.reset();
   if (error) {
-    // An earlier row may be a duplicate.
-    if (format_sqlstate(error->sqlstate).starts_with('2')) {
+    if (is_record_error(*error)) {
       insert_collected_rows();
     }
     throw SqlError(*error);
@@ -160,12 +166,13 @@ std::unique_ptr<CopyChunk> BulkLoader::collect_chunk(std::unique_ptr<CopyChunk> 
   row_count_ += chunk.row_count;
   progress_.add_rows(chunk.row_count);
   collected_size_ += chunk.get_encoded_size();
+  expired_size_ += chunk.expired_size;
   if (chunk.segments.empty()) {
     collected_chunks_.pop_back();
   }
   inserter_.require_capacity(collected_size_);
-  if (!storage_ &&
-      !inserter_.can_insert(collected_size_, row_count_ * plan_.table->indexes.size())) {
+  if (!storage_ && !inserter_.can_insert(collected_size_ - expired_size_,
+                                         row_count_ * plan_.table->indexes.size())) {
     storage_.emplace(*plan_.table, context_);
   }
   if (storage_) {

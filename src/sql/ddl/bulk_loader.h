@@ -23,6 +23,9 @@ class BulkLoader {
   [[nodiscard]] static bool can_load_table(const WritePlan& plan, const CopyRowParser& parser,
                                            StatementContext& context);
 
+  // Whether `error` is that of a record, so that the duplicate key of an earlier one precedes it.
+  [[nodiscard]] static bool is_record_error(const SqlError& error);
+
   // The arguments must outlive the loader.
   BulkLoader(const WritePlan& plan, const CopyRowParser& parser, StatementContext& context,
              Progress& progress);
@@ -63,6 +66,8 @@ class BulkLoader {
   ChunkList submitted_chunks_;
   ChunkList collected_chunks_;
   std::size_t collected_size_ = 0;
+  // The sum of CopyChunk::expired_size.
+  std::size_t expired_size_ = 0;
   // Those that storage_ is committing.
   ChunkList batch_chunks_;
   std::uint64_t record_count_ = 0;

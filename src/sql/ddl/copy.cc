@@ -130,7 +130,7 @@ class CopyLoader {
     if (!error) {
       return loader.finish_load();
     }
-    if (error->sqlstate == SqlState::bad_copy_file_format) {
+    if (BulkLoader::is_record_error(*error)) {
       loader.check_records();
     }
     throw SqlError(*std::move(error));

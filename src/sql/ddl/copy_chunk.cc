@@ -128,7 +128,7 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
   const WallTime expiry_time = BulkInserter(*context.transaction).get_expiry_time();
   builders.resize(1 + plan_.secondary_indexes.size());
   builders[0].reserve_bytes(chunk.input.size() / 4 * 5);
-  chunk.row_count = 0;
+  chunk.row_count = chunk.expired_size = 0;
   CopyFieldSplitter splitter(parser_.get_options().format);
   Row row(table.columns.size());
   std::string row_key;
@@ -151,12 +151,10 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
         row[*plan_.row_id_column] = Value::from_integer(
             chunk.first_row_id + static_cast<std::int64_t>(index) * row_id_step);
       }
-      const WallTime expiry = compute_row_deadline(table.expiry, row, context);
+      const WallTime deadline = compute_row_deadline(table.expiry, row, context);
+      const bool is_expired = deadline <= expiry_time;
+      const WallTime expiry = is_expired ? expired_put_expiry : deadline;
       ++chunk.row_count;
-      // It would be invisible, and must not count as the duplicate of a later row.
-      if (expiry <= expiry_time) {
-        continue;
-      }
       const auto row_number = static_cast<std::uint32_t>(chunk.first_row_number + index);
       encode_row_key(row_key, table, row);
       plan_.encoder.encode_value(value, row);
@@ -167,16 +165,17 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
         const std::string_view clustered_key = strip_storage_prefix(row_key);
         if (const EntryKind kind =
                 index_encoder.encode_key(entry_key, row, clustered_key, evaluation);
-            kind != EntryKind::absent) {
+            kind == EntryKind::unique || (kind != EntryKind::absent && !is_expired)) {
           builder->add_put(entry_key, get_entry_value(kind, clustered_key), expiry,
                            kind == EntryKind::unique ? row_number : 0);
         }
         ++builder;
       }
-      output_size = 0;
+      const std::size_t previous_size = std::exchange(output_size, 0);
       for (const RowSegmentBuilder& builder : builders) {
         output_size += builder.get_encoded_size();
       }
+      chunk.expired_size += is_expired ? output_size - previous_size : 0;
       if (index % 64 == 0) {
         EvaluationScope::check_limits(0);
       }
@@ -184,6 +183,10 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
   } catch (SqlError& error) {
     parser_.add_input_context(error, record);
     return std::move(error);
+  } catch (const TransactionLimitError& limit) {
+    SqlError error(static_cast<SqlState>(pack_sqlstate(limit.get_sqlstate())), limit.what());
+    parser_.add_input_context(error, record);
+    return error;
   }
   return std::nullopt;
 }

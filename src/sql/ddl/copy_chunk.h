@@ -44,6 +44,8 @@ struct CopyChunk {
 
   std::vector<RowSegment> segments;
   std::uint64_t row_count = 0;
+  // The part of get_encoded_size() for rows that have already expired.
+  std::size_t expired_size = 0;
   // The records that are not encoded yet, because `segments` reached their size limit.
   std::unique_ptr<CopyChunk> remainder;
 };

@@ -173,7 +173,9 @@ void LoadStorage::commit_batch(const std::vector<RowSegment>& segments) try {
   require_reservation(batch, first_storage_id_);
   for (const RowSegment& segment : segments) {
     for (std::size_t index = 0; table_.expiry && index < segment.get_count(); ++index) {
-      earliest_deadline_ = std::min(earliest_deadline_, segment.get_put(index).expiry);
+      if (const WallTime expiry = segment.get_put(index).expiry; expiry != expired_put_expiry) {
+        earliest_deadline_ = std::min(earliest_deadline_, expiry);
+      }
     }
   }
   duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
