@@ -10,9 +10,9 @@
 | Rows of sorts, joins, cursors and trigger events | Each read | 58030 |
 | Mapped hash tables and counters | Each access, in blocks of 256 to 4,096 bytes | 58030 |
 | Old snapshots | Each node and row that is visited | The node ends, as on the SIGBUS of an unreadable page. Its readers have no error path |
-| A transaction's writes | Whole files: at the commit, and before a merge or a load frees its inputs | 58030 |
+| A transaction's writes | Each access, in blocks of 1,024 bytes. Also whole files: at the commit, and before a merge or a load frees its inputs | 58030 |
 
 - **Rejected:** a sync before the first read, which finds no flipped bit. Checksums inside the file, which pass an older version of an overwritten block. Reading hash tables through `pread` and `pwrite`, which takes two system calls per row.
-- **Open:** a statement that reads its own transaction's writes can return a damaged value, although that transaction cannot commit. Those writes are linked by pointers that about ten functions follow, and no check of each access has been built.
-- **Cost:** 1 MiB of memory per GiB of files, and one more pass over a large transaction's files. Not timed.
-- **Tests:** `tests/cluster/storage/test_damaged_temporary_files.py`, which expects the open case to fail, and `DamagedSpillFileReturnsNoRow`.
+- **Missed at first:** only the commit checked a transaction's writes, so its own statements returned damaged values. Those writes are linked by pointers that lie in the files too. Each pointer is now followed through `read_write_header`, and a scan copies its row, which a cursor may hold while the page is read again. A rollback that meets damage stops, and every later read fails. The check is lazy, because verifying every entry's write would make the commit read the files in random order.
+- **Cost:** 1 MiB of memory per GiB of files, or 4 MiB for a transaction's writes, and one more pass over those. An update of a row that a large `COPY` of the same transaction has added copies the old row. Not timed.
+- **Tests:** `tests/cluster/storage/test_damaged_temporary_files.py` and `DamagedSpillFileReturnsNoRow`.

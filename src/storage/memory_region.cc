@@ -22,10 +22,11 @@ constexpr std::size_t small_page_prefix_size = std::size_t{1} << 20U;
 
 }  // namespace
 
-MemoryRegion::MemoryRegion(std::size_t size, bool uses_huge_pages)
+MemoryRegion::MemoryRegion(std::size_t size, bool uses_huge_pages, std::size_t checksum_block_size)
     : data_(static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE,
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
-      size_(size) {
+      size_(size),
+      checksums_(0, checksum_block_size) {
   if (data_ == MAP_FAILED) {
     throw std::bad_alloc();
   }

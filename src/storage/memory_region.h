@@ -16,7 +16,8 @@ namespace quorate {
 class MemoryRegion {
  public:
   // Huge pages suit a region that fills from its start. Throws std::bad_alloc.
-  MemoryRegion(std::size_t size, bool uses_huge_pages);
+  MemoryRegion(std::size_t size, bool uses_huge_pages,
+               std::size_t checksum_block_size = BlockChecksums::default_block_size);
   ~MemoryRegion();
   MemoryRegion(const MemoryRegion&) = delete;
   MemoryRegion& operator=(const MemoryRegion&) = delete;

@@ -39,7 +39,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
     trace_own_write(state, *write, mode.intent);
     const StoredRow row = make_uncommitted_row(*write);
     if (value != nullptr) {
-      value->assign(row.value);
+      value->assign(state.writes.read_value(*write));
     }
     return row.version.is_live_at(state.get_write_expiry_time(mode.visibility)) ? row.version
                                                                                 : RowVersion{};

@@ -66,7 +66,9 @@ WriteSet make_retained_write_set(const Workspace& workspace, const CommandList& 
   for (const std::string_view key : keys) {
     if (const BufferedWrite* write = workspace.writes.find(key, workspace.writes.get_position())) {
       retained.mutations.reserve(workspace.writes.get_encoded_size());
-      append_mutation(retained.mutations, write->mutation);
+      Mutation mutation = write->mutation;
+      mutation.value = workspace.writes.read_value(*write);
+      append_mutation(retained.mutations, mutation);
     }
   }
   return retained;

@@ -95,16 +95,17 @@ bool WriteDependencies::add_missing_lock(std::string_view key, LockMode mode) {
 void WriteDependencies::visit_writes(
     const Statement& statement,
     absl::FunctionRef<void(const BufferedWrite&, IndexLocking)> visit) const {
-  for (const BufferedWrite* write = statement.last_write;
+  const WriteBuffer& writes = transaction_.writes;
+  for (const BufferedWrite* write = writes.load_write(statement.last_write);
        write != nullptr && write->position >= statement.start.write_count;
-       write = write->previous_write) {
-    check_interrupts(transaction_.client);
+       write = writes.load_write(write->previous_write)) {
     const Mutation& mutation = write->mutation;
     if (const IndexLocking locking = find_index(mutation.key).second;
         locking != IndexLocking::no_keys && mutation.kind != MutationKind::discard_range &&
         is_row_key(mutation.key)) {
       visit(*write, locking);
     }
+    check_interrupts(transaction_.client);
   }
 }
 
@@ -281,7 +282,7 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
-    const BufferedWrite* write = statement.last_write;
+    const BufferedWrite* write = transaction_.writes.load_write(statement.last_write);
     const bool is_undone =
         write != nullptr &&
         transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;

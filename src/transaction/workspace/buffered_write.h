@@ -6,6 +6,7 @@
 
 #include "common/mutation.h"
 #include "transaction/limits.h"
+#include "transaction/workspace/write_arena.h"
 
 namespace quorate {
 
@@ -37,18 +38,39 @@ struct BufferedWrite {
   const BufferedWrite* previous_write = nullptr;
 };
 
+// Both take a write in `arena`, and throw StorageReadError if its file is damaged. The first covers
+// its fields, and the second also the bytes of its key and value.
+[[nodiscard]] inline const BufferedWrite& read_write_header(const WriteArena& arena,
+                                                            const BufferedWrite* write) {
+  arena.verify_bytes(write, sizeof(BufferedWrite));
+  return *write;
+}
+[[nodiscard]] inline Mutation read_write_mutation(const WriteArena& arena,
+                                                  const BufferedWrite* write) {
+  const Mutation& mutation = read_write_header(arena, write).mutation;
+  arena.verify_bytes(mutation.key);
+  arena.verify_bytes(mutation.value);
+  return mutation;
+}
+
 struct WriteIndexEntry {
   std::string_view key;
-  // Null for a key whose writes were all rolled back.
+  // Null for a key whose writes were all rolled back. Read it through get_write().
   const BufferedWrite* latest_write = nullptr;
   // A sorted run's copy of a small mutation of latest_write, or empty. Writes lie in the order in
   // which they were made, so reading all of them by key would take one disk read each.
   std::string_view encoded_mutation;
   bool is_from_run = false;
+  // That of latest_write. The WriteIndex assigns it.
+  const WriteArena* arena = nullptr;
 
-  // Precondition: latest_write is not null. Valid as long as `key`.
+  // Both have the precondition that latest_write is not null, and throw StorageReadError.
+  [[nodiscard]] const BufferedWrite& get_write() const {
+    return read_write_header(*arena, latest_write);
+  }
+  // Valid as long as `key`.
   [[nodiscard]] Mutation get_mutation() const {
-    return encoded_mutation.empty() ? latest_write->mutation
+    return encoded_mutation.empty() ? read_write_mutation(*arena, latest_write)
                                     : *MutationReader(encoded_mutation).begin();
   }
 };

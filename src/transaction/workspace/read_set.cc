@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "storage/key_hash.h"
+#include "transaction/errors.h"
 #include "transaction/limits.h"
 #include "transaction/schema_keys.h"
 
@@ -100,7 +101,12 @@ void ReadSet::add(const CertifiedRead& read) {
     invalidate_offsets();
     // The write that covers a reference now may still be rolled back.
     reads_ = compact_reads(reads_, [this](const CertifiedRead& earlier) {
-      return earlier.kind != ReadKind::existence && is_covered_by_write(earlier);
+      try {
+        return earlier.kind != ReadKind::existence && is_covered_by_write(earlier);
+      } catch (const StorageReadError&) {
+        // A cursor's destructor adds reads. The commit reports the damage.
+        return false;
+      }
     });
   }
 }

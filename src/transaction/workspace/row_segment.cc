@@ -42,7 +42,8 @@ RowSegment spill_segment(SegmentMemory& memory, const std::filesystem::path& dir
   bytes.resize(entries_offset);
   bytes.append(reinterpret_cast<const char*>(memory.entries.data()),
                memory.entries.size() * sizeof(Entry));
-  auto region = std::make_shared<MemoryRegion>(bytes.size(), /*uses_huge_pages=*/false);
+  auto region = std::make_shared<MemoryRegion>(bytes.size(), /*uses_huge_pages=*/false,
+                                               write_checksum_block_size);
   throw_if_spill_failed(region->map_copy(directory, bytes));
   const char* data = region->get_data();
   return {region,

@@ -10,13 +10,14 @@
 #include <vector>
 
 #include "common/mutation.h"
+#include "transaction/workspace/write_arena.h"
 
 namespace quorate {
 
-class MemoryRegion;
 struct WriteMemoryPool;
 
 // Encoded puts in ascending order of key and row number. Immutable, cheap to copy and thread-safe.
+// Every read throws StorageReadError if its part of a temporary file is damaged.
 class RowSegment {
  public:
   struct Entry {
@@ -35,10 +36,17 @@ class RowSegment {
   [[nodiscard]] const MemoryRegion* find_spilled_region() const { return spilled_region_; }
   [[nodiscard]] std::size_t get_count() const { return entries_.size() - 1; }
   [[nodiscard]] std::size_t get_encoded_size() const {
-    return entries_.back().offset - entries_.front().offset;
+    return read_entry(get_count()).offset - read_entry(0).offset;
   }
   [[nodiscard]] std::string_view get_encoded_put(std::size_t index) const {
-    return {bytes_ + entries_[index].offset, bytes_ + entries_[index + 1].offset};
+    verify_bytes(&entries_[index], 2 * sizeof(Entry));
+    const std::string_view put(bytes_ + entries_[index].offset,
+                               bytes_ + entries_[index + 1].offset);
+    verify_bytes(put.data(), put.size());
+    return put;
+  }
+  void prefetch_put(std::size_t index) const {
+    __builtin_prefetch(bytes_ + entries_[index].offset);
   }
   [[nodiscard]] Mutation get_put(std::size_t index) const {
     Decoder decoder(get_encoded_put(index));
@@ -51,7 +59,7 @@ class RowSegment {
   }
   [[nodiscard]] std::string_view get_last_key() const { return get_key(get_count() - 1); }
   [[nodiscard]] std::uint32_t get_row_number(std::size_t index) const {
-    return entries_[index].row_number;
+    return read_entry(index).row_number;
   }
   // The index of the first put whose key is not less than `key`.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
@@ -60,6 +68,16 @@ class RowSegment {
   }
 
  private:
+  void verify_bytes(const void* address, std::size_t size) const {
+    if (spilled_region_ != nullptr) {
+      verify_spilled_bytes(*spilled_region_, address, size);
+    }
+  }
+  [[nodiscard]] Entry read_entry(std::size_t index) const {
+    verify_bytes(&entries_[index], sizeof(Entry));
+    return entries_[index];
+  }
+
   std::shared_ptr<const void> owner_;
   const char* bytes_;
   std::span<const Entry> entries_;

@@ -33,8 +33,7 @@ WriteIndexEntry SegmentRun::get_entry(std::size_t index) const {
   index -= first_indexes_[segment_index];
   // Entries are usually read in ascending order, and the processor does not prefetch across pages.
   constexpr std::size_t prefetch_distance = 8;
-  __builtin_prefetch(
-      segment.get_encoded_put(std::min(index + prefetch_distance, segment.get_count() - 1)).data());
+  segment.prefetch_put(std::min(index + prefetch_distance, segment.get_count() - 1));
   return {segment.get_key(index), &shared_write_, segment.get_encoded_put(index),
           /*is_from_run=*/true};
 }

@@ -41,9 +41,9 @@ SortedRun::SortedRun(absl::FunctionRef<std::optional<WriteIndexEntry>()> read_ne
 SortedRun::Record SortedRun::copy_entry(const WriteIndexEntry& entry, std::string& buffer) {
   std::string_view mutation = entry.encoded_mutation;
   if (!entry.is_from_run && entry.latest_write != nullptr &&
-      entry.latest_write->mutation.value.size() <= max_copied_value_size) {
+      entry.get_write().mutation.value.size() <= max_copied_value_size) {
     buffer.clear();
-    append_mutation(buffer, entry.latest_write->mutation);
+    append_mutation(buffer, entry.get_mutation());
     mutation = buffer;
   }
   const std::string_view bytes = arena_.copy_bytes(mutation.empty() ? entry.key : mutation);
@@ -55,16 +55,27 @@ SortedRun::Record SortedRun::copy_entry(const WriteIndexEntry& entry, std::strin
 void SortedRun::append_segment(std::span<const Record> records) {
   std::vector<std::uint64_t> filter_words(records.size() / keys_per_filter_word + 1);
   for (const Record& record : records) {
-    const KeyHash hash(record.get_key());
+    const KeyHash hash(read_entry(record).key);
     filter_words[hash.get_index(filter_words.size())] |= hash.get_filter_mask();
   }
-  segments_.push_back({std::string(records.back().get_key()), copy_array(arena_, records),
+  segments_.push_back({std::string(read_entry(records.back()).key), copy_array(arena_, records),
                        copy_array<std::uint64_t>(arena_, filter_words)});
   entry_count_ += records.size();
 }
 
-std::size_t SortedRun::Segment::find_lower_bound(std::string_view key) const {
-  return std::ranges::lower_bound(records, key, is_key_less, &Record::get_key) - records.begin();
+WriteIndexEntry SortedRun::read_entry(const Record& record) const {
+  arena_.verify_bytes(&record, sizeof(Record));
+  arena_.verify_bytes(record.bytes, std::max(record.key_size, record.mutation_size));
+  return {{record.bytes + record.key_offset, record.key_size},
+          record.latest_write,
+          {record.bytes, record.mutation_size},
+          /*is_from_run=*/true};
+}
+
+std::size_t SortedRun::search_segment(const Segment& segment, std::string_view key) const {
+  const auto read_key = [this](const Record& record) { return read_entry(record).key; };
+  return std::ranges::lower_bound(segment.records, key, is_key_less, read_key) -
+         segment.records.begin();
 }
 
 std::vector<SortedRun::Segment>::const_iterator SortedRun::find_segment(
@@ -76,17 +87,21 @@ std::size_t SortedRun::find_lower_bound(std::string_view key) const {
   const auto segment = find_segment(key);
   return segment == segments_.end()
              ? entry_count_
-             : (segment - segments_.begin()) * segment_entry_count + segment->find_lower_bound(key);
+             : (segment - segments_.begin()) * segment_entry_count + search_segment(*segment, key);
 }
 
 std::optional<WriteIndexEntry> SortedRun::find_entry(std::string_view key, KeyHash hash) const {
   const auto segment = find_segment(key);
-  if (segment == segments_.end() ||
-      !hash.passes_filter(segment->filter_words[hash.get_index(segment->filter_words.size())])) {
+  if (segment == segments_.end()) {
     return std::nullopt;
   }
-  const Record& record = segment->records[segment->find_lower_bound(key)];
-  return record.get_key() == key ? std::optional(record.to_entry()) : std::nullopt;
+  const std::uint64_t& word = segment->filter_words[hash.get_index(segment->filter_words.size())];
+  arena_.verify_bytes(&word, sizeof(word));
+  if (!hash.passes_filter(word)) {
+    return std::nullopt;
+  }
+  const WriteIndexEntry entry = read_entry(segment->records[search_segment(*segment, key)]);
+  return entry.key == key ? std::optional(entry) : std::nullopt;
 }
 
 }  // namespace quorate

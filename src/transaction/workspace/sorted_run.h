@@ -28,7 +28,7 @@ class SortedRun final : public WriteRun {
 
   [[nodiscard]] std::size_t get_entry_count() const override { return entry_count_; }
   [[nodiscard]] WriteIndexEntry get_entry(std::size_t index) const override {
-    return get_record(index).to_entry();
+    return read_entry(get_record(index));
   }
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const override;
   // An absent key usually takes one access to the files.
@@ -40,11 +40,6 @@ class SortedRun final : public WriteRun {
   static constexpr std::size_t segment_entry_count = std::size_t{1} << 16U;
 
   struct Record {
-    [[nodiscard]] std::string_view get_key() const { return {bytes + key_offset, key_size}; }
-    [[nodiscard]] WriteIndexEntry to_entry() const {
-      return {get_key(), latest_write, {bytes, mutation_size}, /*is_from_run=*/true};
-    }
-
     // The encoded mutation, which contains the key, or only the key if mutation_size is 0.
     const char* bytes;
     const BufferedWrite* latest_write;
@@ -56,14 +51,15 @@ class SortedRun final : public WriteRun {
     std::string last_key;
     std::span<const Record> records;
     std::span<const std::uint64_t> filter_words;
-
-    // The index of the first record whose key is not less than `key`.
-    [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
   };
 
   [[nodiscard]] const Record& get_record(std::size_t index) const {
     return segments_[index / segment_entry_count].records[index % segment_entry_count];
   }
+  // Verifies `record` and its bytes, as far as they lie in a file.
+  [[nodiscard]] WriteIndexEntry read_entry(const Record& record) const;
+  // The index of the first record of `segment` whose key is not less than `key`.
+  [[nodiscard]] std::size_t search_segment(const Segment& segment, std::string_view key) const;
   [[nodiscard]] Record copy_entry(const WriteIndexEntry& entry, std::string& buffer);
   void append_segment(std::span<const Record> records);
   // The only segment that can hold `key`, or the end.

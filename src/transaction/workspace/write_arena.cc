@@ -27,9 +27,19 @@ void throw_if_spill_failed(const absl::Status& status) {
   }
 }
 
+void throw_damaged_file_error() {
+  throw StorageReadError("a temporary file with the transaction's writes is damaged");
+}
+
+void verify_spilled_bytes(const MemoryRegion& region, const void* address, std::size_t size) {
+  if (!region.is_file_intact(static_cast<const char*>(address) - region.get_data(), size)) {
+    throw_damaged_file_error();
+  }
+}
+
 void verify_spilled_region(const MemoryRegion& region) {
   if (!region.is_file_intact()) {
-    throw StorageReadError("a temporary file with the transaction's writes is damaged");
+    throw_damaged_file_error();
   }
   yield_if_time_slice_expired();
 }
@@ -53,8 +63,8 @@ void* WriteArena::do_allocate(std::size_t size, std::size_t alignment) {
   std::size_t offset =
       regions_.empty() ? 0 : (regions_.back().used_size + alignment - 1) & ~(alignment - 1);
   if (regions_.empty() || offset + size > regions_.back().memory->get_size()) {
-    regions_.push_back(
-        {std::make_unique<MemoryRegion>(std::max(size, region_size), /*uses_huge_pages=*/false)});
+    regions_.push_back({std::make_unique<MemoryRegion>(
+        std::max(size, region_size), /*uses_huge_pages=*/false, write_checksum_block_size)});
     offset = 0;
   }
   regions_.back().used_size = offset + size;
@@ -71,9 +81,9 @@ std::string_view WriteArena::copy_bytes(std::string_view bytes) {
 }
 
 void WriteArena::spill_next_region(const std::filesystem::path& directory) {
-  Region& region = regions_[spilled_region_count_];
+  Region& region = regions_[spilled_regions_.size()];
   throw_if_spill_failed(region.memory->spill_to_file(directory, region.used_size));
-  ++spilled_region_count_;
+  spilled_regions_[region.memory->get_data() + region.used_size] = region.memory.get();
 }
 
 void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
@@ -83,14 +93,21 @@ void WriteArena::spill_full_regions(const std::filesystem::path& directory) {
 }
 
 void WriteArena::spill_all_regions(const std::filesystem::path& directory) {
-  while (spilled_region_count_ < regions_.size()) {
+  while (spilled_regions_.size() < regions_.size()) {
     spill_next_region(directory);
   }
 }
 
 void WriteArena::verify_files() const {
-  for (std::size_t index = 0; index < spilled_region_count_; ++index) {
+  for (std::size_t index = 0; index < spilled_regions_.size(); ++index) {
     verify_spilled_region(*regions_[index].memory);
+  }
+}
+
+void WriteArena::verify_file_bytes(const void* address, std::size_t size) const {
+  if (const auto region = spilled_regions_.upper_bound(address);
+      region != spilled_regions_.end() && !std::less<>()(address, region->second->get_data())) {
+    verify_spilled_bytes(*region->second, address, size);
   }
 }
 

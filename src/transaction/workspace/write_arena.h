@@ -8,14 +8,22 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/container/btree_map.h>
+
 #include "storage/memory_region.h"
 
 namespace quorate {
+
+// Every access to a spilled write verifies the blocks around it.
+inline constexpr std::size_t write_checksum_block_size = 1024;
 
 // Throws TransactionError.
 void throw_if_spill_failed(const absl::Status& status);
 // Reads the region's whole file, if it has one. Throws StorageReadError if that is damaged.
 void verify_spilled_region(const MemoryRegion& region);
+// The same for the `size` bytes at `address`, which lie in `region`.
+void verify_spilled_bytes(const MemoryRegion& region, const void* address, std::size_t size);
+[[noreturn]] void throw_damaged_file_error();
 
 // Monotonic memory for one transaction. Beyond the first megabytes it consists of regions that can
 // be moved to files, and that are released off the calling thread. Not thread-safe.
@@ -30,7 +38,9 @@ class WriteArena final : public std::pmr::memory_resource {
   [[nodiscard]] std::string_view copy_bytes(std::string_view bytes);
   [[nodiscard]] std::size_t get_requested_size() const { return requested_size_; }
 
-  [[nodiscard]] bool has_full_region() const { return spilled_region_count_ + 1 < regions_.size(); }
+  [[nodiscard]] bool has_full_region() const {
+    return spilled_regions_.size() + 1 < regions_.size();
+  }
   // Blocks. Makes the full regions read-only, and lets the kernel evict them. Throws
   // TransactionError if one cannot be written to `directory`.
   void spill_full_regions(const std::filesystem::path& directory);
@@ -38,6 +48,16 @@ class WriteArena final : public std::pmr::memory_resource {
   void spill_all_regions(const std::filesystem::path& directory);
   // See verify_spilled_region().
   void verify_files() const;
+  // Call it immediately before reading bytes of the arena. Throws StorageReadError if their file is
+  // damaged. Thread-safe while the arena does not change.
+  void verify_bytes(const void* address, std::size_t size) const {
+    if (!spilled_regions_.empty()) [[unlikely]] {
+      verify_file_bytes(address, size);
+    }
+  }
+  void verify_bytes(std::string_view bytes) const { verify_bytes(bytes.data(), bytes.size()); }
+  // Whether it has memory that is, or may later be, in a file.
+  [[nodiscard]] bool has_regions() const { return !regions_.empty(); }
 
  private:
   struct Region {
@@ -45,6 +65,7 @@ class WriteArena final : public std::pmr::memory_resource {
     std::size_t used_size = 0;
   };
 
+  void verify_file_bytes(const void* address, std::size_t size) const;
   void spill_next_region(const std::filesystem::path& directory);
   void* do_allocate(std::size_t size, std::size_t alignment) override;
   void do_deallocate(void*, std::size_t, std::size_t) override {}
@@ -58,7 +79,8 @@ class WriteArena final : public std::pmr::memory_resource {
   std::size_t max_heap_size_;
   std::size_t requested_size_ = 0;
   std::vector<Region> regions_;
-  std::size_t spilled_region_count_ = 0;
+  // The first of regions_, by their end address.
+  absl::btree_map<const void*, const MemoryRegion*> spilled_regions_;
 };
 
 }  // namespace quorate

@@ -28,8 +28,10 @@ void check_allocated_size(std::size_t size) {
   }
 }
 
-const BufferedWrite* find_version(const BufferedWrite* write, WritePosition position) {
-  while (write != nullptr && write->position >= position.write_count) {
+const BufferedWrite* find_version(const WriteIndexEntry& entry, WritePosition position) {
+  const BufferedWrite* write = entry.latest_write;
+  while (write != nullptr &&
+         read_write_header(*entry.arena, write).position >= position.write_count) {
     write = write->previous_version;
   }
   return write;
@@ -37,7 +39,7 @@ const BufferedWrite* find_version(const BufferedWrite* write, WritePosition posi
 
 // A put of a SegmentRun, as a write of its own.
 BufferedWrite make_run_write(const WriteIndexEntry& entry) {
-  return {.mutation = entry.get_mutation(), .position = entry.latest_write->position};
+  return {.mutation = entry.get_mutation(), .position = entry.get_write().position};
 }
 
 class WriteIterator final : public RowIterator {
@@ -58,8 +60,15 @@ class WriteIterator final : public RowIterator {
       if (direction_ == ScanDirection::forward ? entry->key >= end_ : entry->key < begin_) {
         break;
       }
-      if (const BufferedWrite* write = find_version(entry->latest_write, position_)) {
-        row_ = make_uncommitted_row(write->run_size != 0 ? make_run_write(*entry) : *write);
+      if (const BufferedWrite* write = find_version(*entry, position_)) {
+        const bool is_in_segment = write->run_size != 0;
+        row_ = make_uncommitted_row(
+            {is_in_segment ? entry->get_mutation() : read_write_mutation(*entry->arena, write)});
+        // A cursor can hold the row for long, and a file's page may be read again meanwhile.
+        if (is_in_segment || entry->arena->has_regions()) {
+          row_.key = key_copy_.assign(row_.key);
+          row_.value = value_copy_.assign(row_.value);
+        }
         return &row_;
       }
     }
@@ -87,6 +96,8 @@ class WriteIterator final : public RowIterator {
   std::optional<WriteIndex::Reader> reader_;
   std::uint64_t spill_count_ = 0;
   StoredRow row_;
+  std::string key_copy_;
+  std::string value_copy_;
 };
 
 }  // namespace
@@ -101,7 +112,7 @@ StoredRow make_uncommitted_row(const BufferedWrite& write) {
 void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   std::size_t growth = write.run_size != 0 ? write.run_size : get_max_encoded_size(write.mutation);
   if (write.previous_version != nullptr) {
-    growth -= get_max_encoded_size(write.previous_version->mutation);
+    growth -= get_max_encoded_size(read_write_header(arena_, write.previous_version).mutation);
   }
   encoded_size_ += sign * growth;
   catalog_write_count_ += write.mutation.key.starts_with(catalog_key_prefix) ? sign : 0;
@@ -130,11 +141,14 @@ void WriteBuffer::add(Mutation mutation) {
   if (mutation.kind != MutationKind::discard_range) {
     index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
       write->previous_version = previous ? previous->latest_write : nullptr;
-      if (write->previous_version != nullptr && write->previous_version->run_size != 0)
-          [[unlikely]] {
+      if (write->previous_version != nullptr && previous->get_write().run_size != 0) [[unlikely]] {
+        // The arena verifies only its own bytes.
+        BufferedWrite run_write = make_run_write(*previous);
+        run_write.mutation.key = mutation.key;
+        run_write.mutation.value = arena_.copy_bytes(run_write.mutation.value);
         write->previous_version =
             new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite)))
-                BufferedWrite(make_run_write(*previous));
+                BufferedWrite(run_write);
       }
       return write;
     });
@@ -169,14 +183,16 @@ bool WriteBuffer::has_room_for(std::size_t encoded_size, std::size_t add_count) 
              max_write_buffer_size;
 }
 
-void WriteBuffer::roll_back_to(WritePosition position) {
-  for (; last_write_ != nullptr && last_write_->position >= position.write_count;
+void WriteBuffer::roll_back_to(WritePosition position) try {
+  for (; get_last_write() != nullptr && last_write_->position >= position.write_count;
        last_write_ = last_write_->previous_write) {
     count_write(*last_write_, -1);
     if (last_write_->mutation.kind != MutationKind::discard_range) {
       index_.undo_write(*last_write_);
     }
   }
+} catch (const StorageReadError&) {
+  has_failed_rollback_ = true;
 }
 
 const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
@@ -184,8 +200,9 @@ const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition posit
   if (position.write_count == 0) {
     return nullptr;
   }
+  require_complete_rollbacks();
   const std::optional<WriteIndexEntry> entry = index_.find_entry(key);
-  const BufferedWrite* write = entry ? find_version(entry->latest_write, position) : nullptr;
+  const BufferedWrite* write = entry ? load_write(find_version(*entry, position)) : nullptr;
   if (write != nullptr && write->run_size != 0) [[unlikely]] {
     return &(*found_run_write_ = make_run_write(*entry));
   }
@@ -194,6 +211,7 @@ const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition posit
 
 std::unique_ptr<RowIterator> WriteBuffer::scan(KeyRange range, ScanDirection direction,
                                                WritePosition position) const {
+  require_complete_rollbacks();
   return position.write_count > 0 && index_.contains_key_in(range)
              ? std::make_unique<WriteIterator>(index_, range, direction, position)
              : nullptr;

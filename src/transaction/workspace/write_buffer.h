@@ -24,7 +24,8 @@ inline constexpr SequenceNumber uncommitted_version{~std::uint64_t{0}};
 // The row as its own transaction sees it. A removal is a row that is not present.
 [[nodiscard]] StoredRow make_uncommitted_row(const BufferedWrite& write);
 
-// Every version that one transaction wrote.
+// Every version that one transaction wrote. Methods throw StorageReadError if they read a damaged
+// part of a temporary file, unless they say otherwise.
 class WriteBuffer {
  public:
   // Copies the mutation's bytes. Throws TransactionLimitError.
@@ -34,6 +35,7 @@ class WriteBuffer {
   void add_segments(std::vector<RowSegment> segments, const std::filesystem::path& directory);
   // Whether the limits allow mutations of that size, of which `add_count` go through add().
   [[nodiscard]] bool has_room_for(std::size_t encoded_size, std::size_t add_count) const;
+  // If it meets damage, it returns, and every later read and the commit throw.
   void roll_back_to(WritePosition position);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
   // Gives each version of the keys of `source` the value that it has there, and keeps its position.
@@ -41,12 +43,27 @@ class WriteBuffer {
   [[nodiscard]] bool replace_values(const WriteBuffer& source);
 
   // Both see the writes before `position`. A found write is valid until the next call. The iterator
-  // includes removals, as absent rows, and may be null if there are no writes in `range`.
+  // includes removals, as absent rows, and may be null if there are no writes in `range`. Only
+  // read_value() may read the bytes of a found write's value.
   [[nodiscard]] const BufferedWrite* find(std::string_view key, WritePosition position) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction,
                                                   WritePosition position) const;
 
-  [[nodiscard]] const BufferedWrite* get_last_write() const { return last_write_; }
+  // `write` is the last result of find().
+  [[nodiscard]] std::string_view read_value(const BufferedWrite& write) const {
+    arena_.verify_bytes(write.mutation.value);
+    return write.mutation.value;
+  }
+
+  // Verifies the fields and the key of `write`, which is null or an address that this buffer has
+  // returned, directly or as a link of another write. Returns it.
+  [[nodiscard]] const BufferedWrite* load_write(const BufferedWrite* write) const {
+    if (write != nullptr) {
+      arena_.verify_bytes(read_write_header(arena_, write).mutation.key);
+    }
+    return write;
+  }
+  [[nodiscard]] const BufferedWrite* get_last_write() const { return load_write(last_write_); }
   [[nodiscard]] bool is_empty() const { return last_write_ == nullptr; }
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
   // See WriteIndex.
@@ -69,8 +86,8 @@ class WriteBuffer {
     const BufferedWrite* write = last_write_;
     for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
          write = write->previous_write) {
-      if (write->mutation.kind == MutationKind::discard_range) {
-        visit(write->mutation);
+      if (read_write_header(arena_, write).mutation.kind == MutationKind::discard_range) {
+        visit(read_write_mutation(arena_, write));
         --remaining_count;
       }
     }
@@ -85,16 +102,22 @@ class WriteBuffer {
   // Reads all those files, and throws StorageReadError if one is damaged. A commit calls it after
   // it has read the writes, and before it can take effect.
   void verify_files() const {
+    require_complete_rollbacks();
     arena_.verify_files();
     index_.verify_files();
   }
 
  private:
   void count_write(const BufferedWrite& write, int sign);
+  void require_complete_rollbacks() const {
+    if (has_failed_rollback_) [[unlikely]] {
+      throw_damaged_file_error();
+    }
+  }
 
-  WriteIndex index_;
   // Holds the writes and their bytes, which only replace_values() changes.
   WriteArena arena_;
+  WriteIndex index_{arena_};
   const BufferedWrite* last_write_ = nullptr;
   // Holds the last result of find() if that is a put of add_segments().
   std::unique_ptr<BufferedWrite> found_run_write_;
@@ -103,6 +126,7 @@ class WriteBuffer {
   std::int64_t discard_count_ = 0;
   std::size_t encoded_size_ = 0;
   std::size_t allocated_size_ = 0;
+  bool has_failed_rollback_ = false;
 };
 
 }  // namespace quorate

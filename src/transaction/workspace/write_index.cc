@@ -108,7 +108,7 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::peek_run_entry() {
   return next;
 }
 
-WriteIndex::WriteIndex() {
+WriteIndex::WriteIndex(const WriteArena& write_arena) : write_arena_(write_arena) {
   create_tree();
 }
 
@@ -147,13 +147,16 @@ void WriteIndex::undo_write(const BufferedWrite& write) {
 }
 
 WriteIndexEntry WriteIndex::skip_undone_writes(WriteIndexEntry entry) const {
+  entry.arena = &write_arena_;
   while (entry.latest_write != nullptr && !undone_ranges_.empty()) {
-    const std::uint32_t position = entry.latest_write->position;
+    const std::uint32_t position = entry.get_write().position;
     const auto range = std::ranges::upper_bound(undone_ranges_, position, {}, &PositionRange::end);
     if (range == undone_ranges_.end() || position < range->begin) {
       break;
     }
-    entry = {entry.key, entry.latest_write->previous_version};
+    entry = {.key = entry.key,
+             .latest_write = entry.get_write().previous_version,
+             .arena = &write_arena_};
   }
   return entry;
 }

@@ -7,6 +7,7 @@
 #include <memory>
 #include <memory_resource>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -86,10 +87,11 @@ class WriteIndex {
     std::vector<RunPosition> run_positions_;
     // The run of the last entry, and the least unread key of the other runs.
     std::size_t leading_run_index_ = 0;
-    std::string_view other_runs_key_;
+    std::string other_runs_key_;
   };
 
-  WriteIndex();
+  // `write_arena` holds the writes, and must outlive the index's use.
+  explicit WriteIndex(const WriteArena& write_arena);
 
   // Makes the result of `create_write` the latest write of `key`, which is copied. `create_write`
   // receives the key's entry so far, or nullopt.
@@ -146,6 +148,7 @@ class WriteIndex {
   [[nodiscard]] std::optional<WriteIndexEntry> find_in_runs(std::string_view key) const;
   [[nodiscard]] WriteIndexEntry skip_undone_writes(WriteIndexEntry entry) const;
 
+  const WriteArena& write_arena_;
   std::optional<WriteArena> arena_;
   // Lives in arena_ and is never destroyed, which would visit every node.
   Tree* tree_ = nullptr;

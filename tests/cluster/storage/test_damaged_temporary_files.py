@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from dev_cluster import require_root
-from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+from outcomes import SUCCESS, fetch_value, try_execute
 
 NOTE = "repeat('amount=100 ', 90)"
 DAMAGE_CASES = pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "control"])
@@ -106,12 +106,40 @@ def test_large_transaction_commits_no_changed_value(start_cluster, method, is_da
     assert counts.fetchone() == ((0, 0) if is_damaged else (60_000, 60_000))
 
 
-@pytest.mark.known_bug("only the commit checks the files of a transaction's writes")
-def test_large_transaction_reads_no_changed_value(start_cluster):
+@pytest.mark.parametrize("method", ["insert", "copy"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(f"SELECT count(*) FROM t WHERE note <> {NOTE}", id="scan"),
+        pytest.param(
+            "SELECT max((SELECT note FROM t WHERE id = key)) FROM generate_series(1, 80000) key",
+            id="lookups",
+        ),
+    ],
+)
+def test_large_transaction_reads_no_changed_value(start_cluster, method, statement):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
-    connection = write_large_transaction(cluster, "insert")
-    assert poll_until(lambda: change_amounts(cluster), 5)
+    connection = write_large_transaction(cluster, method)
+    assert change_amounts(cluster)
 
-    outcome = try_execute(connection, f"SELECT count(*) FROM t WHERE note <> {NOTE}")
+    assert try_execute(connection, statement).sqlstate == "58030"
 
-    assert outcome.sqlstate == "58030"
+
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "READ COMMITTED"])
+@pytest.mark.parametrize("last_statement", ["RELEASE later", "ROLLBACK TO later"])
+def test_large_transaction_reports_zeroed_links(start_cluster, level, last_statement):
+    """The files hold the pointers between the writes, and the sorted runs of their keys."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int PRIMARY KEY)",
+        f"BEGIN ISOLATION LEVEL {level}",
+        "INSERT INTO t VALUES (0); SAVEPOINT later",
+        "INSERT INTO t SELECT generate_series(1, 600000)",
+    )
+    overwrite_with_zeros(list_temporary_files(cluster, "map_files"))
+    connection.execute(last_statement)
+
+    assert try_execute(connection, "SELECT count(*) FROM t").sqlstate == "58030"
+
+    connection.execute("ROLLBACK")
+    assert fetch_value(connection, "SELECT count(*) FROM t") == 0
