@@ -83,6 +83,10 @@ bool Transaction::refresh_snapshot() {
   return state_->refresh_snapshot();
 }
 
+bool Transaction::is_snapshot_pinned() const {
+  return state_->is_snapshot_pinned();
+}
+
 void Transaction::refresh_after_grants(bool is_for_write) {
   // Each refresh compares all reads. A write's reads are certified with or without it.
   constexpr std::size_t max_eager_request_count = 64;

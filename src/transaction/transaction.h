@@ -184,6 +184,7 @@ class Transaction {
   // Throws ConflictError if anything that it has read or written differs there. Returns false,
   // without an effect, if a view pins the snapshot.
   [[nodiscard]] bool refresh_snapshot();
+  [[nodiscard]] bool is_snapshot_pinned() const;
   // Call before each statement. Refreshes, if that shows it the commits of its locks' previous
   // holders. If not, its reads are certified at every level.
   void refresh_after_grants(bool is_for_write);

@@ -92,8 +92,9 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   // An expression could name a type that only this block has.
   // A rollback to a savepoint would restore a catalog that lacks the provisional index.
   // After a load, the committed catalog is one that only this block may change.
+  // A pinned snapshot would never show the index's entries.
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
-         !has_attached_load(transaction) &&
+         !transaction.is_snapshot_pinned() && !has_attached_load(transaction) &&
          (!index.has_expressions() || transaction.get_catalog_version()) &&
          table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
          measure_table(ddl.context, table, min_table_size) > min_table_size;
@@ -122,10 +123,12 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   builder.session.inherited_session = session.get_routine_runner().capture_session();
   run_online_change(builder.context, table.oid, index.oid, builder.memory.get(),
                     ddl.context.transaction->get_client());
-  // The block overwrites that entry's descriptors. A cursor may prevent the refresh, and the commit
-  // then compares the snapshots instead.
+  // The block overwrites that entry's descriptors.
   ddl.context.transaction->ignore_own_commit(entry);
-  std::ignore = ddl.context.transaction->refresh_snapshot();
+  if (!ddl.context.transaction->refresh_snapshot()) {
+    throw_sql_error(SqlState::serialization_failure,
+                    "the snapshot precedes the build of index \"{}\"", index.name);
+  }
   // The build has copied the committed deadlines.
   ddl.context.transaction->get_deadlines().repeat_ttl_changes(
       make_storage_prefix(table.get_clustered_index().storage_id),

@@ -384,9 +384,8 @@ void Session::report_current_exception() {
     }
     const Subtransaction* savepoint = session.savepoints.find_innermost();
     // As in PostgreSQL, others need not wait for the rollback that must follow.
-    if (Transaction* attempt = session.transaction.find_attempt();
-        attempt != nullptr && savepoint != nullptr) {
-      attempt->get_locks().release_locks_after(savepoint->get_savepoint().lock_position);
+    if (savepoint != nullptr) {
+      savepoint->release_locks(session);
     }
     session.transaction.fail_block(savepoint != nullptr ? &savepoint->get_settings() : nullptr);
   } else {

@@ -25,6 +25,23 @@ void Subtransaction::discard_work(SessionState& session) const {
   session.replay_log.discard_entries_after(savepoint_.trace.command_count);
 }
 
+void Subtransaction::release_locks(SessionState& session) const {
+  if (Transaction* attempt = session.transaction.find_attempt()) {
+    attempt->get_locks().release_locks_after(find_kept_lock_position(session));
+  }
+}
+
+// An older portal has locked all its rows at once, and will return the remaining ones.
+std::uint64_t Subtransaction::find_kept_lock_position(SessionState& session) const {
+  std::uint64_t position = savepoint_.lock_position;
+  session.portals.visit_portals([&](const Portal& portal) {
+    if (portal.creation_index < portal_count_ && portal.execution && !portal.is_past_end) {
+      position = std::max(position, portal.lock_position);
+    }
+  });
+  return position;
+}
+
 void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes) const {
   session.portals.close_portals_if(
       [this](const Portal& portal) { return portal.creation_index >= portal_count_; });
@@ -33,13 +50,8 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
   schema.constraint_timing = constraint_timing_;
   schema.fired_trigger_count = fired_trigger_count_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
-    // An older portal has locked all its rows at once, and will return the remaining ones.
     Savepoint savepoint = savepoint_;
-    session.portals.visit_portals([&savepoint](const Portal& portal) {
-      if (portal.execution && !portal.is_past_end) {
-        savepoint.lock_position = std::max(savepoint.lock_position, portal.lock_position);
-      }
-    });
+    savepoint.lock_position = find_kept_lock_position(session);
     (attempt->*undo_writes)(savepoint);
     session.environment.attach_transaction(*attempt);
     schema.finish_rollback_to(savepoint_.writes);

@@ -28,6 +28,8 @@ class Subtransaction {
   // The same for work that nobody has observed, whose reads are forgotten too. Its locks stay; see
   // Transaction::discard_statement().
   void discard_work(Session::State& session) const;
+  // Releases the locks that roll_back() would.
+  void release_locks(Session::State& session) const;
 
   [[nodiscard]] const Savepoint& get_savepoint() const { return savepoint_; }
   [[nodiscard]] const TransactionSettings::Checkpoint& get_settings() const { return settings_; }
@@ -35,6 +37,7 @@ class Subtransaction {
  private:
   using UndoMethod = void (Transaction::*)(const Savepoint&);
 
+  [[nodiscard]] std::uint64_t find_kept_lock_position(Session::State& session) const;
   void restore_state(Session::State& session, UndoMethod undo_writes) const;
 
   Savepoint savepoint_;

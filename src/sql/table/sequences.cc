@@ -39,7 +39,8 @@ struct SequenceReset {
 SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequence,
                          ReadIntent intent = ReadIntent::certified) {
   std::string value;
-  return transaction.get(make_sequence_reset_key(sequence), value, {intent})
+  // Not the snapshot of a cursor: the read is validated from that of the transaction.
+  return transaction.get(make_sequence_reset_key(sequence), value, {intent, Visibility::latest})
              ? decode<SequenceReset>(value)
              : SequenceReset{.position = {sequence.initial_value}};
 }
@@ -47,7 +48,7 @@ SequenceReset read_reset(Transaction& transaction, const SequenceOptions& sequen
 SequencePosition read_position(Transaction& transaction, const SequenceOptions& sequence,
                                ReadIntent intent = ReadIntent::certified) {
   std::string value;
-  return transaction.get(make_sequence_counter_key(sequence), value, {intent})
+  return transaction.get(make_sequence_counter_key(sequence), value, {intent, Visibility::latest})
              ? SequencePosition{decode<std::int64_t>(value), true}
              : read_reset(transaction, sequence, intent).position;
 }

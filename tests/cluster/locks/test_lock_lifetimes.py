@@ -32,6 +32,26 @@ def test_cursor_keeps_locks_of_unfetched_rows(sessions, level, first_fetch):
     assert sessions.fetch_rows("SELECT n FROM counters WHERE id = 2") == [(101,)]
 
 
+@pytest.mark.parametrize("level", ["READ COMMITTED", "SERIALIZABLE"])
+def test_error_keeps_locks_of_unfetched_rows(sessions, level):
+    sessions.create_schema(SCHEMA)
+    holder = sessions.open_connection(0, f"BEGIN ISOLATION LEVEL {level}; {DECLARE}")
+    assert try_execute(holder, "SAVEPOINT s; FETCH rows; SELECT 1 / 0").sqlstate == "22012"
+    increment = sessions.start_blocked_statement(sessions.open_connection(1), INCREMENT, holder)
+    holder.execute("ROLLBACK TO s")
+    assert holder.execute("FETCH rows").fetchall() == [(2, 0)]
+    holder.execute("UPDATE counters SET n = 1 WHERE id = 2; COMMIT")
+    assert increment.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("SELECT n FROM counters WHERE id = 2") == [(101,)]
+
+
+def test_error_releases_locks_of_cursor_that_follows_savepoint(sessions):
+    sessions.create_schema(SCHEMA)
+    holder = sessions.begin_block(0, f"SAVEPOINT s; {DECLARE}; FETCH rows")
+    assert try_execute(holder, "SELECT 1 / 0").sqlstate == "22012"
+    assert try_execute(sessions.open_connection(1), INCREMENT).sqlstate == SUCCESS
+
+
 def test_rollback_releases_locks_of_exhausted_cursor(sessions):
     sessions.create_schema(SCHEMA)
     sessions.begin_block(0, f"{DECLARE}; SAVEPOINT s; FETCH ALL rows; ROLLBACK TO s")
