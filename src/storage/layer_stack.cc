@@ -25,6 +25,14 @@ constexpr std::size_t max_copied_row_count = 25'000;
 constexpr std::size_t usual_apply_size = std::size_t{8} << 20U;
 // About a second of commits at the highest rate.
 constexpr std::size_t max_populated_ahead_size = std::size_t{64} << 20U;
+// Only a flush removes the files of a discarded range.
+constexpr Duration max_discard_flush_delay = std::chrono::seconds(5);
+
+bool has_discards(const UnflushedTable& table) {
+  return std::ranges::any_of(table.discarded_ranges.get_ranges(), [](const DiscardedRange& range) {
+    return !range.begin.starts_with(fragment_key_prefix);
+  });
+}
 
 }  // namespace
 
@@ -264,6 +272,9 @@ absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commi
   catalog_version_ = std::max(catalog_version_, summary.last_catalog_change);
   if (!summary.discarded_ranges.empty() || summary.last_expiry_change) {
     active_.discarded_ranges.add_ranges(summary.discarded_ranges);
+    if (has_discards(active_)) {
+      flush_deadline_ = std::min(flush_deadline_, SteadyClock::now() + max_discard_flush_delay);
+    }
     rebuild_layers();
   }
   if (staged_rows != nullptr) {
@@ -339,11 +350,6 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
   if (sealed_.empty()) {
     return {};
   }
-  const auto has_discards = [](const UnflushedTable& table) {
-    return std::ranges::any_of(
-        table.discarded_ranges.get_ranges(),
-        [](const DiscardedRange& range) { return !range.begin.starts_with(fragment_key_prefix); });
-  };
   auto end = sealed_.begin() + 1;
   if (includes_discards) {
     if (!is_applying_ && has_discards(active_) && sealed_.size() < max_staged_table_count) {
