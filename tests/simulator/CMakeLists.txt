@@ -13,6 +13,9 @@ quorate_add_fuzzer(peer_message_fuzzer quorate_replication quorate_memory_storag
 
 add_test(NAME simulator.replay COMMAND quorate-simulator --count 300 --check-replay --jobs 4)
 set_tests_properties(simulator.replay PROPERTIES PROCESSORS 4)
+file(MAKE_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/corpus)
+add_test(NAME simulator.save_messages
+         COMMAND quorate-simulator --count 6 --save-messages ${CMAKE_CURRENT_BINARY_DIR}/corpus)
 # Sanitizers make a seed several times slower, and add nothing to the searches below.
 if(QUORATE_SANITIZERS)
   return()

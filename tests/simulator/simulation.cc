@@ -10,6 +10,7 @@
 #include "replication/message_codec.h"
 #include "targeted_rollback.h"
 #include "trace_scope.h"
+#include "transport/compression.h"
 #include "violation.h"
 #include "workload.h"
 
@@ -19,7 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 // Keeps one message per kind and size.
-void save_message(const std::string& directory, const SharedBytes& message) {
+void save_message(const std::string& directory, const SharedBytes& sent_message) {
+  const SharedBytes message = decompress_message(sent_message);
   const std::size_t kind = decode_message(message).message.index();
   std::ofstream(fmt::format("{}/{}-{}", directory, kind, message.size()), std::ios::binary)
       << message.get_view();
