@@ -54,12 +54,37 @@ auto run_with_bound_names(StatementContext& context, const AnalysisOptions& opti
   return analyze();
 }
 
+// Each `*` has the columns of the body's creation, unless later ones are known to fit.
+AnalyzedStatement analyze_copying_statement(const Node& statement, StatementContext& context,
+                                            const AnalysisOptions& options) {
+  BoundNames names = *options.bound_names;
+  names.copied_column_prefixes.clear();
+  AnalysisOptions bound_options = options;
+  bound_options.bound_names = &names;
+  AnalyzedStatement bound = QueryAnalyzer(context, bound_options).analyze_root(statement);
+  try {
+    AnalyzedStatement widened = QueryAnalyzer(context, options).analyze_root(statement);
+    if (only_appends_later_columns(*bound.query, *widened.query,
+                                   context.catalog->find_relation(names.result_relation_oid))) {
+      return widened;
+    }
+  } catch (const SqlError& error) {
+    if (!format_sqlstate(error.sqlstate).starts_with("42")) {
+      throw;
+    }
+  }
+  return bound;
+}
+
 }  // namespace
 
 AnalyzedStatement analyze_statement(const Node& statement, StatementContext& context,
                                     const AnalysisOptions& options) {
-  AnalyzedStatement analyzed = run_with_bound_names(
-      context, options, [&] { return QueryAnalyzer(context, options).analyze_root(statement); });
+  AnalyzedStatement analyzed = run_with_bound_names(context, options, [&] {
+    return options.bound_names == nullptr || options.bound_names->copied_column_prefixes.empty()
+               ? QueryAnalyzer(context, options).analyze_root(statement)
+               : analyze_copying_statement(statement, context, options);
+  });
   if (options.bound_names != nullptr) {
     analyzed.used_schema_oids.clear();
   }

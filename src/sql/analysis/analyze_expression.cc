@@ -436,8 +436,8 @@ void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const N
   names_.expand_record(columns, record);
 }
 
-void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& columns,
-                                                 const Node& node) {
+void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& columns, const Node& node,
+                                                 bool is_select_list) {
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const NodeList parts = QUORATE_NODES(*node.column_ref, fields);
     try {
@@ -445,7 +445,7 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
               ends_with_star(parts) ? names_.try_resolve_variable(*node.column_ref) : nullptr) {
         names_.expand_record(columns, variable);
       } else if (ends_with_star(parts)) {
-        names_.expand_star(columns, parts.first(parts.size() - 1));
+        names_.expand_star(columns, parts.first(parts.size() - 1), is_select_list);
       } else {
         columns.push_back(analyze_column_or_call(*node.column_ref));
         columns.back().name = get_string(*parts.back());

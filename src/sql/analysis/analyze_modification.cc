@@ -370,7 +370,8 @@ ConflictClause QueryAnalyzer::analyze_conflict_clause(const PgQuery__OnConflictC
         .with_hint("For example, ON CONFLICT (column_name).");
   }
   assign_range(
-      get_scope().entries.emplace_back(RangeEntry{.alias = "excluded", .columns = old_row.columns}),
+      get_scope().entries.emplace_back(RangeEntry{
+          .alias = "excluded", .columns = old_row.columns, .row_columns = old_row.row_columns}),
       excluded_range);
   result.action = analyze_assignments(*old_row.relation, QUORATE_NODES(clause, target_list));
   result.action.condition = analyze_condition(clause.where_clause, {.name = "WHERE"});

@@ -31,6 +31,12 @@ std::string_view get_argument_name(const Node& argument) {
                                                                    : "";
 }
 
+bool is_positional_call(const PgQuery__FuncCall& call) {
+  return call.func_variadic == 0 &&
+         std::ranges::all_of(QUORATE_NODES(call, args),
+                             [](const Node* node) { return get_argument_name(*node).empty(); });
+}
+
 // Returns nullopt unless the number and the names of the arguments fit.
 std::optional<Candidate> match_arguments(const Routine& routine, const PgQuery__FuncCall& call) {
   const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
@@ -177,6 +183,40 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
 
 }  // namespace
 
+// A call that nothing bound accepts is in a discarded field, so any meaning serves.
+std::vector<const Routine*> ExpressionAnalyzer::list_callable_routines(
+    const PgQuery__FuncCall& call, QualifiedName name) {
+  std::vector<const Routine*> routines = list_bound_routines(name, options_.bound_names, context_);
+  if (options_.bound_names == nullptr || options_.bound_names->has_discarded_names) {
+    return routines;
+  }
+  std::vector<const Routine*> visible_routines = list_bound_routines(name, nullptr, context_);
+  const auto builtins = context_.functions->get_overloads(name.name);
+  const bool is_positional = is_positional_call(call) && call.agg_within_group == 0;
+  if (visible_routines == routines || (!is_positional && !builtins.empty()) ||
+      std::ranges::count(get_builtin_types(), name.name, &TypeDescriptor::name) > 0) {
+    return routines;
+  }
+  Overloads overloads(builtins.begin(), builtins.end());
+  const std::deque<Candidate> candidates = list_candidates(routines, call);
+  for (const Candidate& candidate : candidates) {
+    overloads.push_back(&candidate.signature);
+  }
+  const bool is_bound =
+      !overloads.empty() &&
+      !select_overloads(overloads, get_types(analyze_argument_values(call))).empty();
+  return is_bound ? routines : visible_routines;
+}
+
+ResolvedList ExpressionAnalyzer::analyze_argument_values(const PgQuery__FuncCall& call) {
+  ResolvedList arguments;
+  for (const Node* node : QUORATE_NODES(call, args)) {
+    arguments.push_back(
+        analyze_expression(get_argument_name(*node).empty() ? *node : *node->named_arg_expr->arg));
+  }
+  return arguments;
+}
+
 ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
     const PgQuery__FuncCall& call, bool is_procedure) {
   const NodeList parts = QUORATE_NODES(call, funcname);
@@ -190,22 +230,15 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
     return {};
   }
   require_argument_order(call);
-  const std::vector<const Routine*> routines =
-      list_bound_routines(name, options_.bound_names, context_);
+  const std::vector<const Routine*> routines = list_callable_routines(call, name);
   const std::deque<Candidate> candidates = list_candidates(routines, call);
   if (!is_procedure && (routines.empty() || (candidates.empty() && !builtins.empty()))) {
     return {};
   }
 
-  ResolvedList arguments;
-  bool is_positional = call.func_variadic == 0;
-  for (const Node* node : QUORATE_NODES(call, args)) {
-    is_positional &= get_argument_name(*node).empty();
-    arguments.push_back(
-        analyze_expression(get_argument_name(*node).empty() ? *node : *node->named_arg_expr->arg));
-  }
+  ResolvedList arguments = analyze_argument_values(call);
   const std::vector<Type> types = get_types(arguments);
-  builtins = builtins.first(is_positional && name.schema.empty() ? builtins.size() : 0);
+  builtins = builtins.first(is_positional_call(call) && name.schema.empty() ? builtins.size() : 0);
   Overloads overloads(builtins.begin(), builtins.end());
   for (const Candidate& candidate : candidates) {
     const FunctionDefinition* builtin =
@@ -263,9 +296,20 @@ NamedValue ExpressionAnalyzer::analyze_column_or_call(const PgQuery__ColumnRef& 
   return names_.resolve_column(reference);
 } catch (const SqlError& error) {
   const NodeList parts = QUORATE_NODES(reference, fields);
-  if (error.sqlstate != SqlState::undefined_column || parts.size() != 2 ||
-      list_bound_routines({{}, get_string(*parts[1])}, options_.bound_names, context_).empty()) {
+  if (error.sqlstate != SqlState::undefined_column) {
     throw;
+  }
+  const QualifiedName name{{}, get_string(*parts.back())};
+  if (parts.size() != 2 || list_bound_routines(name, options_.bound_names, context_).empty()) {
+    if (options_.bound_names == nullptr || options_.bound_names->has_discarded_names) {
+      throw;
+    }
+    if (const ScopeColumn* column = names_.find_unbound_column(parts)) {
+      return column->make_named_reference();
+    }
+    if (parts.size() != 2) {
+      throw;
+    }
   }
   Node star = *parts[1];
   star.node_case = PG_QUERY__NODE__NODE_A_STAR;

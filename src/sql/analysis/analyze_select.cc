@@ -114,6 +114,10 @@ QueryAnalyzer::MutableQuery QueryAnalyzer::analyze_select(const PgQuery__SelectS
   }
   query.is_group_distinct = select.group_distinct != 0;
   analyze_distinct_clause(QUORATE_NODES(select, distinct_clause));
+  if (select.op != PG_QUERY__SET_OPERATION__SETOP_NONE) {
+    // Only ORDER BY sees the output columns.
+    scope->entries.clear();
+  }
   query.offset = analyze_row_count(select.limit_offset, "OFFSET");
   query.limit = analyze_row_count(select.limit_count, "LIMIT");
   query.includes_ties = select.limit_option == PG_QUERY__LIMIT_OPTION__LIMIT_OPTION_WITH_TIES;
@@ -203,7 +207,7 @@ void QueryAnalyzer::analyze_targets(NodeList targets, Clause clause) {
   columns.reserve(targets.size());
   for (const Node* node : targets) {
     const std::size_t previous_count = columns.size();
-    append_expanded_columns(columns, *node->res_target->val);
+    append_expanded_columns(columns, *node->res_target->val, /*is_select_list=*/true);
     if (*node->res_target->name != '\0' && columns.size() == previous_count + 1) {
       columns.back().name = node->res_target->name;
     }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/analysis/resolved_modification.h"
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/types/text.h"
@@ -30,16 +32,82 @@ std::vector<std::string> prefer_bound_schemas(const StatementContext& context,
   std::vector<std::string> schema_names;
   std::ranges::copy_if(
       context.search_path, std::back_inserter(schema_names), [&](const std::string& schema_name) {
-        const std::optional<Type> type = context.catalog->find_type({schema_name, name}, {});
+        const std::optional<Type> type =
+            context.catalog->find_type({schema_name, name}, {&schema_name, 1});
         return bound_names->oids.contains(
-                   context.catalog->find_class_oid({schema_name, name}, {})) ||
+                   context.catalog->find_class_oid({schema_name, name}, {&schema_name, 1})) ||
                (type && bound_names->oids.contains(type->get_declared_oid()));
       });
   schema_names.insert(schema_names.end(), context.search_path.begin(), context.search_path.end());
   return schema_names;
 }
 
+// A query whose columns become those of `target` by position.
+struct RowSource {
+  const ResolvedQuery* query = nullptr;
+  const Relation* target = nullptr;
+};
+
+std::vector<RowSource> list_row_sources(const ResolvedQuery& statement,
+                                        const Relation* result_relation) {
+  struct Collector final : TreeVisitor {
+    bool visit_expression(const ResolvedExpression& /*node*/, std::size_t /*depth*/) override {
+      return false;
+    }
+    void visit_query(const ResolvedQuery& query) override {
+      const Modification* modification = query.modification.get();
+      if (modification != nullptr && modification->command == CommandKind::insert) {
+        for (const QueryPtr& source : modification->actions[0].sources) {
+          sources.push_back({source.get(), modification->target});
+        }
+      }
+    }
+
+    std::vector<RowSource> sources;
+  } collector;
+  collector.sources.push_back({&statement, result_relation});
+  walk_tree(statement, collector);
+  return std::move(collector.sources);
+}
+
+bool is_extension_by_name(const ResolvedQuery& bound, const RowSource& widened) {
+  const auto bound_columns = bound.get_columns();
+  const auto columns = widened.query->get_columns();
+  if (columns.size() <= bound_columns.size() || widened.target == nullptr) {
+    return columns.size() == bound_columns.size();
+  }
+  std::vector<std::string_view> target_names;
+  for (const Column& column : widened.target->columns) {
+    if (column.is_visible()) {
+      target_names.push_back(column.name);
+    }
+  }
+  for (std::size_t index = 0; index < columns.size(); ++index) {
+    const std::string& name = columns[index].name;
+    // A name that `bound` has too belongs to a value which a later column has displaced.
+    if (index < bound_columns.size()
+            ? name != bound_columns[index].name
+            : index >= target_names.size() || name != target_names[index] ||
+                  std::ranges::count(bound_columns, name, &NamedValue::name) > 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
+
+bool only_appends_later_columns(const ResolvedQuery& bound, const ResolvedQuery& widened,
+                                const Relation* result_relation) {
+  const std::vector<RowSource> bound_sources = list_row_sources(bound, result_relation);
+  const std::vector<RowSource> sources = list_row_sources(widened, result_relation);
+  const auto get_column_count = [](const RowSource& source) { return source.query->column_count; };
+  return !std::ranges::equal(bound_sources, sources, {}, get_column_count, get_column_count) &&
+         std::ranges::equal(bound_sources, sources,
+                            [](const RowSource& before, const RowSource& after) {
+                              return is_extension_by_name(*before.query, after);
+                            });
+}
 
 bool BoundNames::contains_column(ColumnOrigin column) const {
   return !columns || column.relation_oid < first_user_oid ||
@@ -49,13 +117,15 @@ bool BoundNames::contains_column(ColumnOrigin column) const {
 std::vector<std::string> BoundNames::expand_search_path(const Catalog& catalog) const {
   std::set<std::string> temporary_names;
   std::set<std::string> role_names;
+  // A role may have been renamed or dropped since "$user" meant its schema.
+  std::set<std::string> former_role_names;
   for (const Oid oid : oids) {
     if (const Schema* schema = catalog.find_schema(find_schema_oid(catalog, oid))) {
       if (is_temporary_schema_name(schema->name)) {
         temporary_names.insert(schema->name);
-      } else if (std::ranges::count(search_path, "$user") > 0 &&
-                 catalog.find_role(schema->name) != nullptr) {
-        role_names.insert(schema->name);
+      } else if (std::ranges::count(search_path, "$user") > 0) {
+        (catalog.find_role(schema->name) != nullptr ? role_names : former_role_names)
+            .insert(schema->name);
       }
     }
   }
@@ -69,8 +139,11 @@ std::vector<std::string> BoundNames::expand_search_path(const Catalog& catalog) 
                         std::back_inserter(schema_names));
     } else if (!entry.empty() && entry != "pg_catalog") {
       schema_names.push_back(entry);
+      former_role_names.erase(entry);
     }
   }
+  former_role_names.erase("pg_catalog");
+  schema_names.insert(schema_names.end(), former_role_names.begin(), former_role_names.end());
   return schema_names;
 }
 

@@ -25,11 +25,14 @@ struct BoundNames {
   std::optional<std::set<std::pair<Oid, std::size_t>>> columns;
   // Whether `columns` has those that only the alias list of a join names.
   bool has_aliased_columns = false;
+  // Whether the names in a field that analysis discards, as in (ROW(a, f())).f1, are bound too.
+  bool has_discarded_names = true;
   // The routine returns rows of this relation, so the `*` of a statement's own result follows it.
   Oid result_relation_oid = 0;
-  // For each target of an INSERT without a column list, every prefix of the names of its later
-  // columns. Release 0.4.0 copied those, so `*` in its bodies includes later columns for as long as
-  // their names form such a prefix. Omitting only the last ones shifts no other.
+  // For the result relation and each target of an INSERT without a column list, every prefix of the
+  // names of its later columns. Release 0.4.0 copied those, so in its bodies the `*` of a select
+  // list includes later columns for as long as their names form such a prefix, provided that
+  // only_appends_later_columns() holds for the statement.
   std::set<std::vector<std::string>> copied_column_prefixes;
   // Ranks the objects that have one unqualified name. It may contain "$user" and "pg_temp".
   std::vector<std::string> search_path;
@@ -70,6 +73,12 @@ class BoundNameScope {
   std::vector<std::string> schema_names_;
   ScopedAssignment<SearchPath> search_path_;
 };
+
+// `widened` is the statement `bound`, analyzed with copied_column_prefixes. True if it stores or
+// returns further columns, each in the column of its name, and moves no other value.
+[[nodiscard]] bool only_appends_later_columns(const ResolvedQuery& bound,
+                                              const ResolvedQuery& widened,
+                                              const Relation* result_relation);
 
 // The name in the text of a regclass or regtype constant. Empty if that is not a plain name.
 [[nodiscard]] std::string get_last_identifier(std::string_view text);

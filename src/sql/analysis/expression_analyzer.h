@@ -35,7 +35,8 @@ class ExpressionAnalyzer {
   ResolvedPtr analyze_row_count(const Node* node, std::string_view clause_name);
   ResolvedPtr analyze_array_position(const Node& node);
   // Appends one column, or all those of `*`, `alias.*` or `(record).*`.
-  void append_expanded_columns(std::vector<NamedValue>& columns, const Node& node);
+  void append_expanded_columns(std::vector<NamedValue>& columns, const Node& node,
+                               bool is_select_list = false);
 
   // analyze_call.cc
   // The last part of a function's or an operator's name. Throws unless the schema has it.
@@ -54,6 +55,10 @@ class ExpressionAnalyzer {
     // Those of its output parameters, or null.
     RecordShape fields;
   };
+  std::vector<const Routine*> list_callable_routines(const PgQuery__FuncCall& call,
+                                                     QualifiedName name);
+  // In the order of the text.
+  ResolvedList analyze_argument_values(const PgQuery__FuncCall& call);
   RoutineCall analyze_routine_call(const PgQuery__FuncCall& call, bool is_procedure);
   // Unless `t` has such a column, t.f stands for the call f(t.*) of a user's function.
   NamedValue analyze_column_or_call(const PgQuery__ColumnRef& reference);

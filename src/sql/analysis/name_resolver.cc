@@ -233,12 +233,21 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
   throw_sql_error(SqlState::undefined_column, "column \"{}\" does not exist", name);
 }
 
-void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers) const {
+const ScopeColumn* NameResolver::find_unbound_column(NodeList parts) const {
+  return parts.size() > 1
+             ? find_named_column(resolve_entry(parts.first(parts.size() - 1)).row_columns,
+                                 get_string(*parts.back()))
+             : nullptr;
+}
+
+void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
+                               bool is_select_list) const {
   const auto append_entry = [&](const RangeEntry& entry) {
+    const bool has_hidden_columns =
+        is_select_list && entry.row_columns.size() > entry.columns.size();
     const bool is_result_row =
-        scope_->parent == nullptr && entry.row_columns.size() > entry.columns.size() &&
+        has_hidden_columns && scope_->parent == nullptr &&
         entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;
-    const bool has_hidden_columns = entry.row_columns.size() > entry.columns.size();
     std::vector<std::string> later_names;
     for (const ScopeColumn& column : has_hidden_columns ? entry.row_columns : entry.columns) {
       if (!has_hidden_columns || is_result_row ||

@@ -33,7 +33,10 @@ class NameResolver {
   // The result has no name.
   NamedValue resolve_column(const PgQuery__ColumnRef& reference);
   // Appends the columns of `*` or `alias.*`.
-  void expand_star(std::vector<NamedValue>& columns, NodeList qualifiers) const;
+  void expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
+                   bool is_select_list) const;
+  // For `alias.name`, if the bound names hide that column. Otherwise null.
+  [[nodiscard]] const ScopeColumn* find_unbound_column(NodeList parts) const;
   // The item for which `(record).name` means `record.name`, or null.
   [[nodiscard]] const RangeEntry* find_record_entry(const Node& record) const;
 

@@ -10,8 +10,10 @@
 #include "sql/ddl/indexed_routines.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/tokens.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
 
 // CREATE and ALTER of functions and procedures.
@@ -202,6 +204,31 @@ std::map<std::string_view, std::string> apply_options(DdlContext& ddl, Routine& 
   return texts;
 }
 
+std::ptrdiff_t count_defaults(const Routine& routine) {
+  return std::ranges::count_if(routine.parameters, [](const RoutineParameter& parameter) {
+    return !parameter.default_expression.empty();
+  });
+}
+
+// A standard body chooses among the overloads that it calls, and `callee` now accepts more calls.
+void require_same_calls(DdlContext& ddl, const Routine& callee) {
+  RoutineRunner& runner = SchemaSession::from_context(ddl.context).get_routine_runner();
+  for (const DefinitionSite& site :
+       ddl.editor.get_dependency_graph().find_dependents({callee.oid})) {
+    const Routine* caller = ddl.catalog.find_routine(site.relation_oid);
+    if (caller == nullptr || !caller->has_standard_body || caller->oid == callee.oid) {
+      continue;
+    }
+    const std::string body = runner.format_standard_body(*caller);
+    const ScopedAssignment catalog(ddl.context.catalog, &ddl.editor.get_old_catalog());
+    if (runner.format_standard_body(*caller) != body) {
+      throw_unsupported(
+          fmt::format("a default that changes which overload of \"{}\" {} \"{}\" calls",
+                      callee.name, caller->get_kind_name(), caller->name));
+    }
+  }
+}
+
 // The text from RETURN or BEGIN ATOMIC on, which follows the parameter list.
 std::string extract_standard_body(std::string_view statement_text) {
   const char* begin = nullptr;
@@ -295,7 +322,12 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     error.position = 0;
     throw;
   }
+  const bool gains_default =
+      old_routine != nullptr && count_defaults(routine) > count_defaults(*old_routine);
   ddl.editor.put_descriptor(std::move(routine));
+  if (gains_default) {
+    require_same_calls(ddl, *old_routine);
+  }
 }
 
 void preserve_standard_body(CatalogEditor& editor, Routine& routine) {

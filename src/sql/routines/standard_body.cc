@@ -170,6 +170,58 @@ struct ArbiterCollector final : TreeVisitor {
   std::set<ObjectReference> references;
 };
 
+const PgQuery__RangeVar* find_named_relation(const Node& node) {
+  switch (node.node_case) {
+    case PG_QUERY__NODE__NODE_RANGE_VAR:
+      return node.range_var;
+    case PG_QUERY__NODE__NODE_INSERT_STMT:
+      return node.insert_stmt->relation;
+    case PG_QUERY__NODE__NODE_UPDATE_STMT:
+      return node.update_stmt->relation;
+    case PG_QUERY__NODE__NODE_DELETE_STMT:
+      return node.delete_stmt->relation;
+    case PG_QUERY__NODE__NODE_MERGE_STMT:
+      return node.merge_stmt->relation;
+    default:
+      return nullptr;
+  }
+}
+
+// ALTER FUNCTION of release 0.4.0 changed the search path, but not the references. A relation that
+// the body has used since then has all its columns.
+void add_redirected_relations(BoundNames& names, const Node& statement, StatementContext& context) {
+  const std::vector<std::string> schema_names = names.expand_search_path(*context.catalog);
+  const ScopedAssignment search_path(context.search_path, schema_names);
+  const auto add_relation = [&](const Node& node) {
+    const PgQuery__RangeVar* range = find_named_relation(node);
+    if (range == nullptr || *range->schemaname != '\0') {
+      return true;
+    }
+    const BoundNameScope bound_name(context, &names, range->relname);
+    const Relation* relation =
+        context.catalog->find_relation({{}, range->relname}, context.search_path);
+    if (relation != nullptr && relation->oid >= first_user_oid &&
+        !names.oids.contains(relation->oid)) {
+      for (std::size_t index = 0; index < relation->columns.size(); ++index) {
+        names.columns->emplace(relation->oid, index);
+      }
+    }
+    return true;
+  };
+  add_relation(statement);
+  visit_nodes(statement, add_relation);
+}
+
+void add_column_prefixes(BoundNames& names, const Relation& target) {
+  std::vector<std::string> later_names;
+  for (ColumnIndex index = 0; const Column& column : target.columns) {
+    if (!names.contains_column({target.oid, index++}) && column.is_visible()) {
+      later_names.push_back(column.name);
+      names.copied_column_prefixes.insert(later_names);
+    }
+  }
+}
+
 void add_copied_columns(BoundNames& names, const Node& statement, const Catalog& catalog) {
   const auto add_target = [&](const Node& node) {
     if (node.node_case != PG_QUERY__NODE__NODE_INSERT_STMT || node.insert_stmt->n_cols > 0) {
@@ -177,15 +229,8 @@ void add_copied_columns(BoundNames& names, const Node& statement, const Catalog&
     }
     for (const Oid oid : names.oids) {
       const Relation* target = catalog.find_relation(oid);
-      if (target == nullptr || target->name != node.insert_stmt->relation->relname) {
-        continue;
-      }
-      std::vector<std::string> later_names;
-      for (ColumnIndex index = 0; const Column& column : target->columns) {
-        if (!names.contains_column({oid, index++}) && column.is_visible()) {
-          later_names.push_back(column.name);
-          names.copied_column_prefixes.insert(later_names);
-        }
+      if (target != nullptr && target->name == node.insert_stmt->relation->relname) {
+        add_column_prefixes(names, *target);
       }
     }
     return true;
@@ -262,10 +307,14 @@ std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine, const
     }
   }
   names->result_relation_oid = routine.result_type.oid;
-  names->has_aliased_columns = routine.has_qualified_body;
+  names->has_aliased_columns = names->has_discarded_names = routine.has_qualified_body;
   if (!routine.has_qualified_body) {
     names->search_path = list_own_search_path(routine);
+    if (const Relation* result_relation = context.catalog->find_relation(routine.result_type.oid)) {
+      add_column_prefixes(*names, *result_relation);
+    }
     for (const SqlFragment& fragment : program.fragments) {
+      add_redirected_relations(*names, *fragment.parsed.node, context);
       add_copied_columns(*names, *fragment.parsed.node, *context.catalog);
     }
   }

@@ -38,13 +38,16 @@ void validate_body(const Routine& routine, StatementContext& context) {
 }  // namespace
 
 void RoutineRuntime::validate_routine(Routine& routine) {
+  const bool checks_body = !host->is_setting_off("check_function_bodies");
   if (routine.has_standard_body) {
     // It is not planned here, because a dump creates the index of an upsert later.
     const RecordShape columns = bind_standard_body(routine, context);
-    validate_result({routine, routine.definition->parameter_types, nullptr, context}, columns,
-                    context);
+    if (checks_body) {
+      validate_result({routine, routine.definition->parameter_types, nullptr, context}, columns,
+                      context);
+    }
   }
-  if (!host->is_setting_off("check_function_bodies")) {
+  if (checks_body) {
     host->run_with_settings(routine, [&] { validate_body(routine, context); });
   }
 }

@@ -146,14 +146,82 @@ def test_inherited_body_copies_later_columns_to_each_target(start_cluster, tax_n
     assert connection.execute("TABLE old_parcels").fetchall() == [expected_row]
 
 
-@pytest.mark.known_bug("release 0.4.0 stored no reference for a discarded field")
-@pytest.mark.parametrize("fields", ["p.id, p.weight", "id, get_size(id)"])
-def test_inherited_body_resolves_discarded_field(start_cluster, fields):
+def test_inherited_body_resolves_discarded_field(start_cluster):
+    fields = ["p.id, p.weight", "id, get_size(id)", "id, p.get_size", "get_size(id), get_size(p)"]
     cluster = start_release(start_cluster, 4, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels AS SELECT 1 AS id, 5 AS weight",
-        "CREATE FUNCTION get_size(int) RETURNS int RETURN abs($1)",
-        f"CREATE FUNCTION get_id() RETURNS int RETURN (SELECT (ROW({fields})).f1 FROM parcels p)",
+        "CREATE FUNCTION get_size(numeric) RETURNS int RETURN abs($1)",
+        "CREATE FUNCTION get_size(parcels) RETURNS int RETURN 7",
+        *(
+            f"CREATE FUNCTION get_{index}() RETURNS int"
+            f" RETURN (SELECT (ROW({row})).f1 FROM parcels p)"
+            for index, row in enumerate(fields)
+        ),
     )
     upgrade_with_full_stop(cluster)
-    assert fetch_value(cluster.open_connection(), "SELECT get_id()") == 1
+    connection = cluster.execute_setup("CREATE FUNCTION get_size(int) RETURNS int RETURN 9")
+    assert [fetch_value(connection, f"SELECT get_{index}()") for index in range(4)] == [1] * 4
+
+
+def test_later_column_shifts_no_value_of_inherited_body(start_cluster):
+    rows = {
+        "SELECT *, 5 FROM parcels": (1, 5, None),
+        "SELECT *, fee FROM parcels": (1, 6, None),
+        "SELECT *, 5 FROM parcels UNION SELECT *, 5 FROM parcels": (1, 5, None),
+        "SELECT * FROM (SELECT *, 5 FROM parcels) p": (1, 5, None),
+        "SELECT * FROM parcels": (1, None, None),
+        "SELECT 5, * FROM parcels": (5, 1, 9),
+    }
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 AS id; CREATE TABLE archive (id int, size int)",
+        *(
+            f"CREATE PROCEDURE copy_{index}(fee int) BEGIN ATOMIC INSERT INTO archive {query}; END"
+            for index, query in enumerate(rows)
+        ),
+        "ALTER TABLE parcels ADD fee int DEFAULT 9; ALTER TABLE archive ADD fee int",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.open_connection()
+    for index, (query, expected_row) in enumerate(rows.items()):
+        connection.execute(f"CALL copy_{index}(6)")
+        stored_rows = connection.execute("DELETE FROM archive RETURNING *").fetchall()
+        assert stored_rows == [expected_row], query
+
+
+def test_inherited_body_keeps_returning_whole_rows(start_cluster):
+    queries = [
+        "WITH changed AS (UPDATE parcels SET id = 1 RETURNING *) SELECT * FROM changed",
+        "SELECT * FROM parcels UNION SELECT * FROM parcels",
+    ]
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 AS id",
+        *(
+            f"CREATE FUNCTION list_{index}() RETURNS SETOF parcels BEGIN ATOMIC {query}; END"
+            for index, query in enumerate(queries)
+        ),
+        "ALTER TABLE parcels ADD fee int DEFAULT 9",
+    )
+    upgrade_with_full_stop(cluster)
+    query = "SELECT concat(list_0(), list_1())"
+    assert fetch_value(cluster.open_connection(), query) == "(1,9)(1,9)"
+
+
+def test_inherited_body_sees_columns_after_change_of_search_path(start_cluster):
+    body = "(id int) RETURNS void BEGIN ATOMIC DELETE FROM parcels WHERE id = $1; END"
+    schemas = ["public", "live", "clerk"]
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE SCHEMA live; CREATE ROLE clerk; CREATE SCHEMA AUTHORIZATION clerk",
+        *(f"CREATE TABLE {name}.parcels AS SELECT generate_series(1, 5) id" for name in schemas),
+        f"CREATE FUNCTION remove_live{body}; ALTER FUNCTION remove_live SET search_path = live",
+        f"ALTER TABLE clerk.parcels OWNER TO clerk; SET ROLE clerk; CREATE FUNCTION remove{body}",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.execute_setup(
+        "ALTER ROLE clerk RENAME TO manager", "SELECT remove_live(1), clerk.remove(2)"
+    )
+    sums = [fetch_value(connection, f"SELECT sum(id) FROM {name}.parcels") for name in schemas]
+    assert sums == [15, 14, 13]

@@ -104,3 +104,30 @@ CREATE FUNCTION get_mixed() RETURNS text RETURN (SELECT
     concat((ROW(id, get_position())).f1, '2020-1-1' IN (date '1999-01-01', '2020-1-' || id)) FROM boxes);
 ALTER TABLE boxes ADD fee int DEFAULT 100;
 SELECT get_position(), get_mixed();
+CREATE TABLE crates (id int PRIMARY KEY, state text, raw jsonb);
+CREATE TABLE crate_log (id int, state text, reason text, note text);
+INSERT INTO crates VALUES (1, 'in'), (2, 'in');
+CREATE FUNCTION get_state(crates) RETURNS text RETURN $1.state;
+CREATE FUNCTION put_crate(n int, s text) RETURNS jsonb BEGIN ATOMIC
+    INSERT INTO crates (id, state) VALUES (n, s) ON CONFLICT (id)
+        DO UPDATE SET raw = to_jsonb(excluded), state = get_state(excluded)
+        WHERE crates IS DISTINCT FROM excluded RETURNING raw; END;
+CREATE FUNCTION log_crate(n int) RETURNS crates BEGIN ATOMIC
+    MERGE INTO crate_log l USING crates c ON l.id = c.id
+        WHEN NOT MATCHED AND c.id = n THEN INSERT VALUES (c.id, ROW(c.*, 1)::text);
+    DELETE FROM crates WHERE id = n RETURNING crates; END;
+CREATE TABLE pallets AS SELECT 3 AS id, 'in' AS state;
+CREATE FUNCTION log_pallet(r text) RETURNS pallets BEGIN ATOMIC
+    MERGE INTO crate_log l USING pallets p ON l.id = p.id WHEN NOT MATCHED THEN INSERT VALUES (p.*, r);
+    SELECT p FROM pallets p; END;
+ALTER TABLE crates ADD depot text DEFAULT 'east';
+ALTER TABLE pallets ADD depot text DEFAULT 'east';
+SELECT put_crate(1, 'in'), put_crate(1, 'out'), log_crate(2), log_pallet('lost');
+SELECT * FROM crate_log ORDER BY id;
+CREATE FUNCTION list_ids(id int) RETURNS SETOF int BEGIN ATOMIC
+    SELECT id FROM crates UNION SELECT id FROM pallets ORDER BY id LIMIT id; END;
+SELECT list_ids(1);
+SET check_function_bodies = off;
+CREATE FUNCTION get_narrow() RETURNS pallets BEGIN ATOMIC SELECT id, state FROM pallets; END;
+RESET check_function_bodies;
+SELECT get_narrow();
