@@ -15,6 +15,7 @@
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/triggers.h"
 #include "sql/types/evaluation_scope.h"
@@ -163,10 +164,33 @@ std::optional<std::string> try_run_extension_statement(const Node& node) {
   return std::nullopt;
 }
 
+// The writers of these tables have read the domain.
+void add_tables_of_domain(std::set<Oid>& oids, DdlContext& ddl, Oid domain_oid) {
+  const Catalog& catalog = ddl.editor.get_old_catalog();
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    if (std::ranges::any_of(table->columns, [&](const Column& column) {
+          return contains_type(catalog, column.type, domain_oid);
+        })) {
+      oids.insert(oid);
+    }
+  }
+  for (const DefinitionSite& site :
+       ddl.editor.get_dependency_graph().find_dependents({domain_oid})) {
+    oids.insert(site.relation_oid);
+  }
+}
+
 // Without those that the transaction has created.
-std::vector<Oid> list_changed_tables(const DdlContext& ddl) {
-  std::vector<Oid> oids;
+std::vector<Oid> list_changed_tables(DdlContext& ddl) {
+  std::set<Oid> affected_oids;
   for (const Oid oid : ddl.editor.get_changed_oids()) {
+    affected_oids.insert(oid);
+    if (ddl.editor.get_old_catalog().find_domain(oid) != nullptr) {
+      add_tables_of_domain(affected_oids, ddl, oid);
+    }
+  }
+  std::vector<Oid> oids;
+  for (const Oid oid : affected_oids) {
     const Relation* table = ddl.editor.get_old_catalog().find_relation(oid);
     if (table != nullptr && table->kind == RelationKind::table &&
         get_committed_catalog(ddl.context)->find_relation(oid) != nullptr) {
@@ -174,6 +198,14 @@ std::vector<Oid> list_changed_tables(const DdlContext& ddl) {
     }
   }
   return oids;
+}
+
+// These wait for no writer in PostgreSQL, so a client may run them beside its own open block. But
+// a parallel restore comments on a domain's constraint beside its loads.
+bool waits_for_writers(const Node& statement) {
+  return statement.node_case == PG_QUERY__NODE__NODE_COMMENT_STMT
+             ? statement.comment_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT
+             : statement.node_case != PG_QUERY__NODE__NODE_GRANT_STMT;
 }
 
 bool is_constraint_validation(const Node* command) {
@@ -194,6 +226,8 @@ bool conflicts_with_row_locks(const Node& statement) {
           });
     case PG_QUERY__NODE__NODE_DROP_STMT:
       return statement.drop_stmt->concurrent == 0;
+    case PG_QUERY__NODE__NODE_ALTER_DOMAIN_STMT:
+    case PG_QUERY__NODE__NODE_COMMENT_STMT:
     case PG_QUERY__NODE__NODE_CREATE_STMT:
     case PG_QUERY__NODE__NODE_INDEX_STMT:
     case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
@@ -336,10 +370,8 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
-    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
-    const bool waits_for_writers = tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT";
     finish_catalog_edit(ddl,
-                        waits_for_writers
+                        waits_for_writers(*statement_.node)
                             ? std::optional(choose_exclusion_mode(ddl, *statement_.node))
                             : std::nullopt,
                         conflicts_with_row_locks(*statement_.node));

@@ -195,15 +195,49 @@ def test_parallel_restore_loads_tables_that_use_other_objects(start_cluster, tmp
         assert fetch_rows(connection, query) == [(row_count,)], errors
 
 
-@pytest.mark.known_bug(
-    "a parallel restore of PostgreSQL's dump adds the constraint beside the load"
+@pytest.mark.parametrize(
+    "column", ["code code", "code code[]", "code text CHECK (code::code IS NOT NULL)"]
 )
-def test_load_commits_beside_new_unvalidated_domain_constraint(shared_cluster):
-    node = shared_cluster.nodes[0]
-    with node.open_connection() as migrator, node.open_connection() as loader:
-        migrator.execute(f"{EMPTY_SCHEMA}; CREATE DOMAIN code AS text; CREATE TABLE t (code code)")
-        loader.execute("BEGIN")
-        with loader.cursor().copy("COPY t FROM STDIN") as copy:
-            copy.write_row(["a"])
-        migrator.execute("ALTER DOMAIN code ADD CHECK (VALUE <> '') NOT VALID")
-        assert try_execute(loader, "COMMIT").sqlstate == SUCCESS
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER DOMAIN code ADD CHECK (VALUE <> '') NOT VALID",
+        "COMMENT ON CONSTRAINT short ON DOMAIN code IS 'fits a label'",
+    ],
+    ids=["constraint", "comment"],
+)
+def test_change_of_domain_waits_for_restoring_load(sessions, column, change):
+    """A worker of pg_restore sends these statements."""
+    sessions.create_schema(
+        f"""CREATE DOMAIN code AS text CONSTRAINT short CHECK (length(VALUE) < 9);
+        CREATE TABLE t ({column})"""
+    )
+    loader = sessions.open_connection(0, "BEGIN")
+    loader.execute("TRUNCATE TABLE ONLY t")
+    with loader.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write_row(["{a}"])
+    migration = sessions.start_blocked_statement(sessions.open_connection(1), change, loader)
+    assert try_execute(loader, "COMMIT").sqlstate == SUCCESS
+    assert migration.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("SELECT count(*) FROM t") == [(1,)]
+
+
+def test_parallel_restore_of_postgres_dump_loads_tables_of_domain(start_cluster, tmp_path):
+    tables = [f"labels_{index}" for index in range(5)]
+    with run_postgres() as address, psycopg.connect(address, autocommit=True) as source:
+        source.execute("CREATE DOMAIN code AS text")
+        for index, table in enumerate(tables):
+            source.execute(
+                f"""CREATE TABLE {table} AS
+                SELECT md5(id::text)::code FROM generate_series(1, {10**index * 5}) id"""
+            )
+        source.execute("ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> '') NOT VALID")
+        source.execute("COMMENT ON CONSTRAINT filled ON DOMAIN code IS 'for new labels'")
+        subprocess.run(["pg_dump", "-Fc", "-f", tmp_path / "dump", address], check=True)
+    cluster = start_cluster(node_count=1)
+    command = ["pg_restore", "--jobs=6", "--no-owner", "-d", format_connection_string(cluster, 0)]
+    errors = subprocess.run([*command, tmp_path / "dump"], capture_output=True, text=True).stderr
+    connection = cluster.open_connection()
+    for index, table in enumerate(tables):
+        assert fetch_rows(connection, f"SELECT count(*) FROM {table}") == [(10**index * 5,)], errors
+    assert try_execute(connection, "SELECT ''::code").sqlstate == "23514"
