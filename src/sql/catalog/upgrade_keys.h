@@ -2,6 +2,7 @@
 
 // The keys that record which inherited data has yet to be verified. See docs/formats/rows.md.
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -26,6 +27,16 @@ inline constexpr std::string_view repair_position_key = "\001u";
 
 // Takes the place of a table's ttl while its deadlines are unverified, so that no row expires.
 inline constexpr Duration suspended_ttl = std::chrono::years(2000);
+
+// Release 0.3 would apply a new ttl to unverified deadlines, but refuses every ttl of a referenced
+// table. So a table with suspended_ttl lists itself as referencing, without a foreign key.
+inline void set_ttl_fence(Relation& table, bool is_fenced) {
+  if (std::ranges::count(table.constraints, table.oid, &Constraint::referenced_table_oid) == 0) {
+    std::erase(table.referencing_table_oids, table.oid);
+    table.referencing_table_oids.insert(table.referencing_table_oids.end(), is_fenced ? 1 : 0,
+                                        table.oid);
+  }
+}
 
 // Exists while the deadlines of the table's rows may be too early.
 inline constexpr std::string_view unverified_deadlines_prefix = "\001d";

@@ -56,6 +56,7 @@ bool only_loses_referencing_tables(const Relation& old_table, Relation new_table
 
 // A rewrite copies the current deadlines, and an upgrade cannot wait for it.
 bool only_suspends_expiry(const Relation& old_table, Relation new_table) {
+  new_table.referencing_table_oids = old_table.referencing_table_oids;
   return std::exchange(new_table.expiry, old_table.expiry) != old_table.expiry &&
          encode(new_table) == encode(old_table);
 }

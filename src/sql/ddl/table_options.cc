@@ -73,6 +73,7 @@ void keep_unverified_expiry_suspended(DdlContext& ddl, const Relation& table, Re
     return;
   }
   new_table.expiry->duration = suspended_ttl;
+  new_table.referencing_table_oids = table.referencing_table_oids;
   ddl.send_notice(fmt::format(
       "no row of table \"{}\" expires until the upgrade has verified its deadlines", table.name));
 }
@@ -169,6 +170,7 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
     apply_options(new_table, get_list_items(*command->def),
                   command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
   }
+  set_ttl_fence(new_table, /*is_fenced=*/false);
   derive_expiry(new_table, *ddl.context.evaluation);
   keep_unverified_expiry_suspended(ddl, table, new_table);
   const std::optional<RowExpiry> expiry = new_table.expiry;

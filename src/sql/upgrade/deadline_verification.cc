@@ -39,9 +39,13 @@ DeadlineProgress make_initial_progress(Transaction& transaction, const Relation&
               transaction.read_commit_sequence_number(make_descriptor_key(table.oid))};
 }
 
-void change_duration(CatalogEditor& editor, const Relation& table, Duration duration) {
+void change_duration(CatalogEditor& editor, const Relation& table, Duration duration,
+                     bool is_fenced) {
   editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = duration});
-  editor.edit_relation(table.oid, [&](Relation& edited) { edited.expiry->duration = duration; });
+  editor.edit_relation(table.oid, [&](Relation& edited) {
+    edited.expiry->duration = duration;
+    set_ttl_fence(edited, is_fenced);
+  });
 }
 
 class DeadlineVerifier {
@@ -149,7 +153,7 @@ void resume_expiry(StatementContext& context, const Relation& table) {
     return;
   }
   CatalogEditor editor(context);
-  change_duration(editor, table, ttl);
+  change_duration(editor, table, ttl, /*is_fenced=*/false);
   editor.finish();
 }
 
@@ -164,7 +168,8 @@ void suspend_expiry(StatementContext& context, CatalogEditor& editor, const Rela
   }
   context.transaction->put(make_unverified_deadlines_key(table.oid),
                            encode(make_initial_progress(*context.transaction, table)));
-  change_duration(editor, table, suspended_ttl);
+  change_duration(editor, table, suspended_ttl,
+                  /*is_fenced=*/context.transaction->get_cluster_version() < ClusterVersion::v4);
 }
 
 void commit_deadline_step(StatementContext& context, std::string_view key, CommitHistory& history) {
@@ -176,6 +181,13 @@ void commit_deadline_step(StatementContext& context, std::string_view key, Commi
   const Relation* table =
       context.catalog->find_relation(decode<Oid>(key.substr(unverified_deadlines_prefix.size())));
   if (table == nullptr || !table->expiry) {
+    // Release 0.3 keeps the fence when it resets the ttl.
+    if (table != nullptr && !table->column_rewrite &&
+        std::ranges::count(table->referencing_table_oids, table->oid) > 0) {
+      CatalogEditor editor(context);
+      editor.edit_relation(table->oid, [](Relation& edited) { set_ttl_fence(edited, false); });
+      editor.finish();
+    }
     transaction.commit();
     return;
   }

@@ -16,7 +16,7 @@ from node_operations import (
     run_command,
     signal_until_exit,
 )
-from outcomes import SUCCESS, fetch_value, poll_until, try_execute
+from outcomes import SUCCESS, execute_with_retry, fetch_value, poll_until, try_execute
 from release_upgrades import (
     PREVIOUS_RELEASE,
     start_release,
@@ -222,18 +222,37 @@ def start_previous_release_without_log(start_cluster):
     return cluster
 
 
-@pytest.mark.known_bug(
-    "release 0.3.0 subtracts from deadlines that are not yet verified", strict=False
-)
 def test_shorter_ttl_through_previous_release_keeps_unverified_rows(start_cluster):
-    """Passes if the verification ends first."""
+    """The change is refused unless the verification has ended."""
     cluster = start_previous_release_without_log(start_cluster)
+    change = "ALTER TABLE sessions SET (ttl = '90 days')"
+    connection = cluster.open_connection(1)
     upgrade_nodes(cluster, [0])
+    cluster.execute_setup("SELECT")
 
-    cluster.open_connection(1).execute("ALTER TABLE sessions SET (ttl = '90 days')")
+    assert try_execute(connection, change).sqlstate in ("0A000", SUCCESS)
 
     wait_until_verified(cluster)
+    connection.execute(change)
     assert_row_counts(cluster, 50_000)
+
+
+def test_previous_release_resumes_expiry_after_return(start_cluster):
+    cluster = start_previous_release_without_log(start_cluster)
+    connection = cluster.open_connection(1)
+    upgrade_nodes(cluster, [0])
+    cluster.execute_setup("SELECT")
+    signal_until_exit(cluster, 0, signal.SIGKILL)
+
+    for action in (
+        "RESET (ttl)",
+        "ADD CONSTRAINT fence FOREIGN KEY (id) REFERENCES sessions NOT VALID",
+        "DROP CONSTRAINT fence",
+        "SET (ttl = '1 day')",
+    ):
+        assert execute_with_retry(connection, f"ALTER TABLE sessions {action}").sqlstate == SUCCESS
+
+    assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(50_000,)]
 
 
 @pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
