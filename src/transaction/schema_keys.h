@@ -9,6 +9,10 @@ namespace quorate {
 // A schema change writes such a key for each name that it adds.
 inline constexpr std::string_view name_key_prefix = "\x01n";
 
+// Starts the keys of the time zone rules of indexes. A writer of rows adds only keys that no other
+// transaction writes, so they need no lock.
+inline constexpr std::string_view index_zone_key_prefix = "\001z";
+
 // Whether it is a key of the catalog's look-ups, which every execution of a statement repeats.
 [[nodiscard]] inline bool is_schema_key(std::string_view key) {
   return key.starts_with(catalog_key_prefix) || key.starts_with(name_key_prefix);

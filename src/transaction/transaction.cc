@@ -10,6 +10,7 @@
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
+#include "transaction/schema_keys.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
@@ -107,7 +108,8 @@ void buffer_write(Transaction::State& state, Mutation mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   require_primary(state);
   // Only rows are locked.
-  if (state.is_read_committed() && !is_row_key(mutation.key)) [[unlikely]] {
+  if (state.is_read_committed() && !is_row_key(mutation.key) &&
+      !mutation.key.starts_with(index_zone_key_prefix)) [[unlikely]] {
     state.keep_snapshot();
   }
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {

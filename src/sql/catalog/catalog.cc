@@ -151,6 +151,7 @@ Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search
     return schema_oid != 0 ? find_oid({kind, schema_oid, name.name}) : 0;
   };
   if (!name.schema.empty()) {
+    reject_other_temporary_schema(name.schema, search_path);
     return find_in_schema(expand_schema_alias(name.schema, search_path));
   }
   // The built-in objects come first, unless the path gives them a position.
@@ -287,8 +288,9 @@ std::optional<Type> Catalog::find_type(QualifiedName name, SearchPath search_pat
     return find_type(oid != 0 ? oid : find_class_oid(name, search_path));
   }
   for (const std::string& schema_name : search_path) {
-    if (const auto type =
-            schema_name.empty() ? std::nullopt : find_type({schema_name, name.name}, {})) {
+    if (const auto type = schema_name.empty()
+                              ? std::nullopt
+                              : find_type({schema_name, name.name}, {&schema_name, 1})) {
       return type;
     }
   }
@@ -317,6 +319,7 @@ const Routine& Catalog::resolve_routine(Oid oid) const {
 
 std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
                                                    SearchPath search_path) const {
+  reject_other_temporary_schema(name.schema, search_path);
   if (observer_ != nullptr) {
     observer_->record_read(make_name_key({NameKind::routine, 0, name.name}));
   }

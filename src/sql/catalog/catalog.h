@@ -64,7 +64,8 @@ class CatalogObserver {
 // Every schema object at one version, the system schemas included. A const Catalog is immutable
 // and, without an observer, thread-safe. A copy takes constant time, and versions share what they
 // have in common. Pointers to descriptors live as long as any copy. Methods named find_ return
-// null, and those named resolve_ throw SqlError.
+// null, and those named resolve_ throw SqlError. Both throw for an object whose name has a
+// temporary schema that `search_path` lacks.
 class Catalog {
  public:
   Catalog();

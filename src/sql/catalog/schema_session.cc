@@ -6,6 +6,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/routine_runner.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/functions/postgresql_functions.h"
 #include "sql/types/routine_references.h"
 #include "sql/types/text.h"
@@ -25,6 +26,11 @@ const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
   catalog.repeat_reads(
       std::array{make_name_key({NameKind::relation, relation->schema_oid, relation->name})});
   return relation;
+}
+
+// The system catalogs show the names and OIDs of every session's temporary objects.
+SearchPath select_lookup_path(const std::string& schema_name, SearchPath search_path) {
+  return is_temporary_schema_name(schema_name) ? SearchPath(&schema_name, 1) : search_path;
 }
 
 }  // namespace
@@ -143,7 +149,8 @@ std::vector<Oid> SchemaSession::list_routine_oids(const RoutineReference& refere
   }
   std::vector<Oid> oids;
   for (const Routine* routine : context_.catalog->list_routines(
-           {reference.schema_name, reference.name}, context_.search_path)) {
+           {reference.schema_name, reference.name},
+           select_lookup_path(reference.schema_name, context_.search_path))) {
     if (!reference.parameter_oids || reference.parameter_oids == routine->list_input_type_oids()) {
       oids.push_back(routine->oid);
     }
@@ -310,19 +317,21 @@ std::optional<Oid> SchemaSession::find_object_oid(Type reference_type, std::stri
       require_privilege(catalog, context_.role_oid, *schema, Privilege::usage);
     }
   }
+  const std::string qualifier(schema_name);
+  const SearchPath search_path = select_lookup_path(qualifier, context_.search_path);
   switch (reference_type.oid) {
     case types::regclass.oid: {
       if (const Relation* relation =
-              schema_name.empty() ? nullptr
-                                  : Catalog(catalog, nullptr)
-                                        .find_relation({schema_name, name}, context_.search_path)) {
+              schema_name.empty()
+                  ? nullptr
+                  : Catalog(catalog, nullptr).find_relation({schema_name, name}, search_path)) {
         return find_relation_by_identity(catalog, relation->oid)->oid;
       }
-      const Oid oid = catalog.find_class_oid({schema_name, name}, context_.search_path);
+      const Oid oid = catalog.find_class_oid({schema_name, name}, search_path);
       return oid != 0 ? std::optional(oid) : std::nullopt;
     }
     case types::regtype.oid: {
-      const std::optional<Type> type = catalog.find_type({schema_name, name}, context_.search_path);
+      const std::optional<Type> type = catalog.find_type({schema_name, name}, search_path);
       return type ? std::optional(type->get_declared_oid()) : std::nullopt;
     }
     case types::regnamespace.oid:

@@ -32,6 +32,14 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
   return is_temporary_schema_name(name) && std::ranges::count(search_path, name) == 0;
 }
 
+// Throws 42501 for every role. The search path of a session always has its own temporary schema.
+inline void reject_other_temporary_schema(std::string_view name, SearchPath search_path) {
+  if (is_other_temporary_schema(name, search_path)) [[unlikely]] {
+    throw_sql_error(SqlState::insufficient_privilege,
+                    "permission denied for schema {}, which belongs to another session", name);
+  }
+}
+
 // The values of pg_class.relpersistence.
 enum class Persistence : char { permanent = 'p', unlogged = 'u', temporary = 't' };
 

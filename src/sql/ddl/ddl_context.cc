@@ -224,7 +224,7 @@ std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range
   if (skip_existing_class(schema.oid, name.name, if_not_exists)) {
     return std::nullopt;
   }
-  if (catalog.find_type({schema.name, name.name}, {})) {
+  if (catalog.find_type({schema.name, name.name}, {&schema.name, 1})) {
     throw_sql_error(SqlState::duplicate_object, "type \"{}\" already exists", name.name);
   }
   return Relation{.oid = editor.allocate_oid(),

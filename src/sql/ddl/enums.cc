@@ -89,7 +89,7 @@ PgQuery__Token find_last_label_keyword(std::string_view statement_text) {
 }  // namespace
 
 void require_unused_type_name(const DdlContext& ddl, const Schema& schema, std::string_view name) {
-  if (ddl.catalog.find_type({schema.name, name}, {})) {
+  if (ddl.catalog.find_type({schema.name, name}, {&schema.name, 1})) {
     throw_sql_error(SqlState::duplicate_object, "type \"{}\" already exists", name);
   }
 }

@@ -143,7 +143,7 @@ std::optional<SchemaObject> find_owned_object(DdlContext& ddl, PgQuery__ObjectTy
 
 const Routine* find_same_signature(const DdlContext& ddl, const Routine& routine,
                                    const Schema& schema, std::string_view name) {
-  for (const Routine* other : ddl.catalog.list_routines({schema.name, name}, {})) {
+  for (const Routine* other : ddl.catalog.list_routines({schema.name, name}, {&schema.name, 1})) {
     if (other->list_input_type_oids() == routine.list_input_type_oids()) {
       return other;
     }

@@ -10,6 +10,7 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/step_client.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_lock.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
@@ -208,6 +209,19 @@ void run_commit_actions(StatementContext& context) {
   if (const std::set<Oid> oids = list_own_tables(context, CommitAction::drop); !oids.empty()) {
     drop_with_dependents(context, {}, oids);
   }
+}
+
+void try_drop_temporary_schema(StatementContext& context) try {
+  SchemaService& service = SchemaSession::from_context(context).get_service();
+  const std::shared_ptr<const Catalog> catalog = get_committed_catalog(context);
+  if (const Schema* schema = find_own_schema(*catalog, context)) {
+    commit_schema_removal(service, {schema->oid}, /*allows_user_code=*/false,
+                          [&] { context.check_interrupts(); });
+  }
+} catch (const SqlError& error) {
+  rethrow_if_interruption(error);
+} catch (const std::exception&) {
+  context.check_interrupts();
 }
 
 void drop_temporary_objects(StatementContext& context) {

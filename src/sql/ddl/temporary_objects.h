@@ -42,6 +42,10 @@ class TemporarySchemaRegistry {
 // Performs ON COMMIT for the session's tables, as the last statement of its transaction.
 void run_commit_actions(StatementContext& context);
 
+// Drops the session's schema in a transaction of its own. If that fails, the schema is left to
+// drop_abandoned_schemas(). Throws only for an interruption.
+void try_drop_temporary_schema(StatementContext& context);
+
 // DISCARD TEMP.
 void drop_temporary_objects(StatementContext& context);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
@@ -21,7 +22,9 @@ bool has_option(const PgQuery__VacuumStmt& statement, std::string_view name) {
 std::set<Oid> resolve_tables(const PgQuery__VacuumStmt& statement, StatementContext& context) {
   std::set<Oid> oids;
   const auto add_table = [&](const Relation& relation) {
-    if (relation.kind == RelationKind::table) {
+    if (relation.kind == RelationKind::table &&
+        !is_other_temporary_schema(context.catalog->get_schema(relation.schema_oid).name,
+                                   context.search_path)) {
       oids.insert(relation.oid);
     }
   };

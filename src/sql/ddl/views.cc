@@ -85,10 +85,10 @@ void create_view(DdlContext& ddl, const PgQuery__ViewStmt& statement) {
     ddl.send_notice(fmt::format("view \"{}\" will be a temporary view", range.relname));
     range.relpersistence = const_cast<char*>("t");
   }
-  const Relation* old_view =
-      statement.replace == 0
-          ? nullptr
-          : ddl.catalog.find_relation({ddl.resolve_creation_schema(range).name, range.relname}, {});
+  const Relation* old_view = statement.replace == 0
+                                 ? nullptr
+                                 : ddl.catalog.find_relation(ddl.catalog.find_class_oid(
+                                       ddl.resolve_creation_schema(range).oid, range.relname));
   if (old_view != nullptr) {
     require_relation_kind(*old_view, RelationKind::view);
     ddl.require_owner(*old_view);

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/temporary_schema.h"
 
 namespace quorate::sql {
 
@@ -20,6 +21,9 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
     require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
                       privilege);
+    // A standard body reaches it without the search path.
+    reject_other_temporary_schema(context.catalog->get_schema(relation->schema_oid).name,
+                                  context.search_path);
   }
   for (const Oid oid : body.used_schema_oids) {
     require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),

@@ -6,6 +6,7 @@
 #include "common/random.h"
 #include "sql/table/index_entry.h"
 #include "sql/types/zone_rules.h"
+#include "transaction/schema_keys.h"
 
 namespace quorate::sql {
 namespace {
@@ -24,7 +25,7 @@ const ZoneRules& decode_zone_rules(std::string_view definition) {
 }  // namespace
 
 std::string make_index_zone_prefix(StorageId storage_id) {
-  return "\001z" + encode(storage_id);
+  return std::string(index_zone_key_prefix) + encode(storage_id);
 }
 
 void pin_index_zone(Transaction& transaction, StorageId storage_id, TimeZone& zone) {

@@ -12,6 +12,7 @@
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
 #include "transaction/locks/transaction_locks.h"
@@ -165,6 +166,8 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
   if (!sequence->sequence) {
     throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a sequence", sequence->name);
   }
+  reject_other_temporary_schema(Catalog(catalog, nullptr).get_schema(sequence->schema_oid).name,
+                                context.search_path);
   if (std::ranges::any_of(sufficient_privileges, [&](Privilege privilege) {
         return has_privilege(catalog, context.role_oid, sequence->access, privilege);
       })) {

@@ -4,7 +4,6 @@ import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
 
 
-@pytest.mark.known_bug("an index's first use of a time zone is a schema change")
 def test_insert_with_new_time_zone_stays_read_committed(sessions):
     sessions.create_schema(
         """CREATE TABLE counters AS SELECT 0 AS n;
@@ -13,6 +12,9 @@ def test_insert_with_new_time_zone_stays_read_committed(sessions):
     )
     block = sessions.begin_block(0, "INSERT INTO scans VALUES (now(), 'Asia/Tokyo')")
     sessions.open_connection(0, "UPDATE counters SET n = 1")
+    sessions.open_connection(1, "INSERT INTO scans VALUES (now(), 'Asia/Tokyo')")
+    block.execute("SAVEPOINT s; INSERT INTO scans VALUES (now(), 'Asia/Seoul'); ROLLBACK TO s")
+    block.execute("INSERT INTO scans VALUES (now(), 'Asia/Seoul'), (now(), 'Asia/Tokyo')")
     value = fetch_value(block, "UPDATE counters SET n = n + 1 RETURNING n")
     assert (value, try_execute(block, "COMMIT").sqlstate) == (2, SUCCESS)
 
@@ -26,7 +28,6 @@ def test_concurrent_blocks_create_temporary_tables(start_cluster):
     assert [try_execute(block, "COMMIT").sqlstate for block in blocks] == [SUCCESS, SUCCESS]
 
 
-@pytest.mark.known_bug("DISCARD ALL drops temporary objects in the background", strict=False)
 def test_discard_all_drops_temporary_objects_before_it_returns(start_cluster):
     connection = start_cluster(node_count=1).open_connection()
     for index in range(3):

@@ -15,6 +15,7 @@ from node_operations import (
 )
 from outcomes import SUCCESS
 from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
+from sql_workloads import read_linearizable
 
 
 @pytest.mark.known_bug("an upgraded sequencer does not admit the empty node", strict=False)
@@ -35,14 +36,16 @@ def test_node_returns_to_previous_release(start_cluster):
     assert wait_until_synced(cluster, [node], 10), read_log_tail(cluster, node)
 
 
-@pytest.mark.known_bug("the rewrite of a table without a primary key needs cluster version 4")
 def test_vacuum_full_rewrites_table_without_primary_key(start_cluster):
     cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(
         "CREATE TABLE t (id int, body text)",
         "INSERT INTO t VALUES (1, 'a')",
         "ALTER TABLE t DROP body",
+        "CREATE TABLE empty_rows AS SELECT 1 AS id; ALTER TABLE empty_rows DROP id",
     )
     upgrade_nodes(cluster, [0])
     outcome = cluster.try_execute(0, "VACUUM FULL")
     assert outcome.sqlstate == SUCCESS, outcome
+    for node in (0, 1):
+        assert read_linearizable(cluster, node, "SELECT * FROM t, empty_rows") == [(1,)]

@@ -45,8 +45,9 @@ bool DescribedCatalog::contains_objects(std::span<const std::string> keys) const
 
 const Relation* DescribedCatalog::find_table(const Catalog& catalog, const Relation& table) const {
   for (const std::shared_ptr<const Catalog>& candidate : catalogs_) {
+    const std::string& schema_name = catalog.get_schema(table.schema_oid).name;
     const Relation* described =
-        candidate->find_relation({catalog.get_schema(table.schema_oid).name, table.name}, {});
+        candidate->find_relation({schema_name, table.name}, {&schema_name, 1});
     if (described != nullptr && versions_.contains(make_descriptor_key(described->oid))) {
       return described;
     }

@@ -4,6 +4,8 @@
 #include <array>
 #include <vector>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
@@ -336,7 +338,6 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       }
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
-      session.environment.release_temporary_schema();
       session.transaction.get_locks().unlock_advisory_keys();
       session.environment.get_evaluation().variables.sequences = {};
       // Copy assignment would reuse the buffers of the discarded values.
@@ -345,6 +346,10 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       });
       // As in PostgreSQL, so that a later error in a pipeline does not restore the settings.
       commit_transaction(session);
+      if (session.environment.has_temporary_schema()) {
+        const absl::Cleanup release_name = [&] { session.environment.release_temporary_schema(); };
+        try_drop_temporary_schema(session.environment.get_context());
+      }
       return "DISCARD ALL";
     case PG_QUERY__DISCARD_MODE__DISCARD_SEQUENCES:
       session.environment.get_evaluation().variables.sequences = {};
