@@ -172,6 +172,8 @@ class CommandLine {
     add_change("update", "Apply a node's weight, site and peer_address from the file", update_node);
     add_change("remove", "Remove a node", remove_node);
     add_change("confirm", "Attest that a restarted node's disk was not restored", confirm_node);
+    add_change("move-log", "Move a stopped node's log after a change of log_directory",
+               move_node_log);
   }
 
   void define_backup_commands() {

@@ -3,8 +3,6 @@
 #include <iostream>
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
 #include "cli/backup_commands.h"
@@ -17,6 +15,7 @@
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "server/shell_quoting.h"
 #include "server/small_files.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/salvage/table_repair.h"
@@ -240,16 +239,10 @@ void restore_backup(const Configuration& configuration, const std::string& node_
 }
 
 std::string describe_paused_expiry(const Configuration& configuration) {
-  std::string path = configuration.path;
-  if (!std::ranges::all_of(path, [](char character) {
-        return absl::ascii_isalnum(character) || absl::StrContains("/._-", character);
-      })) {
-    path = fmt::format("'{}'", absl::StrReplaceAll(path, {{"'", R"('\'')"}}));
-  }
   return fmt::format(
       "Row expiry is paused at the restored time. Change the ttl of tables whose rows must stay, "
       "then run, with the administrator's certificate:\n  quorate expiry resume --config {}\n",
-      path);
+      quote_for_shell(configuration.path));
 }
 
 void resume_row_expiry(const Configuration& configuration) {
@@ -258,6 +251,16 @@ void resume_row_expiry(const Configuration& configuration) {
       require_value(client.call_node(client.find_synced_node()["name"], ResumeExpiryRequest{}));
   fmt::print("Row expiry of cluster {} {}\n", configuration.cluster_name,
              was_paused ? "has resumed" : "was not paused");
+}
+
+void move_node_log(const Configuration& configuration, const std::string& node_name) {
+  const NodeConfiguration& node = configuration.get_node(node_name);
+  const DataDirectory data_directory(configuration, node, MisplacedLogPolicy::move);
+  if (!data_directory.has_log()) {
+    throw OperationError("node {} has no log to move", node.name);
+  }
+  fmt::print("The log of node {} of cluster {} is in {}\n", node.name, configuration.cluster_name,
+             node.get_log_path().string());
 }
 
 void force_recovery(const Configuration& configuration, const std::string& node_name,
@@ -305,7 +308,7 @@ void force_recovery(const Configuration& configuration, const std::string& node_
     fmt::print("The interrupted recovery reported:\n{}", record.salvage_summaries);
   }
   if (report_files) {
-    Storage& storage = data_directory.replay_salvaged_storage(resources, state);
+    Storage& storage = data_directory.replay_salvaged_storage(resources, state, lost_ranges);
     // The interrupted command may have replaced the storage by its repaired copy.
     if (record.salvage_summaries.empty() || !lost_ranges.empty()) {
       const std::string summary = publish_salvage_report(

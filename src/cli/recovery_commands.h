@@ -34,4 +34,7 @@ void force_recovery(const Configuration& configuration, const std::string& node_
                     const std::filesystem::path& report_directory,
                     const std::optional<std::string>& confirmation);
 
+// Moves the log of a stopped node to where the configuration now has it. The node keeps its vote.
+void move_node_log(const Configuration& configuration, const std::string& node_name);
+
 }  // namespace quorate

@@ -589,6 +589,26 @@ absl::StatusOr<std::unique_ptr<Log>> Log::open(FileSystem& file_system, const Lo
   return std::unique_ptr<Log>(new Log(std::move(implementation)));
 }
 
+absl::Status Log::adopt_copy(FileSystem& original, FileSystem& copy) {
+  QUORATE_DECLARE_OR_RETURN(loaded,
+                            log_format::ManifestStore().load(original, AccessMode::read_only));
+  if (loaded.manifest && !loaded.is_copy) {
+    log_format::ManifestStore store;
+    QUORATE_RETURN_IF_ERROR(store.load(copy, AccessMode::read_write).status());
+    QUORATE_RETURN_IF_ERROR(store.store(*loaded.manifest));
+  }
+  QUORATE_DECLARE_OR_RETURN(original_log, open(original, {.access_mode = AccessMode::read_only}));
+  QUORATE_DECLARE_OR_RETURN(copied_log, open(copy, {.access_mode = AccessMode::read_only}));
+  const auto summarize_log = [](const Log& log) {
+    return std::tuple(log.get_recovery().condition, log.get_recovery().metadata,
+                      log.get_base_position(), log.get_state().last_position);
+  };
+  return summarize_log(*original_log) == summarize_log(*copied_log)
+             ? absl::OkStatus()
+             : absl::DataLossError(fmt::format("\"{}\" differs from the log that it is a copy of",
+                                               copy.get_path("")));
+}
+
 Log::Log(std::unique_ptr<Implementation> implementation)
     : implementation_(std::move(implementation)) {}
 

@@ -96,6 +96,11 @@ class Log {
                                                    const LogOptions& options = {});
   ~Log();
 
+  // Makes `copy`, which has the files of `original`, open with the same condition, rather than as
+  // `copied`. Neither is open. The caller must durably invalidate the original before it uses the
+  // copy, and never use both.
+  static absl::Status adopt_copy(FileSystem& original, FileSystem& copy);
+
   // What open() found.
   [[nodiscard]] const LogRecovery& get_recovery() const;
   [[nodiscard]] LogState get_state() const;

@@ -141,6 +141,7 @@ class Replica {
                      ManifestHandler handle_manifest);
   // Keeps the log from this entry on while disk space allows, for archiving. Zero removes the pin.
   // The second pin is for an archiver that may never start, and yields before any query suffers.
+  // A call before start() precedes the first eviction.
   void pin_log(SequenceNumber first_sequence_number, SequenceNumber yielding_sequence_number);
 
  private:

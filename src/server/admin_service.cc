@@ -91,7 +91,8 @@ absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
 }
 
 AdminService::AdminService(Dependencies dependencies)
-    : node_(std::move(dependencies)), backup_source_(node_.replica, node_.log, node_.storage) {
+    : node_(std::move(dependencies)),
+      backup_source_(node_.replica, node_.log, node_.storage, node_.data_files) {
   schedule_cleanup();
 }
 
@@ -157,7 +158,12 @@ void AdminService::serve_request(const InitializeRequest& request,
                                        const absl::Status& status) mutable {
     if (!status.ok() &&
         !(absl::IsAlreadyExists(status) && node_.replica.get_state() == NodeState::synced)) {
-      responder(status);
+      // Only a synced node can tell whether the catalog exists.
+      responder(absl::IsAlreadyExists(status)
+                    ? absl::UnavailableError(fmt::format(
+                          "{}, but it is unknown whether role admin exists: {}",
+                          get_message(status), get_message(make_not_synced_error(node_.replica))))
+                    : status);
       return;
     }
     run_for_client(connection, std::move(responder), [this, request] {

@@ -19,6 +19,7 @@ class AdminService {
     Replica& replica;
     Log& log;
     Storage& storage;
+    FileSystem& data_files;
     TransactionManager& transaction_manager;
     TlsCredentials& credentials;
     Verifier& verifier;

@@ -8,7 +8,6 @@ namespace quorate {
 namespace {
 
 constexpr std::size_t chunk_size = std::size_t{4} << 20U;
-constexpr Duration log_pin_timeout = std::chrono::hours(1);
 
 }  // namespace
 
@@ -44,8 +43,8 @@ absl::Status check_same_history(const LogState& log, LogPosition applied, LogPos
 }
 
 void BackupSource::record_complete_backup(std::uint64_t checkpoint_id, const StorageState& state) {
-  log_pins_[checkpoint_id & checkpoint_id_mask] = {state.position.sequence_number + 1,
-                                                   clock_.get_monotonic_time() + log_pin_timeout};
+  log_pins_.set_pin(checkpoint_id & checkpoint_id_mask, state.position.sequence_number + 1,
+                    /*has_archiver=*/false);
   update_log_pin();
   backup_time_ = latest_start_.first == checkpoint_id ? latest_start_.second : state.timestamp;
 }
@@ -73,12 +72,13 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
   }
   // A log that cannot continue the archive is of no use to it.
   if (absl::IsNotFound(bytes.status()) || !history_status.ok()) {
-    log_pins_.erase(request.archive_id);
+    log_pins_.remove_pin(request.archive_id);
   } else {
-    log_pins_.erase(request.archive_id & checkpoint_id_mask);
-    log_pins_[request.archive_id] = {request.first_sequence_number,
-                                     clock_.get_monotonic_time() + log_pin_timeout,
-                                     /*has_archiver=*/true};
+    if (const std::uint64_t backup_id = request.archive_id & checkpoint_id_mask;
+        backup_id != request.archive_id) {
+      log_pins_.remove_pin(backup_id);
+    }
+    log_pins_.set_pin(request.archive_id, request.first_sequence_number, /*has_archiver=*/true);
   }
   update_log_pin();
   // The archiver has synced every entry before the one that it requests.
@@ -92,23 +92,13 @@ absl::StatusOr<SharedBytes> BackupSource::read_log(const ReadLogRequest& request
 }
 
 void BackupSource::release_abandoned_resources() {
-  const MonotonicTime current_time = clock_.get_monotonic_time();
-  std::erase_if(log_pins_,
-                [&](const auto& entry) { return current_time > entry.second.expiry_time; });
+  log_pins_.expire_pins();
   update_log_pin();
 }
 
 void BackupSource::update_log_pin() {
-  const SequenceNumber base = log_.get_base_position().sequence_number;
-  SequenceNumber archive_pin;
-  SequenceNumber backup_pin;
-  for (const auto& [id, pin] : log_pins_) {
-    SequenceNumber& oldest = pin.has_archiver ? archive_pin : backup_pin;
-    if (pin.first_sequence_number > base && (!oldest || pin.first_sequence_number < oldest)) {
-      oldest = pin.first_sequence_number;
-    }
-  }
-  replica_.pin_log(archive_pin, backup_pin);
+  const auto pins = log_pins_.find_oldest_pins(log_.get_base_position().sequence_number);
+  replica_.pin_log(pins.of_archivers, pins.of_backups);
 }
 
 }  // namespace quorate

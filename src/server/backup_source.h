@@ -1,12 +1,12 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
 
 #include "log/log.h"
 #include "replication/replica.h"
 #include "server/admin_protocol.h"
+#include "server/log_pins.h"
 
 namespace quorate {
 
@@ -33,8 +33,11 @@ struct BackupStatistics {
 // Methods block on the disk. Not thread-safe.
 class BackupSource {
  public:
-  BackupSource(Replica& replica, Log& log, Storage& storage)
-      : replica_(replica), log_(log), storage_(storage) {}
+  // Call it before Replica::start(). `files` is the data directory.
+  BackupSource(Replica& replica, Log& log, Storage& storage, FileSystem& files)
+      : replica_(replica), log_(log), storage_(storage), log_pins_(files, clock_) {
+    update_log_pin();
+  }
 
   void record_backup_start(std::uint64_t checkpoint_id) {
     latest_start_ = {checkpoint_id, clock_.get_wall_time()};
@@ -47,12 +50,6 @@ class BackupSource {
   [[nodiscard]] BackupStatistics get_statistics() const { return {backup_time_, archive_time_}; }
 
  private:
-  struct LogPin {
-    SequenceNumber first_sequence_number;
-    MonotonicTime expiry_time;
-    bool has_archiver = false;
-  };
-
   void update_log_pin();
 
   Replica& replica_;
@@ -62,7 +59,7 @@ class BackupSource {
   // A checkpoint_id and its time. The log's timestamp stands still during an upgrade.
   std::pair<std::uint64_t, WallTime> latest_start_;
   // By archive_id, or until a backup has an archiver, by its masked checkpoint_id.
-  std::map<std::uint64_t, LogPin> log_pins_;
+  LogPins log_pins_;
   std::atomic<WallTime> backup_time_;
   std::atomic<WallTime> archive_time_;
 };

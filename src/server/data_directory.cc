@@ -1,5 +1,8 @@
 #include "server/data_directory.h"
 
+#include <future>
+#include <thread>
+
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
@@ -7,7 +10,9 @@
 #include "replication/batch_replay.h"
 #include "server/allocator.h"
 #include "server/errors.h"
+#include "server/shell_quoting.h"
 #include "server/small_files.h"
+#include "server/staged_commit_repair.h"
 #include "sql/table/row_codec.h"
 #include "storage/checkpoint_files.h"
 #include "storage/database_directory.h"
@@ -21,6 +26,7 @@ constexpr const char* identity_file_name = "identity";
 constexpr const char* temporary_directory_name = "temporary";
 constexpr const char* recovery_hint = ", or run `quorate recover` to keep what is readable";
 constexpr int directory_format = 4;
+constexpr Duration final_flush_timeout = std::chrono::seconds(60);
 
 const char* get_flag_file_name(DirectoryFlag flag) {
   constexpr const char* names[] = {"recovery-incomplete", "diverged", "discarded",
@@ -37,6 +43,12 @@ absl::Status make_refusal(std::string_view damage, std::string_view alternative 
       "the data is damaged, and no file has been deleted: {}. Put back the original files, or move "
       "the data directory away and run `quorate restore`{}",
       damage, alternative));
+}
+
+std::string find_program_path() {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe", error);
+  return error ? "quorate" : path.string();
 }
 
 bool has_reached_version_4(const StorageState& state) {
@@ -62,7 +74,8 @@ KeyPrefixRule make_key_prefix_rule() {
 
 }  // namespace
 
-DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfiguration& node)
+DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfiguration& node,
+                             MisplacedLogPolicy misplaced_log_policy)
     : path_(node.data_directory),
       owner_(fmt::format("cluster_name={} node={}", configuration.cluster_name, node.name)),
       root_files_(require_value(open_posix_file_system(path_))),
@@ -85,7 +98,12 @@ DataDirectory::DataDirectory(const Configuration& configuration, const NodeConfi
     }
     check_identity(*log_root_files_);
   }
-  log_location_.check_pairing();
+  if (misplaced_log_policy == MisplacedLogPolicy::move) {
+    log_location_.move_log();
+  }
+  log_location_.check_pairing(fmt::format(
+      "{} node move-log --config {} --node {}", quote_for_shell(find_program_path()),
+      quote_for_shell(std::filesystem::absolute(configuration.path)), quote_for_shell(node.name)));
 }
 
 void DataDirectory::check_identity(FileSystem& files) const {
@@ -136,12 +154,9 @@ RecoverableState DataDirectory::inspect_stores(const NodeResources& resources) {
   const bool is_log_damaged = log_->get_recovery().condition == LogCondition::damaged;
   DiskStorageOptions options = make_storage_options(resources);
   absl::StatusOr<StorageState> applied = read_disk_storage_state(options);
-  // Releases before 0.3.0 could interrupt the flush of the seed entry, which no log holds.
-  if (absl::IsDataLoss(applied.status()) &&
-      (is_log_damaged || has_flag(DirectoryFlag::recovery_incomplete))) {
+  if (absl::IsDataLoss(applied.status()) && has_unrecoverable_flush(options)) {
     options.retained_entries = {};
     applied = read_disk_storage_state(options);
-    has_unrecoverable_flush_ = true;
   }
   require_ok(absl::IsDataLoss(applied.status())
                  ? make_refusal(get_message(applied.status()), salvage_hint)
@@ -185,16 +200,7 @@ std::vector<std::filesystem::path> DataDirectory::list_quarantined_logs() const 
 }
 
 void DataDirectory::replay_stores(const NodeResources& resources, const RecoverableState& state) {
-  DiskStorageOptions options = make_storage_options(resources);
-  if (has_unrecoverable_flush_) {
-    for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
-      if (entry.is_directory()) {
-        quarantine_database_files(entry);
-      }
-    }
-    options.retained_entries = {};
-  }
-  open_storage(std::move(options), DamagePolicy::refuse);
+  open_storage(make_storage_options(resources), DamagePolicy::recover);
   storage_->stop_waiting_for_disk_space();
   set_flag(DirectoryFlag::recovery_incomplete);
   replay_logs_through(state.position);
@@ -210,8 +216,15 @@ std::vector<LostRange> DataDirectory::begin_salvage() {
 }
 
 Storage& DataDirectory::replay_salvaged_storage(const NodeResources& resources,
-                                                const RecoverableState& state) {
-  open_storage(make_storage_options(resources), DamagePolicy::refuse);
+                                                const RecoverableState& state,
+                                                std::vector<LostRange>& lost_ranges) {
+  DiskStorageOptions options = make_storage_options(resources);
+  options.repair_staged_commit = [this, &lost_ranges](StagedMutations& staged,
+                                                      SequenceNumber sequence_number) {
+    return repair_staged_commit(staged, sequence_number, *storage_->get_snapshot(),
+                                {log_.get(), recovery_log_.get()}, lost_ranges);
+  };
+  open_storage(std::move(options), DamagePolicy::refuse);
   storage_->stop_waiting_for_disk_space();
   replay_logs_through(state.position);
   return *storage_;
@@ -288,6 +301,10 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
     };
   }
   auto storage = open_disk_storage(options);
+  if (absl::IsDataLoss(storage.status()) && policy != DamagePolicy::refuse &&
+      has_unrecoverable_flush(options)) {
+    storage = open_without_flush(options);
+  }
   if (absl::IsDataLoss(storage.status())) {
     if (policy != DamagePolicy::rebuild) {
       require_ok(make_refusal(get_message(storage.status()), salvage_hint));
@@ -302,6 +319,60 @@ void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy
   // opens a copy, which the operator may still decline.
   if (needs_conversion() && storage_path_.filename() != salvage_directory_name) {
     write_identity(*root_files_);
+  }
+}
+
+bool DataDirectory::has_unrecoverable_flush(DiskStorageOptions options) const {
+  if (read_disk_storage_state(options).ok()) {
+    return false;
+  }
+  const SequenceNumber base = std::exchange(options.retained_entries, {}).after;
+  const absl::StatusOr<StorageState> state = read_disk_storage_state(options);
+  // An intact log that starts later shows that the manifest is outdated instead. Releases before
+  // 0.3.0 could interrupt the flush of the seed entry, which no log holds.
+  return state.ok() && (state->position.sequence_number >= base ||
+                        log_->get_recovery().condition == LogCondition::damaged ||
+                        has_flag(DirectoryFlag::recovery_incomplete));
+}
+
+absl::StatusOr<std::unique_ptr<Storage>> DataDirectory::open_without_flush(
+    DiskStorageOptions options) const {
+  std::vector<std::filesystem::path> link_directories;
+  for (const auto& entry : std::filesystem::directory_iterator(options.directory)) {
+    if (entry.is_directory()) {
+      link_directories.push_back(quarantine_database_files(entry));
+    }
+  }
+  options.retained_entries = {};
+  auto storage = open_disk_storage(options);
+  // A link to a table file that stays in use would keep its space after the next merge.
+  std::error_code error;
+  for (const std::filesystem::path& directory : link_directories) {
+    for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+      if (storage.ok() && entry.path().extension() == ".table" &&
+          std::filesystem::exists(
+              options.directory / directory.filename() / entry.path().filename(), error)) {
+        std::filesystem::remove(entry, error);
+      }
+    }
+  }
+  return storage;
+}
+
+void DataDirectory::flush_after_log_loss() {
+  std::packaged_task<absl::Status()> flush([this] {
+    storage_->stop_waiting_for_disk_space();
+    // A flush must not write to a directory that has replaced the storage's.
+    const absl::Status status = storage_->check_path();
+    return status.ok() ? storage_->flush() : status;
+  });
+  std::future<absl::Status> result = flush.get_future();
+  std::thread(std::move(flush)).detach();
+  const absl::Status status = result.wait_for(final_flush_timeout) == std::future_status::ready
+                                  ? result.get()
+                                  : absl::DeadlineExceededError("the flush has timed out");
+  if (!status.ok()) {
+    spdlog::error("cannot flush the storage: error={:?}", get_message(status));
   }
 }
 
@@ -354,8 +425,9 @@ absl::Status DataDirectory::quarantine_log_files(const LogRepair& repair) {
 }
 
 // The database is still open, so a merge may remove a file meanwhile.
-void DataDirectory::quarantine_database_files(const std::filesystem::path& directory) const {
-  const std::filesystem::path destination =
+std::filesystem::path DataDirectory::quarantine_database_files(
+    const std::filesystem::path& directory) const {
+  std::filesystem::path destination =
       make_quarantine_path(path_ / "storage") / directory.filename();
   std::error_code error;
   std::filesystem::create_directories(destination, error);
@@ -367,6 +439,7 @@ void DataDirectory::quarantine_database_files(const std::filesystem::path& direc
   status.Update(sync_path(path_));
   spdlog::warn("kept storage files in quarantine: directory={} status={:?}", destination.string(),
                status.ToString());
+  return destination;
 }
 
 // Nothing is deleted: if the other nodes are lost too, this may be the last copy.

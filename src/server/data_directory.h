@@ -32,11 +32,16 @@ enum class DirectoryFlag : std::uint8_t {
 enum class DamagePolicy : std::uint8_t {
   // Fails, and leaves the files as they are.
   refuse,
+  // The same, except for the files of an interrupted flush that the log cannot repeat.
+  recover,
   // Continues with the log's readable entries, and keeps the affected files in quarantine. Opens a
   // storage with a damaged block. One that cannot be opened moves to quarantine, and an empty one
   // replaces it.
   rebuild,
 };
+
+// What opening the directory does about a log that is where an earlier configuration had it.
+enum class MisplacedLogPolicy : std::uint8_t { refuse, move };
 
 // A node's locked data_directory and log_directory; docs/formats/data-directory.md has the layout.
 // Methods throw OperationError.
@@ -44,7 +49,8 @@ class DataDirectory {
  public:
   // Creates the directory if it is missing. Fails if another process uses it, or if it belongs to
   // another node or cluster name.
-  DataDirectory(const Configuration& configuration, const NodeConfiguration& node);
+  DataDirectory(const Configuration& configuration, const NodeConfiguration& node,
+                MisplacedLogPolicy misplaced_log_policy = MisplacedLogPolicy::refuse);
 
   // Opens the log and the storage. See DiskStorageOptions for `handle_damage`.
   void open_stores(const NodeResources& resources, DamagePolicy policy,
@@ -60,17 +66,23 @@ class DataDirectory {
   void replay_stores(const NodeResources& resources, const RecoverableState& state);
   [[nodiscard]] FileSystem& get_root_files() const { return *root_files_; }
   // A forced recovery that gives up the unreadable rows. The first precedes inspect_stores(), and
-  // copies the readable rows. The second applies the log to that copy. Only the third, which
-  // replaces replay_stores(), changes the node's stores; it keeps the damaged files in quarantine.
+  // copies the readable rows. The second applies the log to that copy, and may add to the ranges.
+  // Only the third, which replaces replay_stores(), changes the node's stores; it keeps the damaged
+  // files in quarantine.
   std::vector<LostRange> begin_salvage();
-  Storage& replay_salvaged_storage(const NodeResources& resources, const RecoverableState& state);
+  Storage& replay_salvaged_storage(const NodeResources& resources, const RecoverableState& state,
+                                   std::vector<LostRange>& lost_ranges);
   void finish_salvage(const NodeResources& resources, const RecoverableState& state);
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
+  // For a process that is about to exit: its memory may hold the last copy of the entries in
+  // deleted log files. Gives up after a timeout, and logs a failure instead of throwing.
+  void flush_after_log_loss();
 
   // Whether opening the stores will convert them from the format of an earlier release.
   [[nodiscard]] bool needs_conversion() const;
   [[nodiscard]] bool has_stores() const;
+  [[nodiscard]] bool has_log() const { return log_location_.has_log(); }
   void forget_previous_log() { log_location_.forget_previous_log(); }
   // Moves the log and the storage to quarantine. Precondition: they are not open.
   void quarantine_stores();
@@ -101,8 +113,14 @@ class DataDirectory {
   void open_log(const LogOptions& options);
   [[nodiscard]] DiskStorageOptions make_storage_options(const NodeResources& resources) const;
   void open_storage(DiskStorageOptions options, DamagePolicy policy);
+  // After `options` were refused: true if the only cause is a flush that was interrupted, and whose
+  // entries the log has lost since.
+  [[nodiscard]] bool has_unrecoverable_flush(DiskStorageOptions options) const;
+  // Opens the storage at its manifest's position. The files of that flush move to quarantine.
+  absl::StatusOr<std::unique_ptr<Storage>> open_without_flush(DiskStorageOptions options) const;
   absl::Status quarantine_log_files(const LogRepair& repair);
-  void quarantine_database_files(const std::filesystem::path& directory) const;
+  // Returns the directory of the links.
+  std::filesystem::path quarantine_database_files(const std::filesystem::path& directory) const;
   static void quarantine_directory(const std::filesystem::path& path);
 
   std::filesystem::path path_;
@@ -118,9 +136,7 @@ class DataDirectory {
   std::unique_ptr<FileSystem> recovery_log_files_;
   std::unique_ptr<Log> recovery_log_;
   std::unique_ptr<Storage> storage_;
-  // Found by inspect_stores(): an interrupted flush wrote rows that the damaged log has lost.
   std::string recovery_record_;
-  bool has_unrecoverable_flush_ = false;
 };
 
 }  // namespace quorate

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/errors.h"
+#include "server/log_move.h"
 #include "server/small_files.h"
 
 namespace quorate {
@@ -18,10 +19,6 @@ constexpr const char* pairing_file_name = "log-location";
 constexpr const char* previous_pairing_file_name = "previous-log-location";
 constexpr const char* id_file_name = "id";
 constexpr const char* id_format = "%Y-%m-%dT%H:%M:%E9SZ";
-
-bool has_files(const fs::path& directory) {
-  return fs::exists(directory) && !fs::is_empty(directory);
-}
 
 // The UTC time at which the log was first paired.
 std::string read_log_id(const fs::path& directory) {
@@ -62,15 +59,43 @@ bool LogLocation::is_paired() const {
   return has_log_of(pairing_file_name);
 }
 
-void LogLocation::check_pairing() const {
+std::optional<fs::path> LogLocation::find_misplaced_log() const {
   const std::optional<Pairing> pairing = read_pairing(pairing_file_name);
-  const fs::path previous_path = pairing ? pairing->path : data_directory_ / "log";
-  if (has_files(previous_path) && !(has_log() && fs::equivalent(previous_path, path_))) {
-    throw OperationError(
-        "log_directory has changed, but the log is still in {0}. Undo the change, or move the log: "
-        "mv --no-target-directory {0} {1} && sync",
-        previous_path.string(), path_.string());
+  const fs::path path = pairing ? pairing->path : data_directory_ / "log";
+  return has_files(path) && !(has_log() && fs::equivalent(path, path_)) ? std::optional(path)
+                                                                        : std::nullopt;
+}
+
+void LogLocation::move_log() {
+  LogMove move(data_files_, path_);
+  if (!move.resume_move()) {
+    const std::optional<fs::path> source = find_misplaced_log();
+    if (!source) {
+      return;
+    }
+    if (const std::optional<Pairing> pairing = read_pairing(pairing_file_name);
+        pairing && read_log_id(*source) != pairing->log_id && !has_damaged_log_id(*source)) {
+      throw OperationError("{} is not the log that data_directory={} last used", source->string(),
+                           data_directory_.string());
+    }
+    move.start_move(*source);
   }
+  record_pairing();
+  move.finish_move();
+}
+
+void LogLocation::check_pairing(std::string_view move_command) const {
+  if (LogMove(data_files_, path_).is_unfinished()) {
+    throw OperationError("a move of the log was interrupted. Run this again to move the log: {}",
+                         move_command);
+  }
+  if (const std::optional<fs::path> path = find_misplaced_log()) {
+    throw OperationError(
+        "log_directory has changed, but the log is still in {}. Undo the change, or move the log: "
+        "{}",
+        path->string(), move_command);
+  }
+  const std::optional<Pairing> pairing = read_pairing(pairing_file_name);
   if (pairing && has_log() && fs::exists(data_directory_ / "storage") && !is_paired() &&
       !has_log_of(previous_pairing_file_name) && !has_damaged_log_id(path_)) {
     const std::string log_id = read_log_id(path_);

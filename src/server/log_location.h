@@ -22,7 +22,10 @@ class LogLocation {
   // True if record_pairing() last named this log.
   [[nodiscard]] bool is_paired() const;
   // Throws if the log is still where the previous configuration had it, or is not the storage's.
-  void check_pairing() const;
+  // The error suggests move_command for the first.
+  void check_pairing(std::string_view move_command) const;
+  // Brings the log from there, if it is, or completes an interrupted call.
+  void move_log();
   // Makes the log, which it creates if it is missing, the data directory's. The log that it
   // replaces is still accepted, because its disk may only be unmounted.
   void record_pairing();
@@ -37,6 +40,8 @@ class LogLocation {
 
   [[nodiscard]] std::optional<Pairing> read_pairing(const char* file_name) const;
   [[nodiscard]] bool has_log_of(const char* file_name) const;
+  // Nullopt unless that directory holds files, and is not get_path().
+  [[nodiscard]] std::optional<std::filesystem::path> find_misplaced_log() const;
   void remove_pairing();
 
   std::filesystem::path data_directory_;

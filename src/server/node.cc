@@ -117,7 +117,7 @@ void Node::handle_storage_damage() {
 }
 
 void Node::handle_fatal_error(const absl::Status& status) {
-  // Other threads may be stuck on the same disk, so nothing is joined or flushed.
+  // Other threads may be stuck on the same disk, so nothing is joined.
   spdlog::critical("stopping after a disk failure: error={:?}", get_message(status));
   // Every later start would stop at the same block.
   if (absl::IsDataLoss(status) && data_directory_.get_storage().get_statistics().is_damaged) {
@@ -127,6 +127,8 @@ void Node::handle_fatal_error(const absl::Status& status) {
       spdlog::critical("cannot mark the storage for quarantine: error={:?}",
                        std::string_view(error.what()));
     }
+  } else if (absl::IsDataLoss(status) || absl::IsFailedPrecondition(status)) {
+    data_directory_.flush_after_log_loss();
   }
   std::_Exit(EXIT_FAILURE);
 }
@@ -258,6 +260,7 @@ void Node::start_services() {
       .replica = *replica_,
       .log = data_directory_.get_log(),
       .storage = data_directory_.get_storage(),
+      .data_files = data_directory_.get_root_files(),
       .transaction_manager = *transaction_manager_,
       .credentials = *credentials_,
       .verifier = *verifier_,

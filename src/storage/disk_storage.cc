@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/status_macros.h"
 #include "storage/database_directory.h"
 #include "storage/flusher.h"
 #include "storage/periodic_thread.h"
@@ -27,6 +28,10 @@ class DiskStorage final : public Storage {
     return layers_.apply(commits, state);
   }
   absl::Status apply_staged_mutations(StagedMutations staged, const StorageState& state) override {
+    if (options_.repair_staged_commit) {
+      QUORATE_RETURN_IF_ERROR(
+          options_.repair_staged_commit(staged, state.position.sequence_number));
+    }
     return layers_.apply_staged_mutations(std::move(staged), state);
   }
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {

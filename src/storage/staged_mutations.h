@@ -7,6 +7,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,8 @@ struct StagedMutations {
     std::uint64_t end_offset = 0;
     std::string first_key;
     std::string last_key;
+    // Set only by a salvage, and read instead of the fragments. Empty if the mutations are lost.
+    std::shared_ptr<const std::string> replacement;
 
     void serialize(auto& archive) { archive(end_offset, first_key, last_key); }
   };

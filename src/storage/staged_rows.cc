@@ -91,6 +91,10 @@ std::uint64_t StagedRows::get_block_offset(std::size_t index) const {
 }
 
 absl::Status StagedRows::read_block(std::size_t index, std::string& bytes) const {
+  if (const auto& replacement = staged_.blocks[index].replacement) {
+    bytes = *replacement;
+    return absl::OkStatus();
+  }
   bytes.clear();
   std::string later_fragment;
   for (const std::uint64_t offset = get_block_offset(index);

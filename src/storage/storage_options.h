@@ -8,11 +8,14 @@
 #include <string>
 #include <string_view>
 
+#include <absl/status/status.h>
+
 #include "common/identifiers.h"
 #include "common/time.h"
 
 namespace quorate {
 
+struct StagedMutations;
 struct StorageState;
 
 // Tells storage which keys are usually scanned together. Affects only speed.
@@ -68,6 +71,8 @@ struct DiskStorageOptions {
   // Optional. With it, that opening succeeds and sets StorageStatistics::is_damaged. It receives
   // the directory of a damaged database before a checkpoint replaces that, to preserve the files.
   std::function<void(const std::filesystem::path&)> preserve_damaged_database;
+  // Optional, and called before the staged commit at a sequence number is applied.
+  std::function<absl::Status(StagedMutations&, SequenceNumber)> repair_staged_commit;
 };
 
 // The shares of DiskStorageOptions::memory_budget.

@@ -3,7 +3,13 @@
 import contextlib
 
 import pytest
-from node_operations import evict_closed_segments, run_archiver, run_command
+from node_operations import (
+    evict_closed_segments,
+    get_data_directory,
+    run_archiver,
+    run_command,
+    signal_until_exit,
+)
 from outcomes import poll_until
 from sql_workloads import MEBIBYTE, create_wide_table, insert_wide_rows
 
@@ -35,6 +41,9 @@ def test_failed_archiver_does_not_prevent_log_eviction(start_cluster, tmp_path, 
     connection = create_wide_table(cluster)
     run_command(cluster, "backup", "--directory", tmp_path / "backup")
     insert_wide_rows(connection, range(300))
+    # As if the backup's pin had expired.
+    signal_until_exit(cluster, 0)
+    (get_data_directory(cluster, 0) / "log-pins").unlink()
     evict_closed_segments(cluster)
     if runs_archive:
         arguments = ("archive", "--directory", tmp_path / "backup")

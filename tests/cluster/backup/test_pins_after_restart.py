@@ -1,23 +1,60 @@
 """The log that continues a backup is kept for an hour, also if the node restarts."""
 
+import signal
+
 import pytest
-from node_operations import run_command
+from node_operations import (
+    evict_closed_segments,
+    get_data_directory,
+    run_command,
+    signal_until_exit,
+)
 from outcomes import poll_until
 from sql_workloads import create_wide_table, insert_wide_rows
 
 
-@pytest.mark.known_bug("the log pins of backups are kept only in memory", strict=False)
-def test_archive_continues_backup_after_restart(start_cluster, tmp_path):
+def start_with_backup(start_cluster, backup_directory):
     cluster = start_cluster(node_count=1, log_retention_size="1MiB")
-    connection = create_wide_table(cluster)
-    run_command(cluster, "backup", "--directory", tmp_path / "backup")
-    insert_wide_rows(connection, range(600))
+    create_wide_table(cluster)
+    run_command(cluster, "backup", "--directory", backup_directory)
+    return cluster
+
+
+def run_archiver_once(cluster, backup_directory):
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+
+
+@pytest.mark.parametrize("has_archiver", [False, True], ids=["backup", "archiver"])
+def test_archive_continues_backup_after_restart(start_cluster, tmp_path, has_archiver):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup")
+    if has_archiver:
+        run_archiver_once(cluster, tmp_path / "backup")
+    signal_until_exit(cluster, 0, signal.SIGKILL)
+    cluster.run_dev("up")
+    insert_wide_rows(cluster.open_connection(), range(600))
     # The stop flushes the storage, after which only a pin prevents the eviction.
     cluster.run_dev("down")
     cluster.run_dev("up")
-    poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 10)
 
-    arguments = ["archive", "--once", "--directory", tmp_path / "backup"]
-    result = run_command(cluster, *arguments, check=False)
+    run_archiver_once(cluster, tmp_path / "backup")
 
-    assert result.returncode == 0, result.stderr
+    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 10)
+
+
+def test_restart_keeps_only_the_entries_after_the_archive(start_cluster, tmp_path):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup")
+    run_archiver_once(cluster, tmp_path / "backup")
+    insert_wide_rows(cluster.open_connection(), range(600))
+    run_archiver_once(cluster, tmp_path / "backup")
+
+    evict_closed_segments(cluster)
+
+
+@pytest.mark.parametrize("contents", [bytes(512), b"1 2 1"], ids=["zeros", "truncated"])
+def test_malformed_pins_are_ignored(start_cluster, tmp_path, contents):
+    cluster = start_with_backup(start_cluster, tmp_path / "backup")
+    insert_wide_rows(cluster.open_connection(), range(600))
+    signal_until_exit(cluster, 0)
+    (get_data_directory(cluster, 0) / "log-pins").write_bytes(contents)
+
+    evict_closed_segments(cluster)

@@ -7,14 +7,12 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from cluster import BINARY_DIRECTORY
 from node_operations import restart_node, run_command, signal_until_exit, wait_until_synced
 from outcomes import SUCCESS, poll_until
 from preload_libraries import SLOW_SYNC_LIBRARY_SOURCE, compile_library
 
 
-@pytest.mark.known_bug("init takes a log entry as evidence of a catalog", strict=False)
 def test_repeated_init_creates_missing_catalog(start_cluster, tmp_path):
     """The first `init` is killed after the first entry. The second begins without a quorum."""
     cluster = start_cluster(memory_budget_mib=256)
