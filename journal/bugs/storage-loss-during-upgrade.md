@@ -26,3 +26,11 @@ Commit d6cd0e0 kept that log only once a peer had confirmed its cluster: each of
 ## Reading the quarantined log instead
 
 A log of 0.3.0 has the view, so only an upgrade from 0.1.0 or 0.2.0 still costs the vote. That is right, because nothing proves the log's cluster. The commits need not be lost with the vote: `quorate recover --log` continues a survivor's data with that log. Equal positions prove nothing, as the first attempt showed, so the two must share a batch byte for byte, or the storage's last timestamp. The other log takes over at its first entry rather than at the survivor's last, which may belong to a deposed epoch.
+
+## Finding the view in the log
+
+The log's own view entries name its cluster, but a view that is later truncated must not count as stable, and those releases recorded no stable position. One thing proves stability: every release orders data only after it has applied the view that opens its epoch. So recovery takes the latest opening view that a data batch of its epoch follows. The node then has the same state as one that recorded that view, and keeps its log and its vote. Nothing in the protocol changes, unlike in the two attempts.
+
+**Left.** A retained log that lies within one epoch. It has no view, or only later ones, for which nothing shows that a quorum held them. `recover --log` still saves its commits.
+
+**Test.** `tests/cluster/upgrades/test_vote_after_storage_loss.py`, with an expected failure for what is left.

@@ -26,6 +26,9 @@ DiskQueue::DiskQueue(DurableState state, LogIndex log)
   QUORATE_ASSERT(state_.promised_epoch >= log_.get_last_position().epoch,
                  "promised_epoch={} is before last_position={}", state_.promised_epoch,
                  log_.get_last_position());
+  if (log_.get_stable_view().sequence_number > synced_.view_sequence_number) {
+    unrecorded_views_.push_back(synced_.view_sequence_number + 1);
+  }
 }
 
 void DiskQueue::promise_epoch(Epoch epoch, BootId candidate_boot) {
@@ -86,6 +89,9 @@ void DiskQueue::reset_log(LogPosition position, View view) {
       position.sequence_number > stable_sequence_number_ && position.epoch <= state_.promised_epoch,
       "cannot reset to position={} with stable_sequence_number={} and promised_epoch={}", position,
       stable_sequence_number_, state_.promised_epoch);
+  if (view.sequence_number > stable_sequence_number_) {
+    unrecorded_views_.push_back(stable_sequence_number_ + 1);
+  }
   state_.stable_position = position;
   state_.stable_view = view;
   is_state_dirty_ = true;
@@ -112,7 +118,11 @@ void DiskQueue::mark_stable(SequenceNumber sequence_number) {
                  "sequence_number={} is outside stable_sequence_number={} and last_position={}",
                  sequence_number, stable_sequence_number_, log_.get_last_position());
   stable_sequence_number_ = sequence_number;
-  log_.mark_stable(sequence_number);
+  for (auto view = log_.find_first_unstable_view(); view && *view <= sequence_number;
+       view = log_.find_first_unstable_view()) {
+    unrecorded_views_.push_back(*view);
+    log_.mark_stable(*view);
+  }
 }
 
 // The position alone is worth no write, so it advances with the peer records.
@@ -136,9 +146,7 @@ bool DiskQueue::is_only_appending() const {
 }
 
 SequenceNumber DiskQueue::get_last_evictable_sequence_number() const {
-  return synced_.view_sequence_number == log_.get_stable_view().sequence_number
-             ? stable_sequence_number_
-             : synced_.view_sequence_number;
+  return unrecorded_views_.empty() ? stable_sequence_number_ : unrecorded_views_.front() - 1;
 }
 
 std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime current_time) {
@@ -190,6 +198,9 @@ bool DiskQueue::confirm_write(MonotonicTime current_time) {
                  unwritten_byte_count_);
   unwritten_byte_count_ -= write.byte_count;
   synced_ = write.synced;
+  while (!unrecorded_views_.empty() && unrecorded_views_.front() <= synced_.view_sequence_number) {
+    unrecorded_views_.pop_front();
+  }
   if (write.sync_start_time) {
     sync_filter_.record_sample(current_time - *write.sync_start_time);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <optional>
 #include <span>
 
@@ -104,6 +105,8 @@ class DiskQueue {
   std::optional<OutstandingWrite> outstanding_write_;
   std::size_t unwritten_byte_count_ = 0;
   SyncedState synced_;
+  // Where each stable view begins that is later than the synced state's, or else an earlier entry.
+  std::deque<SequenceNumber> unrecorded_views_;
 };
 
 }  // namespace quorate

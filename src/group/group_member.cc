@@ -179,7 +179,7 @@ bool GroupMember::is_fetch_needed() const {
 absl::Status GroupMember::initialize_cluster(const View& seed_view) {
   update_own_status();
   if (context_.get_last_position().sequence_number || has_live_sequencer()) {
-    return absl::AlreadyExistsError("the cluster is already initialized");
+    return absl::AlreadyExistsError("the node already has data");
   }
   absl::Status status = election_.set_seed_view(seed_view);
   if (status.ok()) {
@@ -330,10 +330,8 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
     return;
   }
   detect_rollback(heartbeat.destination_record, sender);
-  if (!heartbeat.epoch_history) {
-    return;
-  }
-  if (detect_divergence(sender, heartbeat)) {
+  // A peer that has returned to an earlier release cannot read this node's heartbeats until then.
+  if (!heartbeat.epoch_history || detect_divergence(sender, heartbeat)) {
     context_.nodes.get_peers().at(sender).record_supported_version(heartbeat);
     return;
   }

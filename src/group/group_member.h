@@ -108,7 +108,9 @@ class GroupMember {
   [[nodiscard]] bool has_live_sequencer() const;
   // True while this node is in a working primary component.
   [[nodiscard]] bool has_quorum() const;
-  // True if it was within quorum_loss_timeout.
+  // True if the nodes that this one reaches itself are a quorum.
+  [[nodiscard]] bool has_reachable_quorum() const { return election_.has_reachable_quorum(); }
+  // True if has_quorum() was true within quorum_loss_timeout.
   [[nodiscard]] bool is_primary() const;
   // When it last was; zero if never.
   [[nodiscard]] MonotonicTime get_last_quorum_time() const {

@@ -33,6 +33,10 @@ class LogIndex {
   [[nodiscard]] WallTime get_timestamp() const { return timestamp_; }
   [[nodiscard]] const View& get_latest_view() const { return views_.back(); }
   [[nodiscard]] const View& get_stable_view() const { return views_.front(); }
+  // Of the view after the stable one, if the log has one.
+  [[nodiscard]] std::optional<SequenceNumber> find_first_unstable_view() const {
+    return views_.size() > 1 ? std::optional(views_[1].sequence_number) : std::nullopt;
+  }
   // The last entry whose epoch is at most `epoch`, or nullopt if that is before the base.
   [[nodiscard]] std::optional<LogPosition> find_epoch_end(Epoch epoch) const;
   // True if `position` is the base or an entry after it.

@@ -125,6 +125,12 @@ std::vector<OutcomeCallback> BarrierTracker::complete_barriers(const AppliedStat
       clock_waits_.push_back(std::move(round.clock_wait));
     }
   }
+  if (!rounds_.empty() && !group_.has_reachable_quorum()) {
+    for (Round& round : std::exchange(rounds_, {})) {
+      std::ranges::move(round.callbacks, std::back_inserter(logged_callbacks));
+      std::ranges::move(round.clock_wait.callbacks, std::back_inserter(logged_callbacks));
+    }
+  }
   for (; !clock_waits_.empty(); clock_waits_.pop_front()) {
     ClockWait& wait = clock_waits_.front();
     if (applied.storage.timestamp >= wait.min_timestamp) {

@@ -41,7 +41,8 @@ class BarrierTracker {
   // Nullopt while this node must not name its incarnation.
   [[nodiscard]] std::optional<PositionReply> make_reply(const PositionRequest& request) const;
   void handle_reply(NodeId sender, const PositionReply& reply);
-  // Returns the barriers that need a log entry after all, to advance the log's timestamp.
+  // Returns the barriers that need a log entry after all: to advance the log's timestamp, or
+  // because this node reaches the sequencer but no quorum.
   [[nodiscard]] std::vector<OutcomeCallback> complete_barriers(const AppliedState& applied,
                                                                MonotonicTime current_time);
   void abandon_barriers(OutcomeKind refusal);

@@ -86,7 +86,8 @@ NodeLoad compute_node_load(const StorageStatistics& storage, DiskSpace storage_s
   return load;
 }
 
-void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number) {
+void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number,
+                                        SequenceNumber superseded_sequence_number) {
   if (is_running_ || parts_.thread.current_time < next_pass_time_) {
     return;
   }
@@ -95,7 +96,7 @@ void DiskMaintenance::start_pass_if_due(std::optional<SequenceNumber> pinned_seq
   // Read here, so that a checkpoint that is requested later is at or after it.
   // A snapshot can move the flushed position past a truncation that the disk has yet to perform.
   const SequenceNumber flushed_sequence_number =
-      parts_.storage.get_flushed_position().sequence_number;
+      std::max(parts_.storage.get_flushed_position().sequence_number, superseded_sequence_number);
   const SequenceNumber first_unflushed_sequence_number =
       std::min({flushed_sequence_number, parts_.group.get_last_evictable_sequence_number(),
                 log_writer_.get_pending_truncation().value_or(flushed_sequence_number)}) +
@@ -126,12 +127,7 @@ absl::StatusOr<DiskMaintenance::PassResult> DiskMaintenance::run_pass(
   if (request.checks_paths) {
     QUORATE_RETURN_IF_ERROR(log.check_paths());
     // Earlier segments are only a cache, which a snapshot can replace.
-    if (absl::Status status = log.check_segments_exist(request.first_unflushed_sequence_number);
-        !status.ok()) {
-      // The memory tables may hold the last copy of that segment's entries.
-      status.Update(parts_.storage.flush());
-      return status;
-    }
+    QUORATE_RETURN_IF_ERROR(log.check_segments_exist(request.first_unflushed_sequence_number));
     QUORATE_RETURN_IF_ERROR(parts_.storage.check_path());
   }
   QUORATE_DECLARE_OR_RETURN(space, log.get_disk_space());

@@ -54,8 +54,10 @@ class DiskMaintenance {
   DiskMaintenance(const Dependencies& dependencies, LogWriter& log_writer)
       : parts_(dependencies), log_writer_(log_writer) {}
 
-  // Evicts no entry from pinned_sequence_number on while space allows.
-  void start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number);
+  // Evicts no entry from pinned_sequence_number on while space allows. The storage needs none
+  // through superseded_sequence_number, although it has not flushed them.
+  void start_pass_if_due(std::optional<SequenceNumber> pinned_sequence_number,
+                         SequenceNumber superseded_sequence_number);
   // The same, but only while the disk has room for the configured retention. Zero for none.
   void set_yielding_pin(SequenceNumber sequence_number) { yielding_pin_ = sequence_number; }
 

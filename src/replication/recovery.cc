@@ -1,5 +1,7 @@
 #include "replication/recovery.h"
 
+#include <ranges>
+
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
@@ -38,6 +40,36 @@ absl::StatusOr<DurableState> decode_durable_state(const std::string& metadata) {
                     format_version, fmt::underlying(latest_cluster_version)));
   }
   return decode<DurableState>(metadata);
+}
+
+// Releases before 0.3.0 recorded no view. But a sequencer orders data only once the view that opens
+// its epoch is stable. Sets `state` to the latest such view that the log holds, if there is one.
+absl::Status find_stable_view(const Log& log, const LogState& log_state, DurableState& state) {
+  for (const LogPosition opening : std::views::reverse(log_state.epoch_starts)) {
+    std::optional<View> view;
+    for (SequenceNumber next = opening.sequence_number;
+         next <= log_state.last_position.sequence_number;) {
+      absl::StatusOr<SharedBytes> bytes = log.read(next, 1);
+      if (!bytes.ok()) {
+        return absl::IsDataLoss(bytes.status()) ? absl::OkStatus() : bytes.status();
+      }
+      const Batch batch = parse_batches(*std::move(bytes)).front();
+      const bool is_view = batch.get_header().kind == BatchKind::view;
+      if (batch.get_header().epoch != opening.epoch || (!view && !is_view)) {
+        break;
+      }
+      if (!is_view) {
+        state.stable_position = opening;
+        state.stable_view = *std::move(view);
+        return absl::OkStatus();
+      }
+      if (!view) {
+        view = decode_view_batch(batch);
+      }
+      next = batch.get_last_position().sequence_number + 1;
+    }
+  }
+  return absl::OkStatus();
 }
 
 enum class DiskAge : std::uint8_t { unknown, current, rolled_back };
@@ -84,6 +116,11 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   }
   const LogState log_state = log.get_state();
   const StorageState applied = storage.get_applied_state();
+  const DurableState stored_state = *state;
+  if (applied.position.sequence_number < log_state.base_position.sequence_number &&
+      state->stable_view.nodes.empty()) {
+    QUORATE_RETURN_IF_ERROR(find_stable_view(log, log_state, *state));
+  }
   // The log is read from a stable entry whose view is known. That is the storage's position,
   // unless the storage is lost and another node can replace it.
   const LogPosition recorded_position = std::max(state->stable_position, log_state.base_position);
@@ -130,7 +167,6 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
     QUORATE_RETURN_IF_ERROR(log.prepare_repair(damage, index.get_last_position().sequence_number));
   }
 
-  const DurableState stored_state = *state;
   state->promised_epoch = std::max(state->promised_epoch, index.get_last_position().epoch);
   LogPosition recorded_stable_position;
   std::string_view confirmation_reason = "its incarnation is new";

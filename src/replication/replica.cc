@@ -122,7 +122,8 @@ void Replica::Implementation::start_disk_maintenance() {
     lower_pin(pins.of_backups, yielding_pin_);
   }
   disk_maintenance_.set_yielding_pin(pins.of_backups.value_or(SequenceNumber{}));
-  disk_maintenance_.start_pass_if_due(pins.of_nodes);
+  disk_maintenance_.start_pass_if_due(pins.of_nodes,
+                                      applier_.get_replacement().get_superseded_sequence_number());
 }
 
 void Replica::Implementation::handle_message(NodeId sender, const SharedBytes& bytes) {
@@ -542,7 +543,8 @@ void Replica::update_backup(std::uint64_t checkpoint_id, bool is_complete,
 
 void Replica::pin_log(SequenceNumber first_sequence_number,
                       SequenceNumber yielding_sequence_number) {
-  implementation_->thread_.post_event([this, first_sequence_number, yielding_sequence_number] {
+  // Not an event: no step may precede start().
+  implementation_->environment_.protocol_executor.post([=, this] {
     implementation_->archive_pin_ = first_sequence_number;
     implementation_->yielding_pin_ = yielding_sequence_number;
   });

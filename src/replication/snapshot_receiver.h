@@ -54,6 +54,10 @@ class SnapshotReceiver : public std::enable_shared_from_this<SnapshotReceiver> {
   void abandon_donor() { finish_transfer(absl::UnavailableError("the donor stopped answering")); }
 
   [[nodiscard]] NodeId get_donor() const { return donor_; }
+  // Of the donor's checkpoint; zero until its manifest has arrived.
+  [[nodiscard]] SequenceNumber get_checkpoint_sequence_number() const {
+    return manifest_.state.position.sequence_number;
+  }
   // Set once the transfer has ended.
   [[nodiscard]] const std::optional<absl::Status>& get_result() const { return result_; }
   // Whether it ended because the checkpoint fits the disk only without the current data.

@@ -5,11 +5,34 @@
 #include <spdlog/spdlog.h>
 
 #include "common/assert.h"
+#include "group/quorum.h"
 
 namespace quorate {
 namespace {
 
 constexpr Duration max_retry_delay = std::chrono::minutes(10);
+
+// The last entry of this node's log that cannot be another node's only source of a commit: a quorum
+// holds it without this node, or every node that could continue from this log does.
+SequenceNumber find_last_redundant_entry(const GroupMember& group) {
+  const auto get_held_value = [&](const ViewNode& node) -> std::uint64_t {
+    const auto peer = group.get_peers().find(node.id);
+    return peer != group.get_peers().end() &&
+                   peer->second.get_record().incarnation == node.incarnation
+               ? peer->second.get_record().held_sequence_number.value
+               : 0;
+  };
+  const View& view = group.get_log().get_latest_view();
+  std::optional<std::uint64_t> lowest_value;
+  for (const ViewNode& node : view.nodes) {
+    if (const std::uint64_t value = get_held_value(node);
+        value >= group.get_log().get_base_position().sequence_number.value) {
+      lowest_value = std::min(lowest_value.value_or(value), value);
+    }
+  }
+  return {std::max(lowest_value.value_or(0),
+                   Quorum::from_values(view, get_held_value).find_highest_value())};
+}
 
 }  // namespace
 
@@ -25,6 +48,12 @@ SnapshotScheduler::SnapshotScheduler(const Dependencies& dependencies, Applier& 
   if (get_condition() == StorageCondition::damaged && staged_ &&
       staged_->sequence_number > applier_.get_sequence_number()) {
     applier_.get_replacement().suspend_storage(applier_.get_sequence_number());
+  }
+  // Applying the log would take the space again that a discard has freed for that checkpoint.
+  if (const SequenceNumber stable = parts_.group.get_stable_sequence_number();
+      get_condition() == StorageCondition::intact && !applier_.get_sequence_number() && stable &&
+      staged_ && staged_->sequence_number > stable) {
+    applier_.get_replacement() = StorageReplacement::make_discarded(stable);
   }
 }
 
@@ -50,17 +79,41 @@ void SnapshotScheduler::replace_storage_if_needed() {
       break;
     case StorageCondition::suspended:
     case StorageCondition::lost:
+    case StorageCondition::discarded:
       if (const std::optional<NodeId> donor = select_donor(floor, replacement.is_damaged())) {
         spdlog::info("replacing the {} storage; taking a snapshot: donor={}",
                      replacement.is_damaged() ? "damaged" : "lost",
                      parts_.group.get_node_name(*donor));
         start_snapshot(*donor, floor);
+      } else if (get_condition() == StorageCondition::discarded) {
+        await_donor_for_discarded_storage();
       } else if (replacement.is_damaged() &&
                  current_time - suspension_time_ >
                      parts_.options.transfer_timeout + parts_.options.idle_entry_interval) {
         defer_replacement(Duration::zero());
       }
       break;
+  }
+}
+
+void SnapshotScheduler::await_donor_for_discarded_storage() {
+  const SequenceNumber floor = applier_.get_replacement().get_checkpoint_floor().value();
+  const auto can_donate = [&](NodeId /*node*/, const MemberStatus& status) {
+    return status.service.applied_sequence_number > floor;
+  };
+  if (!parts_.group.has_live_sequencer() || donors_.select_donor(can_donate)) {
+    donor_time_ = parts_.thread.current_time;
+  } else if (parts_.thread.current_time - donor_time_ > parts_.options.transfer_timeout) {
+    applier_.get_replacement().resume_storage();
+  }
+}
+
+void SnapshotScheduler::release_superseded_log() {
+  const SequenceNumber checkpoint_sequence_number = receiver_->get_checkpoint_sequence_number();
+  if (get_condition() == StorageCondition::lost && checkpoint_sequence_number) {
+    applier_.get_replacement().raise_checkpoint_floor(
+        std::min({checkpoint_sequence_number - 1, parts_.group.get_stable_sequence_number(),
+                  find_last_redundant_entry(parts_.group)}));
   }
 }
 
@@ -104,11 +157,13 @@ std::optional<NodeId> SnapshotScheduler::select_donor(SequenceNumber after_seque
 
 // While the attempts fail, a damaged storage is in service for most of the time.
 void SnapshotScheduler::defer_replacement(Duration min_delay) {
-  if (get_condition() == StorageCondition::suspended) {
+  if (get_condition() == StorageCondition::suspended ||
+      (get_condition() == StorageCondition::discarded && parts_.group.has_live_sequencer() &&
+       (!parts_.group.is_fetch_needed() || donors_.select_log_donor()))) {
     applier_.get_replacement().resume_storage();
   }
   const Duration timeout = parts_.options.transfer_timeout;
-  retry_delay_ = get_condition() == StorageCondition::lost
+  retry_delay_ = !applier_.get_replacement().is_damaged()
                      ? timeout
                      : std::max(min_delay, std::clamp(2 * retry_delay_, timeout, max_retry_delay));
   retry_time_ = parts_.thread.current_time + retry_delay_;
@@ -155,6 +210,7 @@ void SnapshotScheduler::advance_snapshot() {
     return;
   }
   receiver_->send_due_requests();
+  release_superseded_log();
   if (receiver_->is_donor_silent() && has_alternative()) {
     receiver_->abandon_donor();
   }

@@ -44,6 +44,10 @@ class SnapshotScheduler {
   void start_snapshot(NodeId donor, SequenceNumber after_sequence_number);
   // True if this node can serve again without waiting for a silent donor.
   [[nodiscard]] bool has_alternative();
+  // Lets a lost storage's log be evicted, as far as the donor's checkpoint supersedes it.
+  void release_superseded_log();
+  // Applies the log to a discarded storage after all, if no node can supply a checkpoint.
+  void await_donor_for_discarded_storage();
   void handle_failure(const absl::Status& status);
 
   Dependencies parts_;
@@ -57,6 +61,8 @@ class SnapshotScheduler {
   // When another donor than that of staged_ was first available.
   std::optional<MonotonicTime> other_donor_time_;
   MonotonicTime suspension_time_ = parts_.thread.current_time;
+  // When a discarded storage last had a possible donor, or no sequencer that could show one.
+  MonotonicTime donor_time_ = parts_.thread.current_time;
   Duration retry_delay_{0};
   MonotonicTime retry_time_;
 };

@@ -1,5 +1,7 @@
 #include "replication/storage_replacement.h"
 
+#include <algorithm>
+
 #include "common/assert.h"
 
 namespace quorate {
@@ -13,6 +15,18 @@ StorageReplacement StorageReplacement::make_lost(SequenceNumber checkpoint_floor
   return replacement;
 }
 
+StorageReplacement StorageReplacement::make_discarded(SequenceNumber checkpoint_floor) {
+  StorageReplacement replacement = make_lost(checkpoint_floor);
+  replacement.condition_ = discarded;
+  return replacement;
+}
+
+void StorageReplacement::raise_checkpoint_floor(SequenceNumber checkpoint_floor) {
+  QUORATE_ASSERT(condition_ == lost, "a storage with condition={} needs its log",
+                 fmt::underlying(condition_));
+  checkpoint_floor_ = std::max(checkpoint_floor_, checkpoint_floor);
+}
+
 void StorageReplacement::suspend_storage(SequenceNumber checkpoint_floor) {
   QUORATE_ASSERT(condition_ == damaged || condition_ == resumed,
                  "cannot suspend a storage with condition={}", fmt::underlying(condition_));
@@ -21,9 +35,9 @@ void StorageReplacement::suspend_storage(SequenceNumber checkpoint_floor) {
 }
 
 void StorageReplacement::resume_storage() {
-  QUORATE_ASSERT(condition_ == suspended, "cannot resume a storage with condition={}",
-                 fmt::underlying(condition_));
-  condition_ = resumed;
+  QUORATE_ASSERT(condition_ == suspended || condition_ == discarded,
+                 "cannot resume a storage with condition={}", fmt::underlying(condition_));
+  condition_ = is_damaged() ? resumed : replaced;
 }
 
 void StorageReplacement::record_installation() {
@@ -37,8 +51,13 @@ void StorageReplacement::record_catch_up() {
 }
 
 std::optional<SequenceNumber> StorageReplacement::get_checkpoint_floor() const {
-  return condition_ == suspended || condition_ == lost ? std::optional(checkpoint_floor_)
-                                                       : std::nullopt;
+  return condition_ == suspended || condition_ == lost || condition_ == discarded
+             ? std::optional(checkpoint_floor_)
+             : std::nullopt;
+}
+
+SequenceNumber StorageReplacement::get_superseded_sequence_number() const {
+  return condition_ == lost ? checkpoint_floor_ : SequenceNumber{};
 }
 
 bool StorageReplacement::is_damaged() const {

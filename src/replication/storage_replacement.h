@@ -17,6 +17,8 @@ enum class StorageCondition : std::uint8_t {
   resumed,
   // The storage ends before the log's base, so nothing can be applied.
   lost,
+  // Emptied to make room for a staged checkpoint. Nothing is applied, although the log is complete.
+  discarded,
   // Applying the entries that were logged while the checkpoint was on its way.
   replaced,
 };
@@ -30,6 +32,7 @@ enum class StorageCondition : std::uint8_t {
 //   suspended            -           resumed   replaced   -
 //   resumed              suspended   -         replaced   damaged
 //   lost                 -           -         replaced   -
+//   discarded            -           replaced  replaced   -
 //   replaced             -           -         replaced   intact
 //
 // An event with a dash fails an assertion.
@@ -38,7 +41,10 @@ class StorageReplacement {
   explicit StorageReplacement(bool is_damaged)
       : condition_(is_damaged ? StorageCondition::damaged : StorageCondition::intact) {}
   [[nodiscard]] static StorageReplacement make_lost(SequenceNumber checkpoint_floor);
+  [[nodiscard]] static StorageReplacement make_discarded(SequenceNumber checkpoint_floor);
 
+  // Gives up the log through that entry. Precondition: the condition is `lost`.
+  void raise_checkpoint_floor(SequenceNumber checkpoint_floor);
   void suspend_storage(SequenceNumber checkpoint_floor);
   void resume_storage();
   void record_installation();
@@ -47,6 +53,8 @@ class StorageReplacement {
   [[nodiscard]] StorageCondition get_condition() const { return condition_; }
   // Set while nothing is applied. Only a checkpoint after this entry replaces the storage.
   [[nodiscard]] std::optional<SequenceNumber> get_checkpoint_floor() const;
+  // The log through this entry is of no use to a lost storage. Zero in other conditions.
+  [[nodiscard]] SequenceNumber get_superseded_sequence_number() const;
   // For both, see ServiceStatus.
   [[nodiscard]] bool is_damaged() const;
   [[nodiscard]] bool is_in_progress() const;

@@ -324,6 +324,13 @@ void FaultInjector::lose_storage(SimulatedNode& node) {
     spdlog::info("simulator: lose_storage node=n{}", node.get_index());
     disk.storage = make_memory_storage();
     disk.is_storage_damaged = false;
+    // As after a discard for a checkpoint that no node can supply any more.
+    if (environment_.scheduler.get_random().draw_percent(30)) {
+      const LogPosition position{log_state.last_position.epoch,
+                                 log_state.last_position.sequence_number + 1};
+      disk.storage->begin_staging({.state = {position}, .files = {{"rows", 2}}}).IgnoreError();
+      disk.storage->stage_chunk(0, "?").IgnoreError();
+    }
   }
 }
 

@@ -124,6 +124,19 @@ void Model::check_durable_quorum(std::size_t node_index, LogPosition position) c
       node_index, position);
 }
 
+void Model::check_recorded_view(std::size_t node_index, const View& recorded_view,
+                                LogPosition base_position) const {
+  for (auto batch =
+           logged_batches_.upper_bound({base_position.epoch, recorded_view.sequence_number});
+       !recorded_view.nodes.empty() && batch != logged_batches_.end() &&
+       batch->first <= base_position;
+       ++batch) {
+    QUORATE_EXPECT(!batch->second.is_view, "eviction",
+                   "n{} has evicted the view at {}, but recorded the one at {}", node_index,
+                   batch->first, recorded_view.sequence_number);
+  }
+}
+
 // The last view of an epoch at or before one of that epoch's entries is on that entry's prefix.
 void Model::advance_decided_view(LogPosition position) {
   const auto next = undecided_views_.upper_bound(position);

@@ -111,6 +111,9 @@ class Model {
   [[nodiscard]] std::uint64_t get_installed_checkpoint_count() const {
     return installed_checkpoint_count_;
   }
+  // A node that loses its storage takes recorded_view for the view at its log's base.
+  void check_recorded_view(std::size_t node_index, const View& recorded_view,
+                           LogPosition base_position) const;
   // The last applied view; without nodes before the cluster exists.
   [[nodiscard]] const View& get_decided_view() const { return decided_view_; }
   // A configuration applies once the sequencer appends it, even before it reaches a disk. So it is

@@ -1,5 +1,6 @@
 #include "simulated_node.h"
 
+#include "group/durable_state.h"
 #include "observed_disk.h"
 #include "replication/lock_wiring.h"
 #include "transactions.h"
@@ -155,6 +156,12 @@ absl::Status SimulatedNode::open_replica() {
     return log.status();
   }
   process.log = *std::move(log);
+  if (const LogRecovery& recovery = process.log->get_recovery();
+      recovery.condition == LogCondition::intact && !recovery.metadata.empty()) {
+    environment_.model.check_recorded_view(index_,
+                                           decode<DurableState>(recovery.metadata).stable_view,
+                                           process.log->get_base_position());
+  }
   ReplicaOptions options = environment_.parameters.replica_options;
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
@@ -177,7 +184,8 @@ absl::Status SimulatedNode::open_replica() {
              if (!process_->lock_client->handle_marker(payload)) {
                environment_.model.record_marker(index_, payload, *snapshot);
              }
-           }});
+           },
+       .request_data_discard = [this] { schedule_data_discard(); }});
   if (!replica.ok()) {
     return replica.status();
   }
@@ -208,6 +216,22 @@ void SimulatedNode::handle_fatal_error(const absl::Status& status) {
                          crash(environment_.scheduler.get_random().draw_percent(70));
                        }
                      });
+}
+
+// A simulated transfer error stands for a disk that lacks room for the checkpoint.
+void SimulatedNode::schedule_data_discard() {
+  Scheduler& scheduler = environment_.scheduler;
+  if (!scheduler.get_random().draw_percent(30)) {
+    return;
+  }
+  scheduler.schedule(0ms, [this, generation = generation_] {
+    if (generation == generation_) {
+      spdlog::info("simulator: discard_data node=n{}", index_);
+      crash(false);
+      disk_.storage->discard_all().IgnoreError();
+      disk_.is_storage_damaged = false;
+    }
+  });
 }
 
 void SimulatedNode::handle_state_change(NodeState state) {

@@ -91,6 +91,7 @@ class SimulatedNode {
 
   absl::Status open_replica();
   void handle_fatal_error(const absl::Status& status);
+  void schedule_data_discard();
   void handle_state_change(NodeState state);
   void update_blocked_threads();
 

@@ -41,7 +41,6 @@ def test_node_rejoins_over_small_path_mtu(private_network, start_cluster):
     assert wait_until_synced(cluster, [2], 10), read_log_tail(cluster, 2)
 
 
-@pytest.mark.known_bug("a read barrier needs direct replies from a quorum", strict=False)
 def test_ready_node_answers_linearizable_read(private_network, start_cluster):
     """The reader has one link, to a relay whose only other link is to the sequencer."""
     cluster = start_cluster(node_count=6, memory_budget_mib=256)

@@ -4,7 +4,6 @@ import os
 import shutil
 import subprocess
 
-import pytest
 from dev_cluster import require_root
 from disk_damage import mount_freezable_disk
 from node_operations import (
@@ -36,9 +35,6 @@ def overwrite_row(cluster, mebibyte_count):
         connection.execute("UPDATE bulk SET body = %b WHERE id = 1", [os.urandom(1 << 18)])
 
 
-@pytest.mark.known_bug(
-    "a node without storage evicts none of the log that it fetches", strict=False
-)
 def test_node_with_lost_storage_evicts_log_for_snapshot(start_cluster):
     """The disk has 400 MiB, and the data 130 MiB. The node misses 290 MiB of log."""
     cluster = start_cluster(memory_budget_mib=256)
@@ -65,7 +61,6 @@ def replace_log_disk(cluster, node, size_mib):
     mount_small_disk(cluster, get_log_directory(cluster, node), size_mib)
 
 
-@pytest.mark.known_bug("a discarded storage is rebuilt from the node's own log", strict=False)
 def test_discarded_storage_makes_room_for_snapshot(start_cluster):
     """The data directory of node 2 holds only one copy, and its log still starts at entry 1."""
     cluster = start_cluster(memory_budget_mib=256, log_retention_size="1MiB")
@@ -98,7 +93,6 @@ def test_discarded_storage_makes_room_for_snapshot(start_cluster):
     assert (is_synced, discard_count) == (True, 1)
 
 
-@pytest.mark.known_bug("the eviction and the record of a view wait for each other", strict=False)
 def test_suspended_log_is_evicted_after_view_change(start_cluster):
     """The data directory of node 2 stalls until its log has filled its own disk."""
     cluster = start_cluster(node_count=5, memory_budget_mib=384, log_retention_size="1GiB")

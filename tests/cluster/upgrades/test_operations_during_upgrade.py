@@ -18,7 +18,6 @@ from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from sql_workloads import read_linearizable
 
 
-@pytest.mark.known_bug("an upgraded sequencer does not admit the empty node", strict=False)
 def test_node_returns_to_previous_release(start_cluster):
     """Nodes 0 and 1 are upgraded, and node 2 keeps the cluster version at PREVIOUS_RELEASE."""
     previous_directory = get_release_directory(PREVIOUS_RELEASE)

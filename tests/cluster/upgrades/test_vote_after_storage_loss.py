@@ -4,28 +4,33 @@ import shutil
 import signal
 
 import pytest
+from cluster import get_release_directory
 from node_operations import (
     confirm_node,
     get_data_directory,
     read_log_tail,
+    restart_until_synced,
     signal_until_exit,
     start_node,
     wait_until_synced,
 )
-from outcomes import poll_until
+from outcomes import SUCCESS, execute_with_retry, poll_until
 from release_upgrades import start_release, start_stopped_nodes
-from sql_workloads import load_keyed_rows
+from sql_workloads import load_keyed_rows, select_ids
+
+SETTINGS = {"memory_budget_mib": 256, "log_retention_size": "1MiB"}
 
 
-@pytest.mark.known_bug("release 0.2.0 records no view in its log", strict=False)
-def test_node_without_storage_keeps_vote_after_release_2(start_cluster):
-    """Node 1 is lost for good, so a quorum needs node 0."""
-    cluster = start_release(start_cluster, 2, memory_budget_mib=256, log_retention_size="1MiB")
-    load_keyed_rows(cluster, 70)
-    cluster.run_dev("down")
-    start_stopped_nodes(cluster, 2)
-    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 15)
-    for node in range(3):
+def upgrade_without_storage(cluster):
+    """Node 1 is lost for good, so a quorum needs node 0, whose log alone then has row 1."""
+    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 20)
+    cluster.execute_setup("CREATE TABLE t (id int)")
+    signal_until_exit(cluster, 2, signal.SIGKILL)
+    assert (
+        execute_with_retry(cluster.open_connection(), "INSERT INTO t VALUES (1)").sqlstate
+        == SUCCESS
+    )
+    for node in (0, 1):
         signal_until_exit(cluster, node, signal.SIGKILL)
     shutil.rmtree(get_data_directory(cluster, 0) / "storage")
 
@@ -33,4 +38,25 @@ def test_node_without_storage_keeps_vote_after_release_2(start_cluster):
         start_node(cluster, node)
         confirm_node(cluster, node)
 
-    assert wait_until_synced(cluster, [0, 2], 8), read_log_tail(cluster, 0)
+    assert wait_until_synced(cluster, [0, 2], 30), read_log_tail(cluster, 0)
+    assert [select_ids(cluster, node) for node in (0, 2)] == [[1], [1]]
+
+
+@pytest.mark.parametrize("release", [1, 2])
+def test_node_without_storage_keeps_vote_if_its_log_opens_an_epoch(start_cluster, release):
+    cluster = start_release(start_cluster, release, **SETTINGS)
+    load_keyed_rows(cluster, 70)
+    cluster.run_dev("down")
+    start_stopped_nodes(cluster, release)
+    upgrade_without_storage(cluster)
+
+
+@pytest.mark.known_bug("nothing proves a view of that log to be stable", strict=False)
+def test_node_without_storage_keeps_vote_within_one_epoch(start_cluster):
+    cluster = start_release(start_cluster, 2, **SETTINGS)
+    if cluster.get_status(0)["is_sequencer"]:
+        restart_until_synced(cluster, 0, binary_directory=get_release_directory(2))
+    load_keyed_rows(cluster, 70)
+    # The restart of a follower flushes its storage, and opens no epoch.
+    restart_until_synced(cluster, 0, binary_directory=get_release_directory(2))
+    upgrade_without_storage(cluster)

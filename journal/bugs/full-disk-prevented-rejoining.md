@@ -1,0 +1,17 @@
+# A node whose disk could hold the data never rejoined
+
+**Found by.** Independent testing of the core (a model).
+
+In three cases, freeing space waited for something that needed the space.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Without `storage/`, the fetched log filled the disk, and every snapshot failed | Eviction ended at the flushed position, which was zero | It may pass the entries before the donor's checkpoint. The node then accepts no earlier checkpoint |
+| Suspended log writes never resumed after another node had restarted | Eviction ended at the last recorded view once a later one was stable, and recording that one was a log write | It ends just before the first unrecorded view, which is all that recovery needs |
+| A joiner discarded its data for a snapshot, and rebuilt it from its own log, in a loop | An empty storage with a complete log looked like one that should replay | An empty storage beside a staged checkpoint that is ahead of the log waits for that checkpoint. It replays if no donor is ahead, or if a transfer fails and the log can be continued |
+
+**The last copy.** Beside the donor's, the log of a node without storage can be the only copy of a commit. So it evicts only entries that a quorum holds without it, or that every node holds which could continue from its log. While a third node is down, what that node lacks stays.
+
+**Rejected.** Letting a write of metadata pass the suspension: it queues behind the suspended write, and could describe entries that are not on the disk.
+
+**Tests.** `tests/cluster/storage/test_rejoin_with_small_disk.py`, `DiskQueueTest`. The simulator now discards data when a replica asks for that, checks the recorded view at each start, and has planted bugs for the first and the third fix.
