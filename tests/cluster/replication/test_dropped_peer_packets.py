@@ -3,7 +3,6 @@
 import subprocess
 import time
 
-import pytest
 from node_operations import (
     get_sequencer_and_followers,
     read_log_tail,

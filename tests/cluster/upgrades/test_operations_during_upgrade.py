@@ -2,7 +2,6 @@
 
 import shutil
 
-import pytest
 from cluster import get_release_directory
 from node_operations import (
     get_data_directory,
