@@ -19,3 +19,12 @@ The second was chosen because it leaves the commit path unchanged. Its weakness 
 - **Replay.** The sequencer builds its search path from the settings, and would write to a permanent table of the same name. A session with a temporary schema is therefore not replayed.
 - **Removal.** The name contains the node's index. Each node drops those of its schemas that no session of the running process has reserved. One rule thus covers disconnection, `DISCARD ALL` and crashes, and closing a connection waits for no commit. A lock held by the session would also cover nodes that never return, but a node that was briefly cut off would lose the tables of live sessions.
 - **`ON COMMIT DELETE ROWS`** removes the keys instead of truncating, because truncation is a schema change.
+
+## Concurrent creation (open)
+
+Two blocks that create temporary objects conflict, because both write the catalog's header and allocate the same OIDs. Two fixes were examined, and neither was built:
+
+- **A lock on the header** turns the 40001 into a wait. But a block that holds a temporary table for an hour would then stop every other session's temporary tables, and all migrations.
+- **Merging the header at the commit** needs identifiers that are reserved beforehand, a write that certification disregards, and an editor that reports its look-ups instead of depending on the header. A migration would have to merge in the same way, or keep losing to those blocks. That is about as much as the session-local store above, which also ends the other costs.
+
+`test_concurrent_blocks_create_temporary_tables` is an expected failure.
