@@ -19,7 +19,7 @@
 - `INSERT ... SELECT *, value` in an old body shifted the value, as did a source with fewer columns than its target. That was the third defect of copying later columns, so the rule changed: each statement is analyzed with the columns of its creation. A second analysis with the later ones replaces it only if it appends values, each to the column of its name, and moves none. That also lets an old body return whole rows through `WITH` or `UNION`.
 - In a routine that returns a table's rows, `t.*` gained later columns in `VALUES` and `ROW` too, and `MERGE` stored them in the wrong columns. Only a select list follows the table now.
 - The whole row `excluded` lacked later columns, so it was never equal to the target's row.
-- After `ALTER FUNCTION ... SET search_path` on 0.4.0, the body used a table without references. All its columns were hidden, a parameter captured `id`, and `DELETE` removed every row. Such a table now has all its columns. The renaming of a role did the same through `"$user"`, which now also finds the schemas of the references.
+- After `ALTER FUNCTION ... SET search_path` on 0.4.0, the body used a table without references. All its columns were hidden, a parameter captured `id`, and `DELETE` removed every row. Such a table now has all its columns, as do the row types of redirected functions and casts. The renaming of a role did the same through `"$user"`, which now also finds the schemas of the references.
 - A qualified column or a function in a discarded field, as in `(ROW(a, f())).f1`, has no reference in an old body. A name that nothing bound accepts now resolves as in a query. Replacing the field by NULL was rejected: an aggregate in it decides the number of rows.
 - A new default made one bound overload take the calls of another. That replacement now gets 0A000, because no reference says which call meant which overload.
 - The `LIMIT` of a set operation saw the output columns instead of a parameter, and a body's result was checked in spite of `check_function_bodies = off`. Both failed a restore.

@@ -187,29 +187,55 @@ const PgQuery__RangeVar* find_named_relation(const Node& node) {
   }
 }
 
+// The types of the rows that an unqualified name in `node` may provide.
+std::vector<Type> list_row_types(const Node& node, const BoundNames& names,
+                                 StatementContext& context) {
+  const Catalog& catalog = *context.catalog;
+  std::vector<Type> types;
+  if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL && node.func_call->n_funcname == 1) {
+    const QualifiedName name{{}, get_string(*node.func_call->funcname[0])};
+    for (const Routine* routine : catalog.list_routines(name, context.search_path)) {
+      if (!names.oids.contains(routine->oid)) {
+        types.push_back(routine->result_type);
+      }
+    }
+    return types;
+  }
+  std::string_view name;
+  if (node.node_case == PG_QUERY__NODE__NODE_TYPE_CAST && node.type_cast->type_name->n_names == 1) {
+    name = get_string(*node.type_cast->type_name->names[0]);
+  } else if (const PgQuery__RangeVar* range = find_named_relation(node);
+             range != nullptr && *range->schemaname == '\0') {
+    name = range->relname;
+  }
+  if (!name.empty()) {
+    const BoundNameScope bound_name(context, &names, name);
+    if (const std::optional<Type> type = catalog.find_type({{}, name}, context.search_path)) {
+      types.push_back(*type);
+    }
+  }
+  return types;
+}
+
 // ALTER FUNCTION of release 0.4.0 changed the search path, but not the references. A relation that
 // the body has used since then has all its columns.
 void add_redirected_relations(BoundNames& names, const Node& statement, StatementContext& context) {
   const std::vector<std::string> schema_names = names.expand_search_path(*context.catalog);
   const ScopedAssignment search_path(context.search_path, schema_names);
-  const auto add_relation = [&](const Node& node) {
-    const PgQuery__RangeVar* range = find_named_relation(node);
-    if (range == nullptr || *range->schemaname != '\0') {
-      return true;
-    }
-    const BoundNameScope bound_name(context, &names, range->relname);
-    const Relation* relation =
-        context.catalog->find_relation({{}, range->relname}, context.search_path);
-    if (relation != nullptr && relation->oid >= first_user_oid &&
-        !names.oids.contains(relation->oid)) {
+  const auto add_relations = [&](const Node& node) {
+    for (const Type type : list_row_types(node, names, context)) {
+      const Relation* relation = context.catalog->find_relation(get_scalar_type(type).oid);
+      if (relation == nullptr || names.oids.contains(relation->oid)) {
+        continue;
+      }
       for (std::size_t index = 0; index < relation->columns.size(); ++index) {
         names.columns->emplace(relation->oid, index);
       }
     }
     return true;
   };
-  add_relation(statement);
-  visit_nodes(statement, add_relation);
+  add_relations(statement);
+  visit_nodes(statement, add_relations);
 }
 
 void add_column_prefixes(BoundNames& names, const Relation& target) {

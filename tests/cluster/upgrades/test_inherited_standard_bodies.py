@@ -225,3 +225,26 @@ def test_inherited_body_sees_columns_after_change_of_search_path(start_cluster):
     )
     sums = [fetch_value(connection, f"SELECT sum(id) FROM {name}.parcels") for name in schemas]
     assert sums == [15, 14, 13]
+
+
+@pytest.mark.parametrize(
+    "source",
+    ["done", "done_view", "list_done()", """json_populate_record(NULL::done, '{"id":1}')"""],
+)
+def test_subquery_of_inherited_body_sees_columns_after_change_of_search_path(start_cluster, source):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE SCHEMA live; CREATE TABLE parcels AS SELECT generate_series(1, 5) id",
+        *(
+            f"""SET search_path = {schema}; CREATE TABLE done AS SELECT 1 AS id;
+            CREATE VIEW done_view AS TABLE done;
+            CREATE FUNCTION list_done() RETURNS SETOF done LANGUAGE sql AS 'TABLE done'"""
+            for schema in ("live", "public")
+        ),
+        f"""CREATE PROCEDURE purge() BEGIN ATOMIC
+              DELETE FROM public.parcels WHERE id IN (SELECT id FROM {source}); END""",
+        "ALTER PROCEDURE purge SET search_path = live",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.execute_setup("CALL purge()")
+    assert fetch_value(connection, "SELECT sum(id) FROM parcels") == 14
