@@ -4,7 +4,7 @@
 
 ## One frame decides
 
-A routine's statements are nested [frames](statement-frames.md) of the client's statement. They only buffer writes and record reads and effects. The outermost frame alone locks at `READ COMMITTED`, confirms and retries, so a retry discards the routine's work with the statement's. The alternative, a retry of the nested statement alone, would leave variables that derive from the old snapshot.
+A routine's statements are nested [frames](statement-frames.md) of the client's statement. They only buffer writes and record reads and effects. The outermost frame alone locks at `READ COMMITTED`, confirms and retries, so a retry discards the routine's work with the statement's. A routine that waits or polls at that level instead has [statements that lock and retry by themselves](bugs/routines-kept-their-first-snapshot.md).
 
 The sequencer never replays a routine: user code of unbounded duration would stall all commits.
 

@@ -21,7 +21,7 @@
   `BEFORE` trigger, after an upsert that changed nothing, and with `SKIP LOCKED`. Now:
   - Each node keeps a `ReleaseHistory` from the lock reports. A grant counts if a conflicting lock has ended since the snapshot.
   - Optimistic transactions take no locks, so a table lock, `FOR UPDATE` on an existing row, a parent's removal and a statement's first two write requests always count.
-    Not covered: an optimistic transaction that inserts and deletes a key which a routine first needs in its third request.
+    Later requests [consult the log](transient-key-missed-optimistic-holder.md).
   - A view follows a lock from the start of a modification, and `SKIP LOCKED` records its search there.
   - Without a retry, an open cursor's tables are compared, and only its next fetch can fail.
   - The history first took the replacement of a node's own pending request for a release, so every grant still counted.

@@ -65,7 +65,7 @@ class ProtocolChannel final : public sql::ClientChannel {
 
   void flush_output();
   void flush_output_if_full() {
-    if (output_.size() >= flush_threshold) {
+    if (output_.size() >= flush_threshold && output_.size() >= min_flush_size) {
       flush_output();
     }
   }

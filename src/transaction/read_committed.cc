@@ -6,33 +6,61 @@
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
+#include "transaction/interruptible_wait.h"
 #include "transaction/schema_keys.h"
+#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
 namespace {
 
-void retry_if_changed(Transaction::State& state, std::string_view reads) {
-  try {
-    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
-  } catch (const ConflictError&) {
-    state.request_retry(RetryReason::changed_rows);
-    throw;
-  }
-}
-
 void validate_statement(Transaction::State& state, bool has_negative_answer) {
   std::string reads;
   state.record_cursor_ranges();
   state.read_committed->write_reads.append_recorded_reads(reads);
-  if (!state.get_statement_effects().contains(Effect::lock_grant)) {
+  if (!state.has_statement_grant()) {
     if (reads.empty() && !has_negative_answer) {
       return;
     }
     std::ignore = state.wait_for_barrier();
   }
   state.reads.append_untraced_reads(reads);
-  retry_if_changed(state, reads);
+  state.retry_if_changed({state, *state.get_latest_snapshot()}, reads);
+}
+
+bool may_include_written_key(const OrderedTail& tail, const WriteBuffer& writes) {
+  for (const OrderedCommit& commit : tail.commits) {
+    for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
+      if (mutation.kind == MutationKind::remove &&
+          writes.find(mutation.key, writes.get_position()) != nullptr) {
+        return true;
+      }
+    }
+  }
+  return std::ranges::any_of(tail.staged_commits, [&](const StagedMutations& staged) {
+    return std::ranges::any_of(staged.blocks, [&](const StagedMutations::Block& block) {
+      return writes.intersects(
+          KeyIntervalSet({KeyInterval::from_keys(block.first_key, block.last_key)}));
+    });
+  });
+}
+
+// An optimistic transaction takes no lock on a key that it inserts and deletes, and leaves no row
+// version. Only the log shows that it has held the key since the snapshot.
+bool may_follow_unlocked_holder(const Transaction::State& state) {
+  const SequenceNumber last = state.get_latest_snapshot()->get_sequence_number();
+  for (SequenceNumber position = state.snapshot->get_sequence_number(); position < last;) {
+    std::optional<OrderedTail> tail;
+    run_on_reader_thread(
+        [&] { tail = state.services.channel->read_applied_commits(position, last); });
+    if (!tail || tail->last_sequence_number <= position ||
+        may_include_written_key(*tail, state.writes)) {
+      return true;
+    }
+    position = tail->last_sequence_number;
+    throw_if_interrupted(state.client);
+  }
+  return false;
 }
 
 // These are few: schema objects, sequences and deadlines.
@@ -71,18 +99,28 @@ void Transaction::State::redirect_cursors(const ReadSet& source, ReadSet* target
   }
 }
 
-void Transaction::State::validate_open_views() {
+void Transaction::State::retry_if_changed(SnapshotComparison comparison,
+                                          std::string_view encoded_reads) {
+  try {
+    comparison.validate_reads(encoded_reads);
+  } catch (const ConflictError&) {
+    request_retry(RetryReason::changed_rows);
+    throw;
+  }
+}
+
+void Transaction::State::validate_open_views(SnapshotComparison comparison,
+                                             absl::FunctionRef<bool(const ReadView&)> is_selected) {
   std::map<std::string_view, bool> are_tables_unchanged;
   const auto is_unchanged = [&](const std::string& prefix) {
     const auto [table, is_new] = are_tables_unchanged.try_emplace(prefix);
     if (is_new) {
-      table->second = !SnapshotComparison(*this, *get_latest_snapshot())
-                           .find_conflict({ReadKind::range, prefix, get_prefix_end(prefix)});
+      table->second = !comparison.find_conflict({ReadKind::range, prefix, get_prefix_end(prefix)});
     }
     return table->second;
   };
   for (ReadView* view : views) {
-    if (view->follows_lock_ && !is_view_in_frame(*view)) {
+    if (is_selected(*view) && !is_view_in_frame(*view)) {
       // The next run keeps the locks, and so opens the cursor on a snapshot after their grants.
       request_retry(RetryReason::changed_rows);
       // The statement cannot run again. Its cursor fails only if it is fetched.
@@ -92,15 +130,30 @@ void Transaction::State::validate_open_views() {
   }
 }
 
+void Transaction::State::lock_writes() {
+  const WriteLockResult result = locks.lock_statement_writes();
+  if (result == WriteLockResult::changed) {
+    require_retry(RetryReason::changed_rows);
+  }
+  if (result == WriteLockResult::granted && !lacks_holder_commits) {
+    record_cursor_ranges();
+    const bool has_locked_reads =
+        !read_committed->locked_reads.is_empty() ||
+        std::ranges::any_of(views, [](const ReadView* view) { return view->follows_lock_; });
+    lacks_holder_commits = has_locked_reads && may_follow_unlocked_holder(*this);
+  }
+}
+
 void Transaction::State::validate_locked_reads() {
   if (!lacks_holder_commits) {
     return;
   }
-  validate_open_views();
+  const std::shared_ptr<const Snapshot> latest = get_latest_snapshot();
+  validate_open_views({*this, *latest}, [](const ReadView& view) { return view.follows_lock_; });
   std::string reads_under_lock;
   record_cursor_ranges();
   read_committed->locked_reads.append_recorded_reads(reads_under_lock);
-  retry_if_changed(*this, reads_under_lock);
+  retry_if_changed({*this, *latest}, reads_under_lock);
 }
 
 void Transaction::State::finish_locked_reads() {
@@ -207,6 +260,10 @@ void Transaction::enable_write_locks(bool is_enabled) {
   state_->locks_writes = is_enabled;
 }
 
+bool Transaction::are_write_locks_enabled() const {
+  return state_->locks_writes;
+}
+
 bool Transaction::has_unvalidated_reads() const {
   return state_->read_committed && !state_->read_committed->locked_reads.is_empty();
 }
@@ -222,9 +279,7 @@ void Transaction::lock_statement_writes(StatementValidation validation) {
       state.read_committed->write_reads.is_empty() && state.get_view() != nullptr) {
     return;
   }
-  if (state.locks.lock_statement_writes() == WriteLockResult::changed) {
-    require_retry(RetryReason::changed_rows);
-  }
+  state.lock_writes();
   state.validate_locked_reads();
   if (validation != StatementValidation::none) {
     validate_statement(state, validation == StatementValidation::always);

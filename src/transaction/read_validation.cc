@@ -53,6 +53,9 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
 void Transaction::State::begin_statement_reads() {
   locks.begin_statement();
   has_statement_queried = false;
+  if (read_committed) [[unlikely]] {
+    finish_view_reads();
+  }
   if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
     finish_write_reads(/*is_discarded=*/false);
   }

@@ -45,12 +45,16 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   } else if (!replay_changed_commands(latest)) {
     compare_with_snapshot(*latest);
   }
+  replace_snapshot(std::move(latest));
+  return true;
+}
+
+void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
   ++services.counters.refresh_count;
   empty_ranges.clear();
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = false;
   pending_refresh = PendingRefresh::none;
-  return true;
 }
 
 bool Transaction::State::refresh_snapshot() {

@@ -38,8 +38,8 @@ StatementFrame::StatementFrame(Transaction& transaction, const ReadView* view,
     throw_if_lock_failed(LockState::lost);
   }
   if (transaction_->is_in_statement()) {
-    QUORATE_ASSERT(controller == nullptr, "a nested frame has a RetryController");
     outermost_ = parent_->outermost_;
+    retried_ = controller != nullptr ? this : parent_->retried_;
   } else {
     transaction_->begin_statement_reads();
   }
@@ -95,7 +95,25 @@ RetryState Transaction::State::get_retry_state(RetryReason reason) const {
   return state;
 }
 
+bool Transaction::State::can_retry_nested_frame(RetryReason reason) const {
+  const StatementFrame& nested = *frame->retried_;
+  // Only the retry of the outermost frame undoes a lock of the session.
+  if (&nested == frame->outermost_ || !is_read_committed() ||
+      nested.effects_.contains(Effect::session_lock) ||
+      (reason != RetryReason::changed_rows && reason != RetryReason::uncertified_search &&
+       reason != RetryReason::irreversible_effect)) {
+    return false;
+  }
+  RetryState state = nested.controller_->get_retry_state(reason);
+  state.statement_effects |= nested.effects_;
+  state.is_read_committed = state.can_refresh_snapshot = true;
+  return choose_recovery(reason, state) == Recovery::retry_statement;
+}
+
 Recovery Transaction::State::request_retry(RetryReason reason) {
+  if (can_retry_nested_frame(reason)) {
+    throw RetryRequest(reason, Recovery::retry_statement, /*is_for_nested_frame=*/true);
+  }
   const Recovery recovery = choose_recovery(reason, get_retry_state(reason));
   if (recovery == Recovery::retry_statement || recovery == Recovery::retry_transaction) {
     throw RetryRequest(reason, recovery);

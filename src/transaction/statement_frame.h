@@ -48,6 +48,8 @@ class ReadView {
   // The same, or an earlier write of the running statement has yet to request its locks. Cleared
   // when that statement has been validated.
   bool follows_lock_;
+  // It followed a contended lock when its statement left its snapshot.
+  bool lacks_holder_commits_ = false;
   bool precedes_lock_loss_ = false;
   std::optional<std::set<std::string>> table_prefixes_;
   // Both are null until the transaction leaves the view's snapshot.
@@ -59,9 +61,9 @@ class ReadView {
 // to it. Frames nest, and end in the reverse order. Not thread-safe.
 class StatementFrame {
  public:
-  // `view` is null for a utility statement, which follows the transaction's snapshot. Only an
-  // outermost frame has a `controller`, and without one it is not retried. All three must outlive
-  // the frame.
+  // `view` is null for a utility statement, which follows the transaction's snapshot. A frame
+  // without a `controller` is not retried by itself. A nested frame has one only at READ COMMITTED,
+  // right after Transaction::refresh_within_statement(). All three must outlive the frame.
   StatementFrame(Transaction& transaction, const ReadView* view,
                  const RetryController* controller = nullptr);
   StatementFrame(const StatementFrame&) = delete;
@@ -80,6 +82,8 @@ class StatementFrame {
   Transaction::State* transaction_ = nullptr;
   StatementFrame* parent_ = nullptr;
   StatementFrame* outermost_ = this;
+  // The innermost frame with a controller, or else outermost_.
+  StatementFrame* retried_ = this;
   const ReadView* view_ = nullptr;
   const RetryController* controller_ = nullptr;
   // Visibility::statement_start sees the writes before it.

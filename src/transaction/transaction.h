@@ -201,11 +201,23 @@ class Transaction {
   void keep_snapshot();
   // Unless `is_enabled`, the first write calls keep_snapshot().
   void enable_write_locks(bool is_enabled);
+  [[nodiscard]] bool are_write_locks_enabled() const;
   // At READ COMMITTED, call after a statement that has neither written nor locked.
   void forget_schema_reads(const Savepoint& start);
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
   // written and referenced, and retries it if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);
+  // At READ COMMITTED, call between two statements of a routine, unless a running plan writes. Does
+  // the work of lock_statement_writes() for the outermost statement so far, and moves to this
+  // node's latest snapshot. Existing views keep theirs. Waits.
+  void refresh_within_statement(StatementValidation validation);
+  // Call after the writes of a nested frame have been undone for its retry. Waits.
+  void refresh_for_nested_retry(RetryReason reason);
+  // At every level, call before the result or error of the outermost statement is reported. Retries
+  // it if a view has read stale rows since refresh_within_statement().
+  void validate_earlier_views();
+  // Above READ COMMITTED: whether this node's latest snapshot shows that the commit will conflict.
+  [[nodiscard]] bool has_stale_reads();
   // Whether the innermost view belongs to a routine that has locked or written before.
   [[nodiscard]] bool is_view_under_lock() const;
   // Whether the statement has read under a lock since lock_statement_writes().

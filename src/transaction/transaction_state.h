@@ -2,6 +2,7 @@
 
 // The state behind Transaction and Cursor, for the files that implement them.
 
+#include <list>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,8 +10,10 @@
 #include <vector>
 
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
 #include "common/assert.h"
+#include "transaction/commit/snapshot_comparison.h"
 #include "transaction/earlier_reads.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
@@ -18,6 +21,15 @@
 #include "transaction/transaction.h"
 
 namespace quorate {
+
+// What views go on to read from `original` after their statement has left it, although it may lack
+// commits that they must see. `later` has those commits.
+struct UnvalidatedViewReads : DetachedReadSet {
+  std::shared_ptr<const Snapshot> original;
+  std::shared_ptr<const Snapshot> later;
+  // Receives the reads too, and replaces `reads` after the statement.
+  ReadSet* successor = nullptr;
+};
 
 // What a transaction has once its level has been READ COMMITTED.
 struct ReadCommittedState {
@@ -31,6 +43,10 @@ struct ReadCommittedState {
   // Those of them that a view has read under a lock whose grant follows its snapshot.
   ReadSet locked_reads;
   EarlierReads earlier_reads;
+  // Of the running statement.
+  std::list<UnvalidatedViewReads> view_reads;
+  // The writes before it were locked at the last refresh within a statement.
+  WritePosition locked_position;
 };
 
 struct Transaction::State final : RunningTransaction {
@@ -108,10 +124,21 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_read_committed() const {
     return isolation_level == IsolationLevel::read_committed;
   }
+  // Locks the statement's writes so far, and retries it if their rows have changed.
+  void lock_writes();
   // Retries the statement unless all that it has read under a lock, and all that its open cursors
   // will read, includes the commits of that lock's earlier holders.
   void validate_locked_reads();
-  void validate_open_views();
+  // Does so for the selected views outside the active frames.
+  void validate_open_views(SnapshotComparison comparison,
+                           absl::FunctionRef<bool(const ReadView&)> is_selected);
+  void retry_if_changed(SnapshotComparison comparison, std::string_view encoded_reads);
+  // Moves to `latest` although views of the running statement exist. With `may_lag`, their snapshot
+  // may lack commits that were acknowledged before the statement.
+  void move_within_statement(std::shared_ptr<const Snapshot> latest, bool may_lag);
+  void validate_earlier_views();
+  // Empties ReadCommittedState::view_reads.
+  void finish_view_reads();
   // Empties locked_reads into write_reads.
   void finish_locked_reads();
   // Empties write_reads. Only sequences and deadlines stay certified.
@@ -124,9 +151,11 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool is_in_statement() const override { return frame != &root_frame; }
   [[nodiscard]] bool is_in_nested_frame() const { return frame != frame->outermost_; }
   [[nodiscard]] bool has_statement_written() const {
+    const auto write_count = writes.get_position().write_count;
     return is_in_statement() &&
            (locks.has_due_write_locks() ||
-            writes.get_position().write_count != frame->outermost_->write_position_.write_count);
+            (write_count != frame->outermost_->write_position_.write_count &&
+             !(read_committed && write_count == read_committed->locked_position.write_count)));
   }
   // That of the innermost frame, or null.
   [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
@@ -134,6 +163,11 @@ struct Transaction::State final : RunningTransaction {
     return get_view() != nullptr && get_view()->follows_lock_;
   }
   [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
+  // A grant is a barrier, for the frame that a retry would repeat.
+  [[nodiscard]] bool has_statement_grant() const {
+    return frame->retried_->effects_.contains(Effect::lock_grant);
+  }
+  [[nodiscard]] bool can_retry_nested_frame(RetryReason reason) const;
   [[nodiscard]] bool is_view_in_frame(const ReadView& view) const;
   [[nodiscard]] RetryState get_retry_state(RetryReason reason) const;
   void record_effect(Effect effect) override;
@@ -152,6 +186,7 @@ struct Transaction::State final : RunningTransaction {
   [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
+  void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool refresh_snapshot() override;
   void refresh_after_grants() override;
 

@@ -64,10 +64,16 @@ struct AnalysisOptions {
 };
 
 struct ProcedureCall {
+  // A parameter of the statement, or its field unless `field_name` is empty.
+  struct OutputArgument {
+    std::uint32_t parameter_index = 0;
+    std::string field_name;
+  };
+
   // Its output_columns are the output parameters.
   ResolvedFunction function;
-  // For each of those, the statement's parameter that is its argument, if one is.
-  std::vector<std::optional<std::uint32_t>> output_parameters;
+  // For each of those, its argument, if that can be assigned.
+  std::vector<std::optional<OutputArgument>> output_parameters;
 };
 
 struct AnalyzedStatement {

@@ -181,6 +181,21 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
   return function;
 }
 
+std::optional<ProcedureCall::OutputArgument> find_output_argument(const ResolvedExpression& value,
+                                                                  const Catalog& catalog) {
+  if (value.kind == ResolvedKind::parameter) {
+    return {{.parameter_index = value.index}};
+  }
+  if (value.kind != ResolvedKind::field_selection ||
+      value.arguments[0]->kind != ResolvedKind::parameter) {
+    return std::nullopt;
+  }
+  return {{value.arguments[0]->index,
+           value.relation_oid != 0
+               ? catalog.get_relation(value.relation_oid).columns[value.index].name
+               : std::string(value.value.get_string())}};
+}
+
 }  // namespace
 
 // A call that nothing bound accepts is in a discarded field, so any meaning serves.
@@ -356,8 +371,7 @@ AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__Func
       const ResolvedExpression& value =
           argument->is_implicit_cast() ? *argument->arguments[0] : *argument;
       procedure.function.output_columns = *outputs;
-      procedure.output_parameters.push_back(
-          value.kind == ResolvedKind::parameter ? std::optional(value.index) : std::nullopt);
+      procedure.output_parameters.push_back(find_output_argument(value, *context_.catalog));
     }
     ResolvedExpression column = *argument;
     if (column.kind == ResolvedKind::default_argument) {

@@ -5,7 +5,7 @@
 namespace quorate::sql {
 
 void StatementContext::confirm_statement() {
-  if (routine_depth > 0) {
+  if (routine_depth != confirmed_routine_depth) {
     return;
   }
   if (transaction->is_read_committed()) {

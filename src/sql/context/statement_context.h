@@ -49,8 +49,10 @@ struct StatementContext {
   Oid calling_role_oid = 0;
   // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
   Oid defining_role_oid = 0;
-  // The routines that are running. Only the statement outside all of them is confirmed.
+  // The routines that are running.
   std::uint32_t routine_depth = 0;
+  // Only a statement at this routine_depth is confirmed.
+  std::uint32_t confirmed_routine_depth = 0;
   // Identifies a period in which names have one meaning and their look-ups stay certified. Whatever
   // ends the period assigns zero, and the next routine assigns a new value.
   std::uint64_t resolution_epoch = 0;
@@ -74,6 +76,11 @@ struct StatementContext {
   bool is_retried_search = false;
   // SKIP LOCKED has found no row, and a cursor prevents a later snapshot.
   bool certifies_skipping_search = false;
+  // SKIP LOCKED has found no row in this run of the outermost statement.
+  bool has_empty_skipping_search = false;
+  // The statement began at READ COMMITTED, and nothing that is running needs the transaction to
+  // keep its snapshot, as a plan that writes does.
+  bool can_refresh_snapshot = false;
   // A write has missed or skipped a row, and nothing has confirmed the reads behind that yet.
   bool needs_read_validation = false;
   // Bytes that one statement may materialize.

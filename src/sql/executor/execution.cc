@@ -63,6 +63,10 @@ void Execution::expect_full_read() {
   instance_->expect_full_read(true);
 }
 
+void Execution::set_max_row_count(std::uint64_t row_count) {
+  instance_->set_max_row_count(row_count);
+}
+
 bool Execution::next() {
   const EvaluationScope scope(*instance_->frame.evaluation);
   const bool has_row = instance_->next();

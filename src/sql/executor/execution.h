@@ -33,6 +33,8 @@ class Execution {
 
   // The caller will read every row. Call it before next().
   void expect_full_read();
+  // The caller reads at most `row_count` rows, so a SELECT locks no more. Call it before next().
+  void set_max_row_count(std::uint64_t row_count);
   // Moves to the first row, then to each following one. Returns false at the end, and from then on.
   [[nodiscard]] bool next();
   // One value per plan column. Valid until the next call of next().

@@ -163,6 +163,7 @@ void PlanInstance::start(std::span<const Value> parameters, StatementContext& co
   std::ranges::copy(parameters, parameters_.begin());
   state_ = State::not_started;
   modified_row_count = returned_row_count_ = 0;
+  max_row_count_ = UINT64_MAX;
 }
 
 bool PlanInstance::next() {
@@ -179,6 +180,9 @@ bool PlanInstance::next() {
     context_->transaction->require_certification();
   }
   if (state_ == State::not_started) {
+    // The writes of a plan are validated from the snapshot that it reads.
+    const ScopedAssignment pinned_snapshot(context_->can_refresh_snapshot,
+                                           context_->can_refresh_snapshot && !is_writing_);
     for (const ExpressionPtr& part : body_.constant_parts) {
       evaluate_constant_parts(*part, frame);
     }
@@ -215,6 +219,7 @@ std::uint64_t PlanInstance::get_row_count() const {
 }
 
 void PlanInstance::require_current_snapshot() const {
+  context_->has_empty_skipping_search = true;
   if (context_->certifies_skipping_search) {
     context_->needs_read_validation = true;
   } else if (!context_->is_snapshot_current) {
@@ -233,6 +238,9 @@ void PlanInstance::run_to_completion() {
     evaluate_expressions(body_.outputs, frame, output_values_.data());
     if (keeps_rows) {
       buffered_rows_.append_row(output_values_);
+    }
+    if (body_.command == CommandKind::select && buffered_rows_.get_row_count() == max_row_count_) {
+      break;
     }
   }
   // PostgreSQL finishes data-modifying WITH queries last to first.

@@ -54,6 +54,7 @@ class PlanInstance final : public ExecutionState {
   // These implement Execution.
   void start(std::span<const Value> parameters, StatementContext& context);
   void expect_full_read(bool is_expected) { fully_read_root_ = is_expected ? root_ : nullptr; }
+  void set_max_row_count(std::uint64_t row_count) { max_row_count_ = row_count; }
   [[nodiscard]] bool next();
   [[nodiscard]] std::span<const Value> get_row() const { return row_; }
   [[nodiscard]] std::uint64_t get_row_count() const;
@@ -140,6 +141,7 @@ class PlanInstance final : public ExecutionState {
   std::vector<Value> output_values_;
   std::span<const Value> row_;
   std::uint64_t returned_row_count_ = 0;
+  std::uint64_t max_row_count_ = UINT64_MAX;
 };
 
 }  // namespace quorate::sql

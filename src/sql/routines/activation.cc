@@ -130,6 +130,15 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     reject_undone_values();
   }
   transaction_end_.reset();
+  const ScopedAssignment pinned_snapshot(
+      context.can_refresh_snapshot,
+      context.can_refresh_snapshot && routine.volatility != Volatility::immutable);
+  snapshot_mode_ = std::max(routine_->snapshot_mode,
+                            caller_ != nullptr ? caller_->snapshot_mode_ : SnapshotMode::shared);
+  if (routine_->snapshot_mode != SnapshotMode::shared) [[unlikely]] {
+    // The settings and handlers of the routine do not apply to the earlier writes of its caller.
+    refresh_snapshot();
+  }
   if (!runtime_->host->has_own_settings(routine)) [[likely]] {
     allows_transaction_end_ = allows_transaction_end;
     run_with_handlers();
@@ -196,6 +205,12 @@ void Activation::run_instructions() {
     context_->check_interrupts();
     std::visit([this](const auto& operation) { execute(operation); },
                instructions[address_].operation);
+  }
+}
+
+void Activation::refresh_snapshot() {
+  if (context_->can_refresh_snapshot && is_volatile_) [[unlikely]] {
+    runtime_->host->refresh_snapshot(snapshot_mode_);
   }
 }
 

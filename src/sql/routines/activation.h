@@ -93,6 +93,8 @@ class Activation {
   // activation.cc
   void run_with_handlers();
   void run_instructions();
+  // Call before planning a statement, or an expression that reads rows.
+  void refresh_snapshot();
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
   // undone_labels.cc: throws 55P04 if a value has an enum label that a rollback has removed.
@@ -106,9 +108,7 @@ class Activation {
 
   // run_assignment.cc
   [[nodiscard]] PreparedPointer prepare_fragment(FragmentIndex fragment, bool allows_expression);
-  [[nodiscard]] PreparedPointer prepare_expression(FragmentIndex fragment) {
-    return prepare_fragment(fragment, /*allows_expression=*/true);
-  }
+  [[nodiscard]] PreparedPointer prepare_expression(FragmentIndex fragment);
   // Zero if the calling statement may have changed a type after it has evaluated an argument.
   [[nodiscard]] std::uint64_t get_argument_catalog_version() const;
   // Returns whether a variable may hold a row from before a schema change.
@@ -201,6 +201,8 @@ class Activation {
   Address address_ = 0;
   Address next_address_ = 0;
   bool is_volatile_;
+  // The greatest of this routine and its callers.
+  SnapshotMode snapshot_mode_ = SnapshotMode::shared;
   bool is_running_ = false;
   bool allows_transaction_end_ = false;
   TransactionEnd transaction_end_;

@@ -14,6 +14,7 @@
 #include "sql/routines/program_builder.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/standard_body.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
@@ -77,6 +78,42 @@ ResolvedFunction make_transition_function(const Relation& table) {
           .overload = &definition};
 }
 
+bool calls_sleep_function(const Program& program) {
+  bool has_call = false;
+  for (const SqlFragment& fragment : program.fragments) {
+    visit_nodes(*fragment.parsed.node, [&](const Node& node) {
+      has_call |=
+          node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+          get_string(*QUORATE_NODES(*node.func_call, funcname).back()).starts_with("pg_sleep");
+      return !has_call;
+    });
+  }
+  return has_call;
+}
+
+bool has_handler(const Program& program, SqlState condition) {
+  return std::ranges::any_of(program.instructions, [&](const Instruction& instruction) {
+    const auto* block = std::get_if<instructions::EnterBlock>(&instruction.operation);
+    return block != nullptr && std::ranges::any_of(block->handlers, [&](const auto& handler) {
+             return std::ranges::count(handler.conditions, condition) != 0;
+           });
+  });
+}
+
+// A routine can observe when its writes are locked if it sleeps, or bounds or handles a lock wait.
+SnapshotMode choose_snapshot_mode(const Routine& routine, const Program& program) {
+  const auto is_lock_timeout = [](const auto& setting) {
+    return convert_to_lower_case(setting.first) == "lock_timeout";
+  };
+  if (calls_sleep_function(program) || has_handler(program, SqlState::deadlock_detected) ||
+      std::ranges::any_of(routine.settings, is_lock_timeout)) {
+    return SnapshotMode::per_statement;
+  }
+  return has_handler(program, SqlState::lock_not_available)
+             ? SnapshotMode::per_statement_with_lock_timeout
+             : SnapshotMode::shared;
+}
+
 }  // namespace
 
 CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_types,
@@ -94,6 +131,9 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
           : fmt::format(
                 "PL/pgSQL function {}{}", routine.name,
                 routine.oid != 0 ? routine.format_input_types(context.evaluation->catalog) : "");
+  if (routine.volatility == Volatility::volatile_call) {
+    snapshot_mode = choose_snapshot_mode(routine, program);
+  }
   for (VariableIndex index = 0; const RoutineParameter& parameter : routine.parameters) {
     if (parameter.is_input() || routine.is_procedure) {
       argument_variables.push_back(index);

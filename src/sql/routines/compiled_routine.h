@@ -5,6 +5,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/catalog/routine_runner.h"
 #include "sql/routines/prepared_fragment.h"
+#include "sql/routines/routine_host.h"
 
 namespace quorate::sql {
 
@@ -51,6 +52,7 @@ class CompiledRoutine {
   // As the context of an error names it.
   std::string description;
   decltype(StatementVariables::tables) transition_tables;
+  SnapshotMode snapshot_mode = SnapshotMode::shared;
   // Set for a RETURN or BEGIN ATOMIC body, except while it is created.
   std::shared_ptr<const BoundNames> bound_names;
 

@@ -9,6 +9,7 @@
 #include "sql/types/user_types.h"
 
 // The constraints of domains, which are users' code too.
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -52,6 +53,8 @@ boost::local_shared_ptr<BoundDomain> load_domain(Oid oid, StatementContext& cont
 
 void RoutineRuntime::check_domain_value(const Value& value, Oid domain_oid) {
   check_stack_space();
+  // The caller may be planning a statement.
+  const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
   const boost::local_shared_ptr<BoundDomain> bound = load_domain(domain_oid, context);
   const Domain& domain = bound->domain;
   const auto throw_violation = [&](SqlError error, const std::string& constraint_name) {

@@ -13,6 +13,16 @@
 
 namespace quorate::sql {
 
+// How the statements of a volatile routine take snapshots at READ COMMITTED.
+enum class SnapshotMode : std::uint8_t {
+  // They share one for a time, and their writes are locked together.
+  shared,
+  // As the next one if lock_timeout is set.
+  per_statement_with_lock_timeout,
+  // Each takes its own, locks its own writes and is retried by itself.
+  per_statement,
+};
+
 // What routines need from a client's session, or from its substitute in a MaintenanceScope.
 class RoutineHost {
  public:
@@ -41,6 +51,13 @@ class RoutineHost {
   virtual void update_search_path() = 0;
   [[nodiscard]] virtual bool is_setting_off(std::string_view name) const = 0;
   virtual void send_notice(NoticeLevel level, const SqlError& notice) = 0;
+
+  // Call before a volatile routine plans a statement, if context.can_refresh_snapshot. Moves the
+  // transaction to a new snapshot if that is due.
+  virtual void refresh_snapshot(SnapshotMode mode) = 0;
+  // Calls `action`, which runs the writing plan of such a statement. If every statement takes a new
+  // snapshot, it also locks the writes, and calls `action` again if their rows have changed.
+  virtual void run_write(absl::FunctionRef<void()> action) = 0;
 
   // Returns the function that rolls back to it.
   [[nodiscard]] virtual std::function<void()> create_savepoint() = 0;

@@ -48,6 +48,16 @@ PreparedPointer Activation::prepare_fragment(FragmentIndex fragment, bool allows
   return routine_->prepare_fragment(fragment, variables_, allows_expression, *context_);
 }
 
+PreparedPointer Activation::prepare_expression(FragmentIndex fragment) {
+  PreparedPointer prepared = prepare_fragment(fragment, /*allows_expression=*/true);
+  if (context_->can_refresh_snapshot &&
+      (prepared->expression == nullptr || prepared->expression->calls_routine)) [[unlikely]] {
+    refresh_snapshot();
+    prepared = prepare_fragment(fragment, /*allows_expression=*/true);
+  }
+  return prepared;
+}
+
 Value Activation::evaluate_prepared(const PreparedPointer& prepared) {
   const Expression* expression = prepared->expression.get();
   if (expression == nullptr) {

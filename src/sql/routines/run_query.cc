@@ -31,6 +31,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   const auto visit_fragment = [&](const SqlFragment& fragment, std::span<const Value> values,
                                   const auto& prepare) {
     try {
+      refresh_snapshot();
       const PreparedPointer prepared = prepare();
       visit_statement({fragment, prepared, collect_parameters(*prepared, values)});
     } catch (SqlError& error) {
@@ -91,7 +92,8 @@ Value Activation::query_value(const PreparedPointer& prepared) {
   if (prepared->columns->size() != 1) {
     throw_sql_error(SqlState::syntax_error, "query returned {} columns", prepared->columns->size());
   }
-  RunningQuery query(*runtime_, prepared, collect_parameters(*prepared, variables_), is_volatile_);
+  RunningQuery query(*runtime_, prepared, collect_parameters(*prepared, variables_), is_volatile_,
+                     /*max_row_count=*/2);
   if (!query.advance()) {
     return {};
   }
@@ -133,7 +135,11 @@ void Activation::run_statement(const BoundStatement& statement,
     throw SqlError(SqlState::syntax_error, "query has no destination for result data")
         .with_hint("Add INTO, or discard the rows of a SELECT with PERFORM.");
   }
-  RunningQuery query(*runtime_, statement.prepared, statement.parameters, is_volatile_);
+  const std::uint64_t max_row_count = execution.targets.empty() || execution.query.is_dynamic
+                                          ? UINT64_MAX
+                                          : 1 + (execution.is_strict ? 1 : 0);
+  RunningQuery query(*runtime_, statement.prepared, statement.parameters, is_volatile_,
+                     max_row_count);
   const bool has_row = query.advance();
   absl::InlinedVector<Value, 8> first_row;
   if (execution.targets.empty()) {
@@ -171,18 +177,22 @@ void Activation::begin_call(const BoundStatement& statement,
   callee_targets_ = execution.targets;
   for (std::size_t index = 0; !execution.discards_rows && index < call.output_parameters.size();
        ++index) {
-    const std::optional<std::uint32_t> parameter = call.output_parameters[index];
+    const std::optional<ProcedureCall::OutputArgument>& parameter = call.output_parameters[index];
     if (!parameter) {
       throw_sql_error(SqlState::syntax_error,
                       "the argument for the output parameter \"{}\" is not a variable",
                       call.function.output_columns[index].name);
     }
-    const VariableIndex variable = statement.prepared->parameter_variables[*parameter];
+    const VariableIndex variable =
+        statement.prepared->parameter_variables[parameter->parameter_index];
     if (const Variable& target = routine_->program.variables[variable]; target.is_constant) {
       throw_sql_error(SqlState::error_in_assignment, "variable \"{}\" is declared CONSTANT",
                       target.name);
     }
     callee_targets_.push_back({variable});
+    if (!parameter->field_name.empty()) {
+      callee_targets_.back().steps.push_back({.field_name = parameter->field_name});
+    }
   }
   RunningQuery arguments(*runtime_, statement.prepared, statement.parameters, is_volatile_);
   std::ignore = arguments.advance();

@@ -149,7 +149,8 @@ void Activation::execute(const instructions::ReturnQuery& instruction) {
       check_domain_constraints(record, result_type, evaluation);
       return record;
     };
-    RunningQuery query(*runtime_, statement.prepared, statement.parameters, is_volatile_);
+    RunningQuery query(*runtime_, statement.prepared, statement.parameters, is_volatile_,
+                       result_set_ == nullptr ? 1 : UINT64_MAX);
     while (is_running_ && query.advance()) {
       const RowView row = query.get_row();
       add_result(

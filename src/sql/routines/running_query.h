@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include <absl/container/inlined_vector.h>
+
 #include "sql/executor/execution.h"
 #include "sql/routines/prepared_fragment.h"
 #include "sql/routines/value_conversion.h"
@@ -15,9 +17,10 @@ class RoutineRuntime;
 class RunningQuery {
  public:
   // With `is_volatile`, it sees all earlier writes and may write. Otherwise it reads the view of
-  // the calling statement. Precondition: `prepared` has a plan.
+  // the calling statement. The caller reads at most `max_row_count` rows. Precondition: `prepared`
+  // has a plan.
   RunningQuery(RoutineRuntime& runtime, PreparedPointer prepared, std::span<const Value> parameters,
-               bool is_volatile);
+               bool is_volatile, std::uint64_t max_row_count = UINT64_MAX);
   RunningQuery(const RunningQuery&) = delete;
   RunningQuery& operator=(const RunningQuery&) = delete;
   ~RunningQuery();
@@ -28,8 +31,16 @@ class RunningQuery {
   [[nodiscard]] std::uint64_t get_row_count() const { return execution_->get_row_count(); }
 
  private:
+  void open_execution(std::span<const Value> parameters, bool is_volatile);
+  [[nodiscard]] bool advance_execution();
+  // Completes a writing plan, and moves to its first row.
+  [[nodiscard]] bool run_writing_plan();
+
   RoutineRuntime& runtime_;
   PreparedPointer prepared_;
+  std::uint64_t max_row_count_;
+  // Of a writing plan, until it has run.
+  absl::InlinedVector<Value, 8> parameters_;
   std::optional<ReadView> view_;
   std::optional<Execution> execution_;
 };

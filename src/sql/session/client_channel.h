@@ -82,6 +82,9 @@ class ClientChannel {
   virtual std::string retract_output(std::uint64_t position) = 0;
   // Appends whole messages that retract_output() returned.
   virtual void restore_output(std::string_view messages) = 0;
+
+  // Sending rows or notices does not flush less output than this.
+  std::size_t min_flush_size = 0;
 };
 
 }  // namespace quorate::sql

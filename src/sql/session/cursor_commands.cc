@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/prepared/statement_types.h"
@@ -77,13 +79,6 @@ void materialize_rows(Portal& cursor, const StatementContext& context) {
     cursor.rows.append_row(cursor.execution->get_row(), context);
   }
   cursor.execution.reset();
-}
-
-// A fetch cannot run again, so a routine that writes in it could not wait for another writer
-// without 40001. See journal/bugs/cursors-ran-at-declare.md.
-bool runs_when_opened(const Portal& cursor, const StatementContext& context) {
-  return (cursor.is_holdable || cursor.is_scrollable) && cursor.statement->calls_writing_routine &&
-         context.transaction->is_read_committed();
 }
 
 void require_scrolling(const Portal& cursor) {
@@ -202,9 +197,6 @@ void run_declare_command(SessionState& session, Portal& portal) {
   run_in_portal(session, cursor, [&] {
     session.transaction.mark_snapshot_used();
     open_execution(session, cursor);
-    if (runs_when_opened(cursor, *cursor.context)) {
-      materialize_rows(cursor, *cursor.context);
-    }
   });
   session.send_command_complete("DECLARE CURSOR");
 }
@@ -295,21 +287,23 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
   cursor.has_failed = true;
   cursor.context = &context;
-  cursor.write_position = transaction.get_write_position();
   cursor.view_statement_count = session.statement_count;
-  cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
-  if (transaction.is_read_committed() && !plan->body->calls_routine) {
-    cursor.view->set_table_prefixes(cursor.list_table_prefixes());
-  }
-  {
+  const auto open_cursor = [&] {
+    absl::Cleanup rewind_cursor = [&cursor] { cursor.rewind(); };
+    cursor.write_position = transaction.get_write_position();
+    cursor.view.emplace(transaction, *cursor.write_position, /*is_for_cursor=*/false);
+    if (transaction.is_read_committed() && !plan->body->calls_routine) {
+      cursor.view->set_table_prefixes(cursor.list_table_prefixes());
+    }
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-    if (plan->is_writing || runs_when_opened(cursor, context) ||
-        (transaction.is_read_committed() &&
-         session.statement_retry_count >= max_streaming_retry_count)) {
+    if (plan->is_writing || (transaction.is_read_committed() &&
+                             session.statement_retry_count >= max_streaming_retry_count)) {
       materialize_rows(cursor, context);
     }
-  }
+    std::move(rewind_cursor).Cancel();
+  };
+  plan->is_writing ? session.routine_snapshots.run_write(open_cursor) : open_cursor();
   if (!cursor.execution) {
     cursor.view.reset();
   }
@@ -324,6 +318,11 @@ Portal& resolve_nested_cursor(SessionState& session, std::string_view name) {
   }
   // A retry closes only the cursors that its own statement has opened.
   if (cursor.is_held || cursor.view_statement_count != session.statement_count) {
+    if (session.environment.get_context().can_refresh_snapshot && cursor.execution &&
+        cursor.statement->calls_writing_routine) {
+      session.routine_snapshots.require_statement_snapshots();
+      session.routine_snapshots.refresh_snapshot(SnapshotMode::per_statement);
+    }
     session.record_effect(Effect::session_object);
   }
   return cursor;

@@ -10,6 +10,7 @@
 #include "sql/parser/nodes.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -44,6 +45,7 @@ class FrameRunner final : public RetryController {
         transaction_(session.transaction),
         portal_(portal),
         is_for_write_(is_for_write),
+        began_at_read_committed_(get_attempt().is_read_committed()),
         is_portal_resumed_(portal != nullptr && portal->has_produced_rows()),
         has_earlier_view_(portal != nullptr && portal->view),
         was_snapshot_used_(transaction_.has_used_snapshot),
@@ -146,6 +148,20 @@ class FrameRunner final : public RetryController {
 
   void run_frame(absl::FunctionRef<void()> action) {
     session_.statement_retry_count = retry_count_;
+    StatementContext& context = session_.environment.get_context();
+    session_.routine_snapshots.begin_run(began_at_read_committed_);
+    context.has_empty_skipping_search = false;
+    const ScopedAssignment can_refresh(context.can_refresh_snapshot, began_at_read_committed_ &&
+                                                                         portal_ != nullptr &&
+                                                                         !is_utility());
+    // See RoutineSnapshots::hold_output().
+    const ScopedAssignment min_flush_size(session_.channel.min_flush_size, 0);
+    if (context.can_refresh_snapshot && portal_->statement->calls_writing_routine &&
+        !context.is_read_only && (is_portal_resumed_ || is_view_observable())) [[unlikely]] {
+      // The fetch cannot run again, so only the statements of its routines can.
+      session_.routine_snapshots.require_statement_snapshots();
+      refresh_snapshot(RetryReason::conflict);
+    }
     const StatementFrame frame(get_attempt(), open_view(), this);
     const absl::Cleanup record_effects = [&] {
       effects_ = frame.get_effects();
@@ -162,11 +178,12 @@ class FrameRunner final : public RetryController {
       handle_error(error);
       throw;
     }
+    get_attempt().validate_earlier_views();
     if (const EffectSet effects = frame.get_effects();
         effects.contains(Effect::routine_call) &&
         (effects.contains(Effect::write) || effects.contains(Effect::lock_grant))) [[unlikely]] {
       // The statements of routines leave this to their caller.
-      session_.environment.get_context().confirm_statement();
+      context.confirm_statement();
     }
     force_recovery();
     if (get_attempt().is_read_committed()) [[unlikely]] {
@@ -222,6 +239,7 @@ class FrameRunner final : public RetryController {
       return;
     }
     force_recovery();
+    attempt.validate_earlier_views();
     if (attempt.is_read_committed() &&
         (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
          attempt.get_statement_effects().contains(Effect::lock_grant) ||
@@ -261,6 +279,10 @@ class FrameRunner final : public RetryController {
     if (reason == RetryReason::schema_error) {
       take_current_catalog();
     } else {
+      if (reason == RetryReason::unlocked_writes) {
+        get_attempt().set_isolation_level(IsolationLevel::read_committed);
+        get_attempt().enable_write_locks(true);
+      }
       refresh_snapshot(reason);
     }
   }
@@ -297,6 +319,7 @@ class FrameRunner final : public RetryController {
   SessionTransaction& transaction_;
   Portal* portal_;
   bool is_for_write_;
+  bool began_at_read_committed_;
   bool is_planning_ = false;
   bool is_portal_resumed_;
   // An earlier message has created the portal's view.

@@ -18,6 +18,7 @@
 #include "sql/session/replay/replay_log.h"
 #include "sql/session/replay/session_replayer.h"
 #include "sql/session/restart_point.h"
+#include "sql/session/routines/routine_snapshots.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
 #include "sql/session/statement_environment.h"
@@ -57,6 +58,7 @@ struct Session::State {
   SessionTransaction transaction;
   SavepointStack savepoints{*this};
   PortalSet portals;
+  RoutineSnapshots routine_snapshots{*this};
   // The running query, until its reads are prefetched. Otherwise null.
   const Portal* unprefetched_portal = nullptr;
   PreparedStatementSet prepared_statements;
@@ -77,9 +79,16 @@ struct Session::State {
   std::uint64_t statement_count = 0;
   // Of the outermost frame that runs or has run last.
   int statement_retry_count = 0;
-  // The output positions of the current statement's CommandComplete, if it has been sent.
+  // The output positions of the current statement's CommandComplete or PortalSuspended, if that has
+  // been sent.
   std::optional<std::uint64_t> completion_begin;
   std::uint64_t completion_end = 0;
+  // Set if routines with this lock_timeout have made the first `write_count` writes.
+  struct WriteLockTimeout {
+    Duration timeout;
+    std::uint64_t write_count = 0;
+  };
+  std::optional<WriteLockTimeout> write_lock_timeout;
   // The role that logged in.
   Oid authenticated_role_oid = 0;
   // What RESET returns to.

@@ -118,7 +118,9 @@ ResultSummary send_rows(SessionState& session, Portal& portal, std::uint32_t max
       result.row_digest = extend_digest(result.row_digest, portal.get_row());
     }
     if (++result.row_count == max_row_count) {
+      session.completion_begin = session.channel.get_output_position();
       session.channel.send_portal_suspended();
+      session.completion_end = session.channel.get_output_position();
       return result;
     }
   }
@@ -182,10 +184,24 @@ void run_utility(SessionState& session, Portal& portal) {
   }
 }
 
+// As run_in_portal(), for an `action` that calls send_rows(). The end of the frame may still wait
+// for the locks of a routine's writes, and fail.
+void stream_portal(SessionState& session, Portal& portal, absl::FunctionRef<void()> action) {
+  try {
+    run_in_portal(session, portal, [&] {
+      session.completion_begin.reset();
+      action();
+    });
+  } catch (...) {
+    session.retract_command_complete();
+    throw;
+  }
+}
+
 void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
   StatementContext& context = session.environment.get_context();
   context.requires_primary = portal.statement->is_writing;
-  run_in_portal(session, portal, [&] {
+  stream_portal(session, portal, [&] {
     session.transaction.mark_snapshot_used();
     if (!portal.execution) {
       revalidate_portal(session, portal);
@@ -214,7 +230,7 @@ void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_ro
   }
   session.record_effect(Effect::session_object);
   if (portal.execution) {
-    run_in_portal(session, portal, [&] {
+    stream_portal(session, portal, [&] {
       prepare_cursor_execution(session, portal);
       send_rows(session, portal, max_row_count);
     });
@@ -336,6 +352,7 @@ std::string run_nested_utility(SessionState& session, const ParsedStatement& sta
     session.record_effect(Effect::schema_change);
     context.transaction->keep_snapshot();
   }
+  const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
   // A handler may roll the statement back, so no part of it can commit separately.
   const ScopedAssignment has_savepoints(context.has_savepoints, true);
   SessionUtilityClient client(session);

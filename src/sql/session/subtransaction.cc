@@ -16,8 +16,8 @@ Subtransaction::Subtransaction(SessionState& session)
   }
 }
 
-void Subtransaction::roll_back(SessionState& session) const {
-  restore_state(session, &Transaction::roll_back_to);
+void Subtransaction::roll_back(SessionState& session, std::uint64_t min_lock_position) const {
+  restore_state(session, &Transaction::roll_back_to, min_lock_position);
 }
 
 void Subtransaction::discard_work(SessionState& session) const {
@@ -42,7 +42,8 @@ std::uint64_t Subtransaction::find_kept_lock_position(SessionState& session) con
   return position;
 }
 
-void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes) const {
+void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes,
+                                   std::uint64_t min_lock_position) const {
   session.portals.close_portals_if(
       [this](const Portal& portal) { return portal.creation_index >= portal_count_; });
   session.transaction.get_settings().roll_back_to(settings_);
@@ -51,7 +52,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
   schema.fired_trigger_count = fired_trigger_count_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
     Savepoint savepoint = savepoint_;
-    savepoint.lock_position = find_kept_lock_position(session);
+    savepoint.lock_position = std::max(find_kept_lock_position(session), min_lock_position);
     (attempt->*undo_writes)(savepoint);
     session.environment.attach_transaction(*attempt);
     schema.finish_rollback_to(savepoint_.writes);

@@ -23,8 +23,9 @@ class Subtransaction {
   explicit Subtransaction(Session::State& session);
 
   // Undoes the writes, locks, deferred checks, constraint modes, settings and new portals. What was
-  // read stays certified, because the client or an exception handler may depend on it.
-  void roll_back(Session::State& session) const;
+  // read stays certified, because the client or an exception handler may depend on it. The locks
+  // up to `min_lock_position` stay.
+  void roll_back(Session::State& session, std::uint64_t min_lock_position = 0) const;
   // The same for work that nobody has observed, whose reads are forgotten too. Its locks stay; see
   // Transaction::discard_statement().
   void discard_work(Session::State& session) const;
@@ -38,7 +39,8 @@ class Subtransaction {
   using UndoMethod = void (Transaction::*)(const Savepoint&);
 
   [[nodiscard]] std::uint64_t find_kept_lock_position(Session::State& session) const;
-  void restore_state(Session::State& session, UndoMethod undo_writes) const;
+  void restore_state(Session::State& session, UndoMethod undo_writes,
+                     std::uint64_t min_lock_position = 0) const;
 
   Savepoint savepoint_;
   TransactionSettings::Checkpoint settings_;

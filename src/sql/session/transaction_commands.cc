@@ -6,6 +6,7 @@
 #include "sql/session/frame_runner.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/settings/setting_commands.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +21,7 @@ void finish_transaction(SessionState& session, bool is_committed) {
   session.savepoints.clear();
   session.replay_log.clear_entries();
   session.online_change = nullptr;
+  session.write_lock_timeout.reset();
   finalize_unnamed_types(session, is_committed);
 }
 
@@ -39,6 +41,16 @@ void check_deferred_constraints(SessionState& session) try {
 } catch (const SqlError& error) {
   session.transaction.confirm_error(error);
   throw;
+}
+
+// A commit waits for the locks on its writes, so it obeys a routine that has made all of them.
+std::optional<Duration> find_routine_lock_timeout(SessionState& session) {
+  const Transaction* attempt = session.transaction.find_attempt();
+  const auto& recorded = session.write_lock_timeout;
+  return recorded && attempt != nullptr &&
+                 recorded->write_count == attempt->get_write_position().write_count
+             ? std::optional(recorded->timeout)
+             : std::nullopt;
 }
 
 // Applies quorate.force_retry, so it may throw RetryRequest.
@@ -117,6 +129,8 @@ void commit_transaction(SessionState& session) {
         [[unlikely]] {
       run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
     }
+    const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
+                                        find_routine_lock_timeout(session));
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);

@@ -53,6 +53,7 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
     case RetryReason::schema_error:
     case RetryReason::implicit_lock:
       return can_repeat_later ? Recovery::retry_statement : Recovery::none;
+    case RetryReason::unlocked_writes:
     case RetryReason::forced_statement_retry:
       return can_repeat ? Recovery::retry_statement : Recovery::none;
   }

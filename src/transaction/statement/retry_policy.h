@@ -28,6 +28,8 @@ enum class RetryReason : std::uint8_t {
   irreversible_effect,
   // An implicit lock was granted, which helps only on a later snapshot.
   implicit_lock,
+  // A routine needs a later snapshot, which its transaction has given up at an unlocked write.
+  unlocked_writes,
   // quorate.force_retry.
   forced_statement_retry,
   forced_transaction_retry,
@@ -68,18 +70,20 @@ struct RetryState {
 [[nodiscard]] bool can_replay_statement(EffectSet effects);
 [[nodiscard]] ReplayPolicy choose_replay_policy(const RetryState& state);
 
-// Unwinds to the outermost frame for retry_statement, and to the connection for retry_transaction.
-// It is no error, so nothing else may catch it.
+// Unwinds to a frame's RetryController for retry_statement, and to the connection for
+// retry_transaction. It is no error, so nothing else may catch it.
 struct RetryRequest : std::exception {
-  RetryRequest(RetryReason retry_reason, Recovery chosen_recovery)
-      : reason(retry_reason), recovery(chosen_recovery) {}
+  RetryRequest(RetryReason retry_reason, Recovery chosen_recovery, bool is_for_nested_frame = false)
+      : reason(retry_reason), recovery(chosen_recovery), is_nested(is_for_nested_frame) {}
   [[nodiscard]] const char* what() const noexcept override { return "unhandled retry request"; }
 
   RetryReason reason;
   Recovery recovery;
+  // Otherwise the controller is that of the outermost frame.
+  bool is_nested;
 };
 
-// Runs an outermost frame, and catches its RetryRequest.
+// Runs a frame, and catches its RetryRequest.
 class RetryController {
  public:
   virtual ~RetryController() = default;

@@ -32,13 +32,7 @@ def test_other_writer_causes_no_serialization_failure(start_cluster):
         assert fetch_value(connection, "SELECT n FROM counters") == 3 + is_updated
 
 
-@pytest.mark.parametrize(
-    "level",
-    [
-        pytest.param("READ COMMITTED", marks=pytest.mark.known_bug("the cursor runs at DECLARE")),
-        "SERIALIZABLE",
-    ],
-)
+@pytest.mark.parametrize("level", ["READ COMMITTED", "SERIALIZABLE"])
 def test_writing_function_of_held_cursor_sees_later_writes(start_cluster, level):
     connection = start_cluster(node_count=1).execute_setup(*SETUP)
     connection.execute(f"BEGIN ISOLATION LEVEL {level}; DECLARE c CURSOR WITH HOLD FOR {QUERY}")
@@ -46,7 +40,6 @@ def test_writing_function_of_held_cursor_sees_later_writes(start_cluster, level)
     assert fetch_value(connection, "FETCH c") == 11
 
 
-@pytest.mark.known_bug("a fetch cannot run again after another writer's commit")
 def test_writing_function_of_plain_cursor_follows_other_writer(start_cluster):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(*SETUP)

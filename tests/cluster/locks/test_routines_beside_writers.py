@@ -27,7 +27,6 @@ def run_beside_update(sessions, caller, statement):
     return future.result()
 
 
-@pytest.mark.known_bug("a routine's statements share the snapshot of its call", strict=False)
 def test_routine_sees_later_commit_at_read_committed(sessions):
     sessions.create_schema(
         f"""{SCHEMA}
@@ -38,7 +37,6 @@ def test_routine_sees_later_commit_at_read_committed(sessions):
     assert outcome.rows == [(10,)], outcome
 
 
-@pytest.mark.known_bug("SELECT INTO locks every row of its query")
 def test_select_into_locks_only_its_row(sessions):
     sessions.create_schema(
         f"""{SCHEMA}
@@ -53,7 +51,6 @@ def test_select_into_locks_only_its_row(sessions):
     assert [fetch_value(worker, "SELECT claim_counter()") for worker in workers] == [1, 2]
 
 
-@pytest.mark.known_bug("a call's result is sent before its writes are locked")
 def test_failed_function_call_sends_no_result(sessions):
     sessions.create_schema(SCHEMA)
     sessions.begin_block(0, UPDATE)
@@ -70,7 +67,6 @@ def test_failed_function_call_sends_no_result(sessions):
     assert statuses == ["FATAL_ERROR", "PIPELINE_ABORTED", "PIPELINE_SYNC"]
 
 
-@pytest.mark.known_bug("a routine's writes are locked after its SET clause has ended")
 def test_lock_timeout_of_routine_ends_wait_of_its_write(sessions):
     sessions.create_schema(f"{SCHEMA} ALTER FUNCTION increment_counter SET lock_timeout = '100ms'")
     sessions.begin_block(0, UPDATE)
@@ -78,7 +74,6 @@ def test_lock_timeout_of_routine_ends_wait_of_its_write(sessions):
     assert try_execute(caller, "SELECT increment_counter()").sqlstate == "55P03"
 
 
-@pytest.mark.known_bug("a statement whose notices were sent cannot run again", strict=False)
 def test_large_notice_causes_no_conflict_at_read_committed(sessions):
     sessions.create_schema(SCHEMA)
     holder = sessions.begin_block(0, UPDATE)
@@ -89,7 +84,6 @@ def test_large_notice_causes_no_conflict_at_read_committed(sessions):
     assert call.result().rows == [(11,)], call.result()
 
 
-@pytest.mark.known_bug("a later part that fails on stale rows is not run again", strict=False)
 def test_procedure_part_with_stale_error_runs_again(sessions):
     """The CHECK fails only on the snapshot of the second part, which precedes UPDATE."""
     sessions.create_schema(

@@ -4,7 +4,6 @@ import pytest
 from outcomes import SUCCESS, try_execute
 
 
-@pytest.mark.known_bug("only a plain variable can be an output argument")
 def test_record_field_can_be_output_argument(sessions):
     sessions.create_schema(
         "CREATE PROCEDURE increment_value(INOUT n int) LANGUAGE plpgsql AS 'BEGIN n := n + 1; END'"
@@ -18,7 +17,6 @@ def test_record_field_can_be_output_argument(sessions):
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("a routine's statement_timeout replaces its caller's", strict=False)
 @pytest.mark.parametrize(
     ("session_timeout", "routine_timeout", "expected_sqlstate"),
     [("300ms", "0", "57014"), ("0", "300ms", SUCCESS)],

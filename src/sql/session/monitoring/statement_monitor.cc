@@ -47,10 +47,15 @@ void StatementMonitor::register_session(std::optional<std::uint32_t> role_connec
   is_registered_ = true;
 }
 
+void StatementMonitor::start_timeout() {
+  timeout_start_time_ = SystemClock().get_monotonic_time();
+  statement_timeout_ = environment_.get_settings().statement_timeout;
+}
+
 void StatementMonitor::begin_work() {
   if (is_restarting_) {
     if (restarts_timeout_) {
-      timeout_start_time_ = SystemClock().get_monotonic_time();
+      start_timeout();
     }
     return;
   }
@@ -60,7 +65,8 @@ void StatementMonitor::begin_work() {
   }
   is_working_ = true;
   set_wait_event_destination(&record_->wait_event);
-  work_start_time_ = timeout_start_time_ = SystemClock().get_monotonic_time();
+  start_timeout();
+  work_start_time_ = timeout_start_time_;
   environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
 }
 
@@ -159,9 +165,8 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
 }
 
 Duration StatementMonitor::get_remaining_time() const {
-  const Duration timeout = environment_.get_settings().statement_timeout;
-  return timeout > Duration::zero()
-             ? timeout - (SystemClock().get_monotonic_time() - timeout_start_time_)
+  return statement_timeout_ > Duration::zero()
+             ? statement_timeout_ - (SystemClock().get_monotonic_time() - timeout_start_time_)
              : Duration::max();
 }
 

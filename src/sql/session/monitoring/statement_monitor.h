@@ -44,7 +44,7 @@ class StatementMonitor final : public TransactionClient {
   void end_restart() { is_restarting_ = false; }
   void record_error(const SqlError& error);
   // Call when the request has only waits left. If an interruption has failed it, that ends them
-  // too, although the error has consumed the cancellation or rolled back statement_timeout.
+  // too, although the error has consumed the cancellation.
   void resume_interruption() { is_interruption_resumed_ = has_reported_interruption_; }
   void finish_request(TransactionStatus status);
 
@@ -55,7 +55,7 @@ class StatementMonitor final : public TransactionClient {
   [[noreturn]] void throw_interruption() override;
   [[nodiscard]] bool is_abandoned() const override;
   [[nodiscard]] Duration get_lock_timeout() const override {
-    return environment_.get_settings().lock_timeout;
+    return lock_timeout_override.value_or(environment_.get_settings().lock_timeout);
   }
   [[nodiscard]] std::int32_t get_process_id() const override { return record_->key.process_id; }
   void handle_advisory_lock_loss() override;
@@ -67,7 +67,11 @@ class StatementMonitor final : public TransactionClient {
   [[nodiscard]] SessionRecord& get_record() const { return *record_; }
   [[nodiscard]] RequestMemory& get_memory() { return memory_; }
 
+  // Replaces the setting lock_timeout.
+  std::optional<Duration> lock_timeout_override;
+
  private:
+  void start_timeout();
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
@@ -84,6 +88,8 @@ class StatementMonitor final : public TransactionClient {
   std::uint32_t request_statement_count_ = 0;
   MonotonicTime work_start_time_;
   MonotonicTime timeout_start_time_;
+  // As of timeout_start_time_. A change within a statement applies from the next one.
+  Duration statement_timeout_{};
   Duration request_duration_{};
   std::optional<Duration> abandonment_timeout_;
   DiskWaitHandler disk_wait_handler_;

@@ -64,6 +64,9 @@ class MaintenanceHost final : public SettingsHost {
     }
   }
 
+  void refresh_snapshot(SnapshotMode /*mode*/) override {}
+  void run_write(absl::FunctionRef<void()> action) override { action(); }
+
   [[nodiscard]] std::function<void()> create_savepoint() override {
     return [this, count = cursors_.get_opened_count()] { cursors_.close_cursors_from(count); };
   }

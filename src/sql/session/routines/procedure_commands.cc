@@ -51,7 +51,8 @@ class ProcedureRunner {
     const auto run_body = [this] {
       session_.transaction.mark_snapshot_used();
       const EvaluationScope scope(*context_.evaluation);
-      // Its view keeps one snapshot for the whole part.
+      const ScopedAssignment can_refresh(context_.can_refresh_snapshot,
+                                         session_.routine_snapshots.began_at_read_committed());
       const QueryFrame frame(*context_.transaction);
       Activation activation = checkpoint_ ? *checkpoint_ : create_activation();
       ending_ = activation.run_body(allows_transaction_end_);
@@ -60,6 +61,16 @@ class ProcedureRunner {
     const bool is_for_write = !session_.transaction.is_read_only();
     run_with_snapshot(session_, is_for_write,
                       [&] { is_for_write ? run_as_write(session_, run_body) : run_body(); });
+  }
+
+  // Throws ConflictError instead of an error that stale rows have caused.
+  void run_confirmed_part() {
+    try {
+      run_part();
+    } catch (const SqlError& error) {
+      session_.transaction.confirm_error(error);
+      throw;
+    }
   }
 
   void end_transaction() {
@@ -102,7 +113,7 @@ class ProcedureRunner {
       };
       SequenceNumber barrier_sequence_number;
       try {
-        run_part();
+        run_confirmed_part();
         if (session_.environment.get_settings().forced_retry != ForcedRetry::transaction ||
             retry_count > 0 || !can_retry()) {
           return end_transaction();

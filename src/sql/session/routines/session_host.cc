@@ -29,7 +29,7 @@ class SessionHost final : public SettingsHost {
   explicit SessionHost(SessionState& session)
       : SettingsHost(session.environment.get_context()), session_(session) {}
 
-  void begin_outermost_call() override {}
+  void begin_outermost_call() override { session_.routine_snapshots.hold_output(); }
 
   [[nodiscard]] SessionImage capture_session() const override {
     return {session_.environment.share_settings(),
@@ -53,7 +53,11 @@ class SessionHost final : public SettingsHost {
     const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
     const ScopedAssignment is_read_only(
         context_.is_read_only, context_.is_read_only || session_.transaction.is_read_only());
+    const std::uint64_t write_count = context_.transaction->get_write_position().write_count;
     run_body();
+    if (applied.current->lock_timeout != before.current->lock_timeout) {
+      record_lock_timeout(write_count);
+    }
     const TransactionSettings::Checkpoint after = settings.create_checkpoint();
     if (after.current == applied.current) {
       return;
@@ -85,14 +89,24 @@ class SessionHost final : public SettingsHost {
         (level == NoticeLevel::log && lowest_level == "log") ||
         (level == NoticeLevel::notice && settings.sends_notices) ||
         (level == NoticeLevel::warning && settings.sends_warnings)) {
+      const std::uint64_t position = session_.channel.get_output_position();
       session_.channel.send_notice(severities.at(static_cast<std::size_t>(level)), notice);
+      session_.routine_snapshots.record_notice(session_.channel.get_output_position() - position);
       session_.channel.flush_notices();
     }
   }
 
+  void refresh_snapshot(SnapshotMode mode) override {
+    session_.routine_snapshots.refresh_snapshot(mode);
+  }
+
+  void run_write(absl::FunctionRef<void()> action) override {
+    session_.routine_snapshots.run_write(action);
+  }
+
   [[nodiscard]] std::function<void()> create_savepoint() override {
     return [this, subtransaction = Subtransaction(session_)] {
-      subtransaction.roll_back(session_);
+      subtransaction.roll_back(session_, session_.routine_snapshots.get_shared_lock_position());
       context_.is_read_only = session_.transaction.is_read_only();
     };
   }
@@ -122,8 +136,9 @@ class SessionHost final : public SettingsHost {
     }
     const auto statement = std::make_shared<CompiledStatement>(CompiledStatement{
         .text = std::string(query.parsed.text), .kind = StatementKind::query, .plan = query.plan});
-    statement->calls_writing_routine = is_scrollable && query.plan->body->calls_routine &&
-                                       may_write_transitively(*query.parsed.node, context_);
+    statement->calls_writing_routine =
+        (is_scrollable || context_.transaction->is_read_committed()) &&
+        query.plan->body->calls_routine && may_write_transitively(*query.parsed.node, context_);
     Portal& cursor = session_.portals.create_portal(cursor_name, statement);
     cursor.is_cursor = cursor.is_started = true;
     cursor.is_scrollable = is_scrollable;
@@ -151,6 +166,16 @@ class SessionHost final : public SettingsHost {
   }
 
  private:
+  // The running routine has made the writes since `start_count`, which may wait at the commit.
+  void record_lock_timeout(std::uint64_t start_count) {
+    const Duration timeout = get_settings().lock_timeout;
+    auto& earlier = session_.write_lock_timeout;
+    if (start_count == 0 ||
+        (earlier && earlier->timeout == timeout && earlier->write_count == start_count)) {
+      earlier = {timeout, context_.transaction->get_write_position().write_count};
+    }
+  }
+
   std::uint64_t run_utility(const Command& command, std::vector<Oid> used_oids) {
     if (command.parsed.node->node_case == PG_QUERY__NODE__NODE_COPY_STMT) {
       throw_unsupported("COPY within a routine");

@@ -1,0 +1,20 @@
+# At READ COMMITTED, a routine never saw a later commit
+
+- **Found by:** Independent testing of isolation and of field cases (models).
+- **Symptom:** A loop that polled a table never ended. No handler caught a write's 55P03, and `SET lock_timeout` did not bound its wait.
+  A fetch with a writing function, a statement with 64 KiB of notices, and one that locked another row in each run got 40001.
+- **Cause:** Only the outermost statement took snapshots, locked writes and ran again.
+- **Fix:** `refresh_within_statement` locks and validates what the statement has done so far, and moves the transaction while every view keeps its snapshot.
+  `RoutineSnapshots` calls it before each statement of a routine that can observe the difference, and by time in any other.
+  In the first case, `NestedWriteRunner` also locks and retries each writing plan by itself. What keeps the earlier invariants:
+  - A view that lacks a lock holder's commit, or one from before the statement, records its further reads apart. The end of the statement compares them between its snapshot and the first one that has those commits.
+  - A request that covers writes from before a handler's block survives that block's rollback.
+  - A plan that writes pins the snapshot, because its keys are validated from the snapshot that it reads.
+  - An implicit transaction that has already written without locks runs its statement again with them.
+- **Rejected, without code:**
+  - A request for every nested write: a loop of 100,000 inserts would take 100,000 round trips.
+  - Only refreshes by time: a batch job on a busy table would start again from its beginning at each conflict, and a first validation after a sleep would repeat the sleep.
+  - Spilling notices to a file: a loop that never ends would fill the disk.
+- **Still open:** A trigger, or a function that a write calls, keeps that write's snapshot. So its statement gets 40001 if it waits after 4 MiB of notices.
+- **Cost:** Such a routine pays a round trip for each writing statement, and one barrier. Its reads of earlier snapshots count if the block later changes the schema or loses a lock.
+- **Tests:** `test_routine_snapshots.py` and `test_routines_beside_writers.py` in `tests/cluster/locks`.

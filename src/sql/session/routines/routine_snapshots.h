@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include <absl/functional/function_ref.h>
+
+#include "common/time.h"
+#include "sql/routines/routine_host.h"
+#include "sql/session/session.h"
+
+namespace quorate::sql {
+
+// Decides when the statements of routines take new snapshots at READ COMMITTED. See
+// journal/bugs/routines-kept-their-first-snapshot.md. Not thread-safe.
+class RoutineSnapshots {
+ public:
+  explicit RoutineSnapshots(Session::State& session) : session_(session) {}
+
+  // Call before each run of an outermost statement.
+  void begin_run(bool began_at_read_committed) {
+    run_ = {.began_at_read_committed = began_at_read_committed};
+  }
+  // As of the statement's first run, whose write may have raised the transaction's level.
+  [[nodiscard]] bool began_at_read_committed() const { return run_.began_at_read_committed; }
+  // For the rest of the run, which has to avoid a retry.
+  void require_statement_snapshots() { run_.requires_statement_snapshots = true; }
+  // Call before a routine runs. Output that the client has received would prevent a retry.
+  void hold_output();
+  void record_notice(std::size_t byte_count);
+
+  // See RoutineHost for these two.
+  void refresh_snapshot(SnapshotMode mode);
+  void run_write(absl::FunctionRef<void()> action);
+  // The locks up to this position may cover writes that precede an open block with handlers.
+  [[nodiscard]] std::uint64_t get_shared_lock_position() const { return run_.shared_lock_position; }
+
+ private:
+  struct RunState {
+    bool began_at_read_committed = false;
+    bool requires_statement_snapshots = false;
+    // The latest statement of a routine has one.
+    bool has_statement_snapshot = false;
+    std::size_t notice_byte_count = 0;
+    std::uint64_t shared_lock_position = 0;
+    // The transaction's at the latest statement of a routine.
+    std::uint64_t write_count = 0;
+    // When the next refresh is due without further writes, and in any case. Zero at first.
+    MonotonicTime read_deadline;
+    MonotonicTime write_deadline;
+    Duration write_interval{};
+  };
+
+  [[nodiscard]] bool is_refresh_due();
+  void schedule_refresh(MonotonicTime start_time);
+  void move_to_latest_snapshot();
+
+  Session::State& session_;
+  RunState run_;
+};
+
+}  // namespace quorate::sql
