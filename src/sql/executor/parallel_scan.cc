@@ -356,7 +356,8 @@ bool ParallelScan::try_start_workers(const IndexCursor& cursor, std::uint64_t en
   // The hash tables that this builds have workers of their own, so the memory is reserved later.
   std::unique_ptr<WorkerSetup> setup =
       prepare_workers(instance, node_, *control_.node, parent_details_,
-                      is_read_in_full() ? remaining_ratio : std::min(remaining_ratio, 1.0));
+                      is_read_in_full() ? remaining_ratio : std::min(remaining_ratio, 1.0),
+                      !is_read_in_full() && instance.may_be_suspended());
   LaneReservation reservation(context);
   if (setup == nullptr || reservation.get_lane_count() == 0) {
     return false;

@@ -69,6 +69,8 @@ class PlanInstance final : public ExecutionState {
   [[nodiscard]] bool is_fully_read_root(const Operator& candidate) const {
     return &candidate == fully_read_root_;
   }
+  // Whether the caller may run other statements between two rows, as with a cursor.
+  [[nodiscard]] bool may_be_suspended() const { return fully_read_root_ == nullptr; }
   [[nodiscard]] bool is_worker() const { return shared_results_ != nullptr; }
   // Null unless this is a worker that must not compute the result of `owner` itself.
   [[nodiscard]] const SharedResult* find_shared_result(const void* owner) const;

@@ -23,9 +23,12 @@ class InputCollector {
     check_stack_space();
     visit_expressions(node.details);
     if (const auto* functions = node.find_details<SetFunctionNode>()) {
-      requires_session_ |= std::ranges::any_of(functions->calls, [](const SetFunctionCall& call) {
-        return call.function.definition != nullptr && call.function.definition->routine_oid != 0;
-      });
+      for (const SetFunctionCall& call : functions->calls) {
+        if (const FunctionDefinition* definition = call.function.definition) {
+          requires_session_ |= definition->routine_oid != 0;
+          may_read_settings_ |= definition->options.volatility != Volatility::immutable;
+        }
+      }
     }
     if (const auto* scan = node.find_details<ScanNode>()) {
       requires_session_ |= scan->index == nullptr || scan->layout->may_have_stale_entries() ||
@@ -44,6 +47,7 @@ class InputCollector {
   }
 
   [[nodiscard]] bool requires_session() const { return requires_session_; }
+  [[nodiscard]] bool may_read_settings() const { return may_read_settings_; }
 
  private:
   bool try_share_table(const PlanNode& node) {
@@ -64,6 +68,7 @@ class InputCollector {
 
   void visit_parts(const Expression& expression) {
     requires_session_ |= expression.calls_routine;
+    may_read_settings_ |= expression.volatility != Volatility::immutable;
     visit_expression(expression, [&](const Expression& part) {
       const Subquery* subquery = part.subquery.get();
       if (subquery == nullptr || !visited_subqueries_.insert(subquery).second ||
@@ -87,6 +92,7 @@ class InputCollector {
   double remaining_ratio_;
   absl::flat_hash_set<const Subquery*> visited_subqueries_;
   bool requires_session_ = false;
+  bool may_read_settings_ = false;
 };
 
 // A volatile call anywhere in the statement may change a setting between two rows.
@@ -104,7 +110,7 @@ bool has_volatile_call(const PlanBody& body) {
 std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance, const PlanNode& root,
                                              const PlanNode& driving_scan,
                                              std::span<const NodeDetails> parent_details,
-                                             double remaining_ratio) {
+                                             double remaining_ratio, bool may_change_settings) {
   const PlanBody& body = instance.get_body();
   if (has_volatile_call(body)) {
     return nullptr;
@@ -122,7 +128,7 @@ std::unique_ptr<WorkerSetup> prepare_workers(PlanInstance& instance, const PlanN
     collector.visit_expressions(details);
   }
   collector.visit_node(root);
-  if (collector.requires_session()) {
+  if (collector.requires_session() || (may_change_settings && collector.may_read_settings())) {
     return nullptr;
   }
   setup->evaluation.settings = context.evaluation->get_settings();

@@ -3,8 +3,15 @@
 import pytest
 
 
-@pytest.mark.known_bug("the workers have already filtered later rows", strict=False)
-def test_parallel_cursor_uses_time_zone_of_its_fetch(start_cluster):
+@pytest.mark.parametrize(
+    "source",
+    [
+        "events WHERE extract(hour FROM at) = 0",
+        "events WHERE at = '2020-01-01'::text::timestamptz",
+        "events, LATERAL unnest(ARRAY[at::text]) t WHERE t LIKE '%+00'",
+    ],
+)
+def test_parallel_cursor_uses_time_zone_of_its_fetch(start_cluster, source):
     cluster = start_cluster(node_count=1, memory_budget_mib=1024, background_thread_count=3)
     connection = cluster.execute_setup(
         "CREATE TABLE events (id int PRIMARY KEY, at timestamptz)",
@@ -12,7 +19,7 @@ def test_parallel_cursor_uses_time_zone_of_its_fetch(start_cluster):
         "SET max_parallel_workers_per_gather = 4",
         "SET TimeZone = 'UTC'",
         "BEGIN READ ONLY",
-        "DECLARE c NO SCROLL CURSOR FOR SELECT id FROM events WHERE extract(hour FROM at) = 0",
+        f"DECLARE c NO SCROLL CURSOR FOR SELECT id FROM {source}",
         "MOVE 150000 IN c",
         "SET TimeZone = 'Asia/Tokyo'",
     )
