@@ -1,8 +1,10 @@
+#include <bit>
 #include <list>
 
 #include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/catalog_store.h"
 #include "sql/executor/plan_instance.h"
+#include "sql/executor/row_hash_table.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
 #include "sql/planner/optimizer.h"
@@ -143,6 +145,7 @@ class IndexScanOperator final : public Operator {
   void open() override {
     has_range_ = is_key_unmatched_ = false;
     entry_count_ = 0;
+    returned_row_keys_.clear();
     if (const StatementContext& context = instance.get_context();
         context.routine_depth > 0 && context.transaction->may_view_precede_catalog()) [[unlikely]] {
       require_index_in_view(*context.transaction, *scan_.table->relation, *scan_.index->index);
@@ -203,6 +206,7 @@ class IndexScanOperator final : public Operator {
         current_cursor_ = merger_.read_next_entry(row_);
       }
       if (scan_.merges_ranges ? current_cursor_ == nullptr : !read_next_entry()) {
+        returned_row_keys_.clear();
         return false;
       }
       ++instance.storage_work;
@@ -218,6 +222,7 @@ class IndexScanOperator final : public Operator {
 
   void reset() override {
     cursor_.close();
+    returned_row_keys_.clear();
     std::ranges::fill(key_values_, Value());
     lower_bound_ = upper_bound_ = Value();
     if (scan_.key_set != nullptr) {
@@ -302,7 +307,21 @@ class IndexScanOperator final : public Operator {
       entry_encoder_->omitted_key_mask = scan_.omitted_key_mask;
     }
     instance.storage_work += seek_work;
-    return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation);
+    return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation) &&
+           (scan_.omitted_key_mask == 0 || try_record_returned_row());
+  }
+
+  // Returns false if a stale entry, or the current one, has already yielded the row. Those differ
+  // only in omitted keys, so they are in one group unless ranges are merged.
+  [[nodiscard]] bool try_record_returned_row() {
+    const std::string_view group_keys =
+        current_cursor_->get_leading_keys(std::countr_zero(scan_.omitted_key_mask));
+    if (!scan_.merges_ranges && group_keys != group_keys_) {
+      group_keys_ = group_keys;
+      returned_row_keys_.clear();
+    }
+    const Value row_key = Value::from_string(current_cursor_->get_row_key());
+    return returned_row_keys_.insert_unique_row({&row_key, 1}).second;
   }
 
   void fetch_row() {
@@ -406,6 +425,9 @@ class IndexScanOperator final : public Operator {
   bool is_fetch_deferred_ = false;
   const bool checks_entries_ = scan_.layout->may_have_stale_entries();
   std::unique_ptr<IndexEntryEncoder> entry_encoder_;
+  // If keys are omitted: the keys that precede those, and the rows that were returned for them.
+  std::string group_keys_;
+  RowHashTable returned_row_keys_{instance, 1, 1};
   IndexCursor cursor_;
   // That of the current entry.
   IndexCursor* current_cursor_ = &cursor_;

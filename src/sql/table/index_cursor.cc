@@ -1,10 +1,7 @@
 #include "sql/table/index_cursor.h"
 
 #include <algorithm>
-#include <bit>
 #include <tuple>
-
-#include <xxhash.h>
 
 #include "sql/table/index_entry.h"
 
@@ -57,7 +54,6 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index)
     : ScanLayout(table, index, list_all_columns(table)) {}
 
 void IndexCursor::begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode) {
-  group_prefix_.clear();
   transaction_ = &transaction;
   mode_ = mode;
   direction_ = direction;
@@ -229,10 +225,10 @@ bool IndexCursor::try_fetch_matching_row(std::span<Value> row, const IndexEntryE
     return false;
   }
   return encoder.omitted_key_mask == 0 ? key == entry_key_
-                                       : try_accept_partial_key(key, encoder.omitted_key_mask);
+                                       : matches_partial_key(key, encoder.omitted_key_mask);
 }
 
-bool IndexCursor::try_accept_partial_key(std::string_view key, std::uint64_t omitted_key_mask) {
+bool IndexCursor::matches_partial_key(std::string_view key, std::uint64_t omitted_key_mask) const {
   std::string_view expected = strip_storage_prefix(key);
   std::string_view stored = strip_storage_prefix(entry_key_);
   const auto take_key = [](std::string_view& remaining, const IndexKey& index_key) {
@@ -240,23 +236,23 @@ bool IndexCursor::try_accept_partial_key(std::string_view key, std::uint64_t omi
     skip_key(remaining, index_key.order);
     return bytes.substr(0, bytes.size() - remaining.size());
   };
-  std::string_view prefix;
   const std::vector<IndexKey>& keys = layout_->get_index().keys;
   for (int position = 0; position < std::ssize(keys); ++position) {
-    if (position == std::countr_zero(omitted_key_mask)) {
-      prefix = std::string_view(entry_key_).substr(0, entry_key_.size() - stored.size());
-    }
     if (take_key(expected, keys[position]) != take_key(stored, keys[position]) &&
         ((omitted_key_mask >> position) & 1U) == 0) {
       return false;
     }
   }
-  if (prefix != group_prefix_) {
-    group_prefix_ = prefix;
-    group_row_keys_.clear();
+  return true;
+}
+
+std::string_view IndexCursor::get_leading_keys(std::size_t key_count) const {
+  const std::string_view keys = strip_storage_prefix(entry_key_);
+  std::string_view remaining = keys;
+  for (const IndexKey& key : std::span(layout_->get_index().keys).first(key_count)) {
+    skip_key(remaining, key.order);
   }
-  const XXH128_hash_t hash = XXH3_128bits(row_key_.data(), row_key_.size());
-  return group_row_keys_.emplace(hash.high64, hash.low64).second;
+  return keys.substr(0, keys.size() - remaining.size());
 }
 
 bool IndexCursor::fetch_row(std::span<Value> row) {

@@ -6,8 +6,6 @@
 #include <utility>
 #include <vector>
 
-#include <absl/container/flat_hash_set.h>
-
 #include "certification/key_interval_set.h"
 #include "sql/catalog/descriptors.h"
 #include "sql/table/row_codec.h"
@@ -112,10 +110,14 @@ class IndexCursor {
   // Returns true if it needed a point read.
   bool fetch_row(std::span<Value> row);
   // Replaces fetch_row() if entries may be stale. Returns false unless the row exists and `encoder`
-  // gives it the current entry. If `encoder` omits keys, it accepts a row's first entry that has
-  // the other keys.
+  // gives it the current entry. If `encoder` omits keys, it compares only the others, so several
+  // entries may match one row.
   [[nodiscard]] bool try_fetch_matching_row(std::span<Value> row, const IndexEntryEncoder& encoder,
                                             EvaluationContext& context);
+  // If entries may be stale: the stored key of the current entry's row, and the entry's first
+  // `key_count` encoded keys.
+  [[nodiscard]] std::string_view get_row_key() const { return row_key_; }
+  [[nodiscard]] std::string_view get_leading_keys(std::size_t key_count) const;
   // Lets fetch_row() pass, and certify, a few unrelated rows on the way to each that it fetches.
   void allow_neighbouring_rows(bool is_allowed) { reads_neighbouring_rows_ = is_allowed; }
   // For a range: repeats the assignments of read_next_entry().
@@ -134,7 +136,6 @@ class IndexCursor {
   void close() {
     cursor_.reset();
     row_cursor_.reset();
-    group_row_keys_.clear();
     state_ = State::exhausted;
   }
 
@@ -145,7 +146,8 @@ class IndexCursor {
 
   void begin_seek(Transaction& transaction, ScanDirection direction, ReadMode mode);
   [[nodiscard]] bool read_point_entry(std::span<Value> row);
-  [[nodiscard]] bool try_accept_partial_key(std::string_view key, std::uint64_t omitted_key_mask);
+  [[nodiscard]] bool matches_partial_key(std::string_view key,
+                                         std::uint64_t omitted_key_mask) const;
   // Tries to move row_cursor_ to row_key_.
   [[nodiscard]] bool find_in_row_cursor();
   void open_range(const IndexRange& range, ScanDirection direction);
@@ -161,9 +163,6 @@ class IndexCursor {
   std::string row_key_;
   // Set only if entries may be stale.
   std::string entry_key_;
-  // If keys are omitted: the keys before those, and the hashes of the rows accepted with them.
-  std::string group_prefix_;
-  absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> group_row_keys_;
   std::size_t prefix_size_ = 0;
   ScanDirection direction_ = ScanDirection::forward;
 

@@ -1,5 +1,7 @@
 """As in PostgreSQL, a deleted row stays deleted even if its indexed function has changed."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from outcomes import SUCCESS, try_execute
 
@@ -78,7 +80,7 @@ def test_scan_by_leading_column_returns_each_current_row_once(create_cluster, ki
 
 
 def test_scan_by_leading_column_is_not_chosen_for_most_rows(create_cluster):
-    """Such a scan fetches each row, and keeps its hash in memory."""
+    """Such a scan fetches each row, and records its key."""
     node = create_cluster(node_count=1).initialize_cluster().nodes[0]
     node.execute_sql("""
         CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT abs($1)';
@@ -106,3 +108,25 @@ def test_writers_of_different_large_ranges_commit(create_cluster):
         node.execute_sql("UPDATE t SET scan_count = 1 WHERE depot = 2 AND value = 2")
         connection.execute("COMMIT")
     assert node.execute_sql("SELECT sum(scan_count) FROM t") == [(2,)]
+
+
+def test_concurrent_scans_by_leading_column_fit_memory_budget(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    connection = cluster.execute_setup(
+        "CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE sql RETURN $1",
+        "CREATE TABLE t (id int PRIMARY KEY, depot int)",
+        "INSERT INTO t SELECT i, i FROM generate_series(1, 10000) i",
+        "CREATE INDEX depots ON t (depot, make_key(id))",
+    )
+    row_count, batch_size = 1_000_000, 50_000
+    for first_id in range(100_000, 100_000 + row_count, batch_size):
+        connection.execute(
+            f"INSERT INTO t SELECT {first_id} + i, 0 FROM generate_series(1, {batch_size}) i"
+        )
+    # The subquery hides the large depot from the planner.
+    query = "SELECT count(*) FROM t WHERE depot = (SELECT 0)"
+    assert "depots" in str(connection.execute(f"EXPLAIN {query}").fetchall())
+    readers = [cluster.open_connection() for _ in range(4)]
+    with ThreadPoolExecutor(len(readers)) as executor:
+        results = list(executor.map(lambda reader: reader.execute(query).fetchall(), readers))
+    assert results == [[(row_count,)]] * len(readers)
