@@ -27,8 +27,15 @@ void accumulate_row(Accumulator& accumulator, const ResolvedFunction& function,
 
 AggregateState::AggregateState(const AggregateCall& call, PlanInstance& instance)
     : accumulator_(call.function.definition->make_accumulator(call.function)) {
-  if (call.is_distinct || !call.order_keys.empty()) {
-    ordered_input_ = std::make_unique<OrderedInput>(instance);
+  if (!call.is_distinct && call.order_keys.empty()) {
+    return;
+  }
+  ordered_input_ = std::make_unique<OrderedInput>(instance);
+  const auto needs_check = [](const ExpressionPtr& key) { return may_mix_field_types(*key); };
+  if (std::ranges::any_of(call.order_keys, needs_check, &SortKey::expression) ||
+      (call.is_distinct && std::ranges::any_of(call.arguments, needs_check))) {
+    ordered_input_->record_check = std::make_unique<RecordKeyCheck>(
+        instance, call.order_keys.size() + (call.is_distinct ? call.arguments.size() : 0));
   }
 }
 
@@ -50,10 +57,19 @@ void AggregateState::add_row(const AggregateCall& call, std::span<const Value> i
   if (++input.row_count == 1) {
     charge.add_bytes(sizeof(OrderedInput));
   }
+  const std::span<const Value> distinct_values =
+      arguments.first(call.is_distinct ? arguments.size() : 0);
+  for (const Value& value : distinct_values) {
+    append_key(input.key, value);
+  }
+  if (input.record_check != nullptr) [[unlikely]] {
+    const std::span<const Value> order_values =
+        inputs.subspan(arguments.size(), call.order_keys.size());
+    std::vector<Value> values(order_values.begin(), order_values.end());
+    values.insert(values.end(), distinct_values.begin(), distinct_values.end());
+    input.record_check->add_key(input.key, values);
+  }
   if (call.is_distinct) {
-    for (const Value& argument : arguments) {
-      append_key(input.key, argument);
-    }
     if (input.row_count == recent_key_count) {
       charge.add_bytes(recent_key_count * sizeof(std::string));
       input.recent_keys.resize(recent_key_count);
@@ -93,6 +109,9 @@ Value AggregateState::finish(const AggregateCall& call, PlanInstance& instance,
     if (call.function.definition->options.has_direct_argument) {
       accumulator_->set_direct_argument(evaluate_expression(*call.arguments[0], instance.frame),
                                         ordered_input_->row_count);
+    }
+    if (ordered_input_->record_check != nullptr) {
+      ordered_input_->record_check->verify_keys();
     }
     Sorter& sorter = ordered_input_->sorter;
     std::string& previous_key = ordered_input_->key;

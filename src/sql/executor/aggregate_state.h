@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "sql/executor/record_key_check.h"
 #include "sql/executor/sorter.h"
 #include "sql/expression/plan_node.h"
 
@@ -41,6 +42,8 @@ class AggregateState {
 
     Sorter sorter;
     std::string key;
+    // Null unless the key has anonymous records.
+    std::unique_ptr<RecordKeyCheck> record_check;
     // With DISTINCT, a bounded cache of recent keys, which keeps most duplicates out of the sort.
     std::vector<std::string> recent_keys;
     std::size_t row_count = 0;

@@ -1,4 +1,5 @@
 #include "sql/executor/parallel_scan.h"
+#include "sql/executor/record_key_check.h"
 #include "sql/executor/sorter.h"
 
 namespace quorate::sql {
@@ -7,6 +8,18 @@ namespace {
 void append_sort_key(std::string& output, const SortKey& key, Frame& frame) {
   Value storage;
   append_key(output, evaluate_in_place(*key.expression, frame, storage), key.order);
+}
+
+// `input` may compute the key in a slot.
+bool needs_record_check(const Expression& key, const PlanNode& input) {
+  if (const auto* projection = input.find_details<ProjectNode>();
+      projection != nullptr && key.is_slot()) {
+    const auto source = std::ranges::find(projection->assignments, key.index, &Assignment::slot);
+    if (source != projection->assignments.end()) {
+      return may_mix_field_types(*source->expression);
+    }
+  }
+  return may_mix_field_types(key);
 }
 
 // Sorts one batch at a time. Without presorted keys the whole input is one batch; with them, a
@@ -20,11 +33,18 @@ class SortOperator final : public Operator {
     if (sort_.bound_slot) {
       input_.defer_slots(collect_slots(get_key_expressions(sort_.keys)));
     }
+    if (std::ranges::any_of(sort_.keys, [&](const SortKey& key) {
+          return needs_record_check(*key.expression, *node.children[0]);
+        })) {
+      record_check_.emplace(plan_instance, sort_.keys.size());
+      key_values_.resize(sort_.keys.size());
+    }
     if (sort_.presorted_key_count > 0) {
       return;
     }
     input_.expect_full_read();
-    if (auto* scan = dynamic_cast<ParallelScan*>(&input_); scan != nullptr && sort_.bound_slot) {
+    if (auto* scan = dynamic_cast<ParallelScan*>(&input_);
+        scan != nullptr && sort_.bound_slot && !record_check_) {
       scan->set_reducer(
           std::bind_front(&SortOperator::keep_first_rows, this, std::cref(*node.children[0])),
           sort_);
@@ -57,6 +77,10 @@ class SortOperator final : public Operator {
   void reset() override {
     sorter_.clear();
     std::ranges::fill(input_row_, Value());
+    if (record_check_) {
+      record_check_->clear();
+      std::ranges::fill(key_values_, Value());
+    }
   }
 
  private:
@@ -103,11 +127,15 @@ class SortOperator final : public Operator {
       // The input expects its slots as it left them.
       restore_slots(sort_.saved_slots, input_row_.data());
       sorter_.add_row(key_, input_row_);
+      add_checked_key();
       ++row_count;
     }
     const std::uint64_t min_row_count = bound_ != no_bound ? bound_ : min_unbounded_batch_size;
     for (; input_.next(); ++row_count) {
       has_pending_row_ = encode_key() && row_count >= min_row_count;
+      if (!has_pending_row_) {
+        add_checked_key();
+      }
       if (!has_pending_row_ && !sorter_.accepts_key(key_)) {
         continue;
       }
@@ -120,7 +148,16 @@ class SortOperator final : public Operator {
       }
       sorter_.add_row(key_, input_row_);
     }
+    if (record_check_) {
+      record_check_->verify_keys();
+    }
     sorter_.sort();
+  }
+
+  void add_checked_key() {
+    if (record_check_) [[unlikely]] {
+      record_check_->add_key(key_, key_values_);
+    }
   }
 
   // Returns true if the presorted keys differ from those of the previous row.
@@ -128,7 +165,13 @@ class SortOperator final : public Operator {
     bool starts_group = false;
     key_.clear();
     for (std::size_t index = 0; index < sort_.keys.size(); ++index) {
-      append_sort_key(key_, sort_.keys[index], frame);
+      const SortKey& key = sort_.keys[index];
+      if (record_check_) [[unlikely]] {
+        key_values_[index] = evaluate_expression(*key.expression, frame);
+        append_key(key_, key_values_[index], key.order);
+      } else {
+        append_sort_key(key_, key, frame);
+      }
       if (index + 1 == sort_.presorted_key_count && key_ != group_key_) {
         group_key_ = key_;
         starts_group = true;
@@ -143,6 +186,9 @@ class SortOperator final : public Operator {
   std::uint64_t bound_ = no_bound;
   std::string key_;
   std::string group_key_;
+  std::optional<RecordKeyCheck> record_check_;
+  // With record_check_, the values of key_.
+  std::vector<Value> key_values_;
   std::vector<Value> input_row_ = std::vector<Value>(sort_.saved_slots.size());
   std::vector<Value> output_row_ = input_row_;
   // key_ and input_row_ hold the first row of the next batch.

@@ -125,8 +125,12 @@ PlannedNode Optimizer::optimize_set_operation(const PlanNode& node, ExpressionLi
   });
 
   // Under a limit, each input of UNION ALL is read only as far as the result needs.
-  bool is_limited =
-      operation.kind == SetOperationKind::append && conditions.empty() && request.row_limit;
+  // A merge would not notice that the inputs' anonymous records have different field types.
+  bool is_limited = operation.kind == SetOperationKind::append && conditions.empty() &&
+                    request.row_limit &&
+                    std::ranges::none_of(request.ordering, [](const SortKey& key) {
+                      return get_scalar_type(key.expression->type).is(types::record);
+                    });
   for (std::size_t child = 0;
        child < node.children.size() && is_limited && !request.ordering.empty(); ++child) {
     is_limited = !operation.merge_keys
