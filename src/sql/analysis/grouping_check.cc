@@ -8,16 +8,20 @@
 namespace quorate::sql {
 namespace {
 
-ResolvedList list_grouped_values(const ResolvedQuery& query) {
-  ResolvedList values;
-  std::ranges::transform(query.targets, std::back_inserter(values), &NamedValue::value);
-  for (const WindowDefinition& window : query.windows) {
-    values.insert(values.end(), window.partition_keys.begin(), window.partition_keys.end());
-    std::ranges::transform(window.order_keys, std::back_inserter(values), &ResolvedSortKey::value);
+void visit_grouped_values(ResolvedQuery& query, absl::FunctionRef<void(ResolvedPtr&)> visitor) {
+  std::ranges::for_each(query.targets, visitor, &NamedValue::value);
+  for (WindowDefinition& window : query.windows) {
+    std::ranges::for_each(window.partition_keys, visitor);
+    std::ranges::for_each(window.order_keys, visitor, &ResolvedSortKey::value);
   }
   if (query.having != nullptr) {
-    values.push_back(query.having);
+    visitor(query.having);
   }
+}
+
+ResolvedList list_grouped_values(ResolvedQuery& query) {
+  ResolvedList values;
+  visit_grouped_values(query, [&](const ResolvedPtr& value) { values.push_back(value); });
   return values;
 }
 
@@ -121,6 +125,30 @@ ResolvedPtr find_implied_key(const ResolvedExpression& value, const Grouping& gr
   return key != nullptr ? std::make_shared<const ResolvedExpression>(*key) : nullptr;
 }
 
+// Writes the conversions of domains to the operand types of calls as nodes, where those are keys.
+ResolvedPtr convert_domain_operands(const ResolvedPtr& value, const Grouping& grouping) {
+  if (is_determined(*value, grouping)) {
+    return value;
+  }
+  ResolvedExpression node = *value;
+  for (std::size_t index = 0; index < node.arguments.size(); ++index) {
+    ResolvedPtr& operand = node.arguments[index];
+    if (node.call != nullptr && index < node.call->function.argument_types.size() &&
+        node.call->function.argument_types[index].domain_oid == 0 &&
+        is_domain_type(operand->type)) {
+      ResolvedPtr cast = make_resolved({.kind = ResolvedKind::cast,
+                                        .notation = Notation::implicit,
+                                        .type = operand->type.drop_typmod(),
+                                        .arguments = {operand}});
+      if (grouping.find_key(*cast, Equivalence::exact)) {
+        operand = std::move(cast);
+      }
+    }
+    operand = convert_domain_operands(operand, grouping);
+  }
+  return make_resolved(std::move(node));
+}
+
 void add_key_beside(std::vector<GroupingElement>& elements, std::size_t target_index,
                     const GroupingElement& new_key, bool is_list) {
   using Kind = GroupingElement::Kind;
@@ -146,6 +174,8 @@ void check_grouped_query(ResolvedQuery& query, const Catalog& catalog) {
   if (grouping.get_sets().size() > 1 && has_ambiguous_keys(grouping)) {
     throw_unsupported("a grouping set with only one of two equal output columns");
   }
+  visit_grouped_values(
+      query, [&](ResolvedPtr& value) { value = convert_domain_operands(value, grouping); });
   std::set<Oid> index_oids;
   for (const ResolvedPtr& value : list_grouped_values(query)) {
     if (!list_unmatched_arguments(*value, grouping).empty()) {
