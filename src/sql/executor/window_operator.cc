@@ -1,5 +1,7 @@
 #include <array>
 
+#include <absl/container/inlined_vector.h>
+
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/window_aggregate.h"
 #include "sql/types/value_io.h"
@@ -56,8 +58,14 @@ class WindowCallState {
         function_(identify_function(*call.function.definition)),
         first_argument_column_(columns.size()),
         aggregate_(call, instance, columns.size()) {
-    columns.insert(columns.end(), call.arguments.begin(), call.arguments.end());
-
+    if (function_ == WindowFunction::aggregate || function_ == WindowFunction::ntile) {
+      columns.insert(columns.end(), call.arguments.begin(), call.arguments.end());
+    } else {
+      for (const Slot slot : collect_slots(call.arguments)) {
+        argument_slots_.push_back(slot);
+        columns.push_back(make_slot_reference(slot, types::unknown));
+      }
+    }
     if (call.filter != nullptr) {
       guards.push_back({first_argument_column_, columns.size()});
       columns.push_back(call.filter);
@@ -213,10 +221,28 @@ class WindowCallState {
                                         : large_count + (position - large_row_count) / small_size));
   }
 
-  Value compute_neighbor(WindowPartition& partition) const {
+  // Only the rows whose value is used evaluate an argument, because the others' may fail.
+  Value evaluate_argument(WindowPartition& partition, Position position, std::size_t index) {
+    const Expression& argument = *call_.arguments[index];
+    const std::span<const Value> inputs =
+        partition.get_row(position).subspan(first_argument_column_, argument_slots_.size());
+    // The input expects its slots as it left them.
+    Frame& frame = instance_.frame;
+    absl::InlinedVector<Value, 4> input_values;
+    for (const Slot slot : argument_slots_) {
+      input_values.push_back(std::exchange(frame.slots[slot], inputs[input_values.size()]));
+    }
+    Value result = evaluate_expression(argument, frame);
+    for (std::size_t input = 0; input < input_values.size(); ++input) {
+      frame.slots[argument_slots_[input]] = std::move(input_values[input]);
+    }
+    return result;
+  }
+
+  Value compute_neighbor(WindowPartition& partition) {
     const auto get_argument = [&](std::size_t index, const Value& default_value) {
       return index < call_.arguments.size()
-                 ? partition.get_value(partition.position, first_argument_column_ + index)
+                 ? evaluate_argument(partition, partition.position, index)
                  : default_value;
     };
     const Value distance = get_argument(1, Value::from_integer(1));
@@ -225,7 +251,7 @@ class WindowCallState {
     }
     const Position position =
         partition.position + distance.get_integer() * (function_ == WindowFunction::lag ? -1 : 1);
-    return partition.has_row(position) ? partition.get_value(position, first_argument_column_)
+    return partition.has_row(position) ? evaluate_argument(partition, position, 0)
                                        : get_argument(2, Value());
   }
 
@@ -238,7 +264,7 @@ class WindowCallState {
         index += part.end - part.begin;
       }
     } else if (function_ == WindowFunction::nth_value) {
-      const Value number = partition.get_value(partition.position, first_argument_column_ + 1);
+      const Value number = evaluate_argument(partition, partition.position, 1);
       if (!number.is_null() && number.get_integer() <= 0) {
         throw SqlError(SqlState::invalid_argument_for_nth_value_function,
                        "argument of nth_value must be greater than zero");
@@ -247,7 +273,7 @@ class WindowCallState {
     }
     for (const PositionRange part : parts) {
       if (index >= 0 && index < part.end - part.begin) {
-        return partition.get_value(part.begin + index, first_argument_column_);
+        return evaluate_argument(partition, part.begin + index, 0);
       }
       index -= part.end - part.begin;
     }
@@ -259,6 +285,8 @@ class WindowCallState {
   PlanInstance& instance_;
   WindowFunction function_;
   std::size_t first_argument_column_;
+  // For evaluate_argument(), whose columns hold these slots instead of the arguments.
+  std::vector<Slot> argument_slots_;
   // ntile() starts at the first row whose argument is not NULL.
   Position first_bucket_position_ = 0;
 

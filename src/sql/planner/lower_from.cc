@@ -23,6 +23,14 @@ bool is_simple_query(const ResolvedQuery& query) {
          });
 }
 
+// Whether each use of a subquery's column may compute it. The limit keeps nested subqueries from
+// doubling the size at each level.
+bool is_movable_column(const Expression& column) {
+  constexpr std::uint32_t max_size = 200;
+  return !column.is_slot() && !column.slots.empty() && !column.is_volatile() &&
+         !column.has_volatile_call && column.size <= max_size;
+}
+
 // Gives a function's row the fields that FROM expects.
 Value conform_record(const FunctionCall& call) {
   const std::vector<RecordField>& expected = call.function.output_columns;
@@ -111,12 +119,14 @@ PlanNodePtr QueryLowering::lower_from_item(const FromItem& item) {
     return item.column_names[index];
   };
   if (const auto* records = item.find_source<JsonRecordSource>()) {
-    return define_derived_table(item, lower_json_records(*records), false, get_name);
+    return define_derived_table(item, lower_json_records(*records), /*is_lateral=*/false,
+                                /*is_simple=*/false, get_name);
   }
   const ResolvedQuery& query = *std::get<SubquerySource>(item.source).query;
   const LevelOptions options{find_lock_clause(item.range),
                              level_->rescans_input || (item.is_lateral && !is_simple_query(query))};
-  return define_derived_table(item, lower_query(query, options), item.is_lateral, get_name);
+  return define_derived_table(item, lower_query(query, options), item.is_lateral,
+                              is_simple_query(query), get_name);
 }
 
 // Of several clauses for one table, the strongest mode and policy apply.
@@ -153,10 +163,13 @@ PlanNodePtr QueryLowering::lower_relation(const FromItem& item, const Relation& 
     return make_node(ScanNode{.table = range.table});
   }
   const LevelOptions options{lock_clause, level_->rescans_input};
-  LoweredQuery query = lower_query(OpenView(*this, relation).get_query(), options);
+  std::optional<OpenView> view(std::in_place, *this, relation);
+  const bool is_simple = is_simple_query(view->get_query());
+  LoweredQuery query = lower_query(view->get_query(), options);
+  view.reset();
   convert_view_columns(query.columns, relation);
   PlanNodePtr node = define_derived_table(
-      item, std::move(query), /*is_lateral=*/false,
+      item, std::move(query), /*is_lateral=*/false, is_simple,
       [&](std::size_t index) -> std::string_view { return relation.columns[index].name; });
   ranges_[item.range].relation = &relation;
   return node;
@@ -212,14 +225,17 @@ void QueryLowering::convert_view_columns(ExpressionList& columns, const Relation
 }
 
 PlanNodePtr QueryLowering::define_derived_table(
-    const FromItem& item, LoweredQuery query, bool is_lateral,
+    const FromItem& item, LoweredQuery query, bool is_lateral, bool is_simple,
     absl::FunctionRef<std::string_view(std::size_t)> get_name) {
   ProjectNode projection;
   SlotSet used_slots;
+  LoweredRange& range = ranges_[item.range];
+  range.level = level_;
   for (std::size_t index = 0; index < query.columns.size(); ++index) {
     // Outer joins and grouping sets assign NULL to single slots, so a column of an outer query, or
     // a repeated one, needs a slot of its own.
     ExpressionPtr& column = query.columns[index];
+    range.definitions.push_back(is_simple && is_movable_column(*column) ? column : nullptr);
     if (!column->is_slot() || !query.root->produced_slots.contains(column->index) ||
         used_slots.contains(column->index)) {
       column = assign_to_new_slot(column, projection.assignments,
@@ -227,7 +243,7 @@ PlanNodePtr QueryLowering::define_derived_table(
     }
     used_slots.insert(column->index);
   }
-  ranges_[item.range].columns = std::move(query.columns);
+  range.columns = std::move(query.columns);
   PlanNodePtr root =
       projection.assignments.empty() ? query.root : make_node(projection, {query.root});
   if (root->is_volatile && root->free_slots.empty() && !is_lateral && !level_->rescans_input) {

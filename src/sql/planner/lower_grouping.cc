@@ -42,6 +42,16 @@ bool needs_further_keys(const ResolvedExpression& expression, const Grouping& gr
   return result;
 }
 
+// Above the grouping, subqueries and whole rows find a key that is a column in that column's slot.
+bool may_read_key_slots(const ResolvedQuery& query) {
+  bool result = false;
+  walk_expressions(query, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
+    result |= node.query != nullptr || (node.reads_range() && node.kind != ResolvedKind::column);
+    return !result;
+  });
+  return result;
+}
+
 }  // namespace
 
 ExpressionPtr GroupedLevel::find_target_key(std::size_t target_index) const {
@@ -57,8 +67,13 @@ PlanNodePtr QueryLowering::begin_grouping(PlanNodePtr input) {
   GroupedLevel& grouped = *level_->grouped;
   const Grouping& grouping = grouped.grouping;
   ExpressionList keys;
+  const bool reads_slots = may_read_key_slots(query);
   for (const std::size_t index : grouping.get_target_indexes()) {
-    keys.push_back(lower_clause(query.targets[index].value));
+    const ResolvedPtr& key = query.targets[index].value;
+    const ScopedAssignment definitions(
+        level_->uses_definitions,
+        skip_relabelings(*key).kind != ResolvedKind::column || !reads_slots);
+    keys.push_back(lower_clause(key));
   }
   // Set-returning functions that the keys read run before grouping.
   input = add_set_function_nodes(input);
@@ -177,6 +192,7 @@ ExpressionPtr QueryLowering::lower_aggregate(const ResolvedExpression& call) {
   }
 
   const ScopedAssignment below_grouping(level_->replaces_keys, false);
+  const ScopedAssignment definitions(level_->uses_definitions, true);
   const CallDetails& details = *call.call;
   AggregateCall aggregate{
       .function = details.function,

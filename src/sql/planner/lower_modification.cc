@@ -28,6 +28,7 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
     if (level_->query.where != nullptr) {
       input = make_node(FilterNode{lower_conjuncts(level_->query.where)}, {input});
     }
+    const ScopedAssignment definitions(level_->uses_definitions, true);
     target.node.actions.push_back(lower_action(modification.actions[0], target));
   }
   LoweredQuery query{make_node(std::move(target.node), {std::move(input)})};

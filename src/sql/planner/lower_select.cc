@@ -35,6 +35,7 @@ LoweredQuery QueryLowering::lower_select(const ResolvedQuery& query) {
   ExpressionList targets;
   targets.reserve(query.targets.size());
   for (std::size_t index = 0; index < query.targets.size(); ++index) {
+    const ScopedAssignment definitions(level_->uses_definitions, !query.is_grouped());
     const ExpressionPtr key =
         level_->grouped != nullptr ? level_->grouped->find_target_key(index) : nullptr;
     targets.push_back(key != nullptr ? key : lower_clause(query.targets[index].value));

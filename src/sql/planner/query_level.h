@@ -17,6 +17,8 @@ struct LoweredQuery {
   ExpressionList columns;
 };
 
+struct QueryLevel;
+
 // Where the plan has the columns of a range.
 struct LoweredRange {
   // Set for tables and views.
@@ -24,6 +26,10 @@ struct LoweredRange {
   // Either of these two holds the columns.
   std::shared_ptr<const TableReference> table;
   ExpressionList columns;
+  // For a simple subquery or view: the expressions of those columns that `level` may compute where
+  // it uses them, and otherwise null.
+  ExpressionList definitions;
+  const QueryLevel* level = nullptr;
   // On the nullable side of an outer join: false for the row of NULLs.
   ExpressionPtr presence_test;
   // The target of a modification needs the SELECT privilege only if it is read.
@@ -81,6 +87,9 @@ struct QueryLevel {
   std::unique_ptr<GroupedLevel> grouped;
   // The current expression is evaluated above the grouping.
   bool replaces_keys = false;
+  // The current expression is evaluated on rows that FROM and WHERE have yielded, so it uses
+  // LoweredRange::definitions. Those of other rows may fail.
+  bool uses_definitions = false;
   std::vector<WindowNode> windows;
   // From positions in ResolvedQuery::windows to those in `windows`.
   std::map<std::size_t, std::size_t> window_positions;

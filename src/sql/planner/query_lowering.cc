@@ -64,11 +64,14 @@ ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& referenc
   if (range.is_target) {
     require_privilege(*range.relation, Privilege::select, get_reading_role());
   }
-  if (reference.kind == ResolvedKind::column) {
+  const bool is_column = reference.kind == ResolvedKind::column;
+  if (is_column && (range.level != level_ || range.definitions.empty() ||
+                    !level_->uses_definitions || range.definitions[reference.index] == nullptr)) {
     return relabel_expression(range.get_column(reference.index), reference.type);
   }
   ExpressionPtr value =
-      reference.kind == ResolvedKind::table_oid
+      is_column ? relabel_expression(range.definitions[reference.index], reference.type)
+      : reference.kind == ResolvedKind::table_oid
           ? make_constant(Value::from_integer(range.relation->oid), types::oid)
       : reference.relation_oid != 0
           ? make_relation_row(*range.relation,

@@ -143,8 +143,10 @@ class QueryLowering final : public ExpressionLowering {
                                 bool needs_indexes);
   BoundIndex lower_index(const Index& index, const LoweredRange& row);
   void convert_view_columns(ExpressionList& columns, const Relation& view);
-  // `get_name` returns the name of a column.
+  // `get_name` returns the name of a column. With `is_simple`, it records
+  // LoweredRange::definitions.
   PlanNodePtr define_derived_table(const FromItem& item, LoweredQuery query, bool is_lateral,
+                                   bool is_simple,
                                    absl::FunctionRef<std::string_view(std::size_t)> get_name);
   PlanNodePtr lower_from_function(const FromItem& item, const FunctionSource& source);
   LoweredQuery lower_json_records(const JsonRecordSource& source);

@@ -48,6 +48,8 @@ def connections(compared_connections):
         "SELECT count(*) FROM (SELECT count(*) FILTER (WHERE add_event(id) > 0) FROM parcels) s",
         "SELECT count(*) FROM (SELECT max(add_event(id)) OVER () FROM parcels) s",
         "SELECT count(*) FROM (SELECT (SELECT (SELECT count(add_event(id)) FROM parcels))) s",
+        "SELECT first_value(add_event(id)) OVER (ORDER BY id) FROM parcels",
+        "SELECT lag(add_event(id), 2) OVER (ORDER BY id) FROM parcels",
         "SELECT add_events(2), add_events(2)",
         "SELECT (add_events(2)).*",
         "SELECT add_event(id) FROM parcels ORDER BY id OFFSET 2 LIMIT 3",
@@ -70,8 +72,18 @@ def test_query_makes_calls_of_postgres(connections, query):
     assert results[0] == results[1]
 
 
-@pytest.mark.known_bug("the argument of first_value is computed for rows whose value is unused")
-def test_unused_argument_of_window_function_does_not_fail(connections):
-    query = "SELECT first_value(6 / quantity) OVER (ORDER BY id) FROM parcels WHERE id > 0"
-    actual, expected = (try_execute(connection, query).rows for connection in connections)
+@pytest.mark.parametrize(
+    "call",
+    [
+        "first_value(6 / quantity) OVER (ORDER BY id)",
+        "nth_value(6 / quantity, 2) OVER (ORDER BY id)",
+        "last_value(6 / quantity) OVER (ORDER BY id ROWS BETWEEN 9 PRECEDING AND 9 FOLLOWING)",
+        "lag(6 / quantity, 5) OVER (ORDER BY id)",
+        "lag(id, 1, 6 / quantity) OVER (ORDER BY id)",
+        "lead((SELECT 6 / quantity + depot), 6) OVER (ORDER BY id)",
+    ],
+)
+def test_unused_argument_of_window_function_does_not_fail(connections, call):
+    query = f"SELECT id, quantity, {call} FROM parcels WHERE id > 0 ORDER BY id"
+    actual, expected = (connection.execute(query).fetchall() for connection in connections)
     assert actual == expected

@@ -1,26 +1,62 @@
 """A view's column is computed only for the rows from which the query reads it."""
 
 import pytest
-from outcomes import try_execute
+from outcomes import SUCCESS, try_execute
 
 SCHEMA = """
 CREATE TABLE items (id int PRIMARY KEY, total int, quantity int, kind int, value text);
 CREATE TABLE kinds (id int PRIMARY KEY, name text);
-INSERT INTO items VALUES (1, 10, 2, 1, '5'), (2, 10, 0, 2, 'abc');
-INSERT INTO kinds VALUES (1, 'integer'), (2, 'text');
-CREATE VIEW prices AS SELECT *, total / quantity AS unit_price, value::int AS number FROM items
+INSERT INTO items VALUES (1, 10, 2, 1, '5'), (2, 10, 0, 2, 'abc'), (3, 9, 3, 1, '5');
+INSERT INTO kinds VALUES (1, 'integer'), (2, 'text'), (3, 'unused');
+CREATE VIEW prices AS SELECT *, total / quantity AS unit_price, value::int AS number,
+  coalesce(total, 0) + 1 AS next_total,
+  (SELECT id FROM items other WHERE other.kind = items.kind) AS only_id FROM items;
+CREATE VIEW doubled_prices AS SELECT quantity, unit_price * 2 AS price FROM prices
 """
-QUERIES = {
-    "case": "SELECT max(CASE WHEN quantity <> 0 THEN unit_price END) FROM prices",
-    "filter": "SELECT sum(unit_price) FILTER (WHERE quantity <> 0) FROM prices",
-    "join": "SELECT number FROM prices JOIN kinds ON kinds.id = kind WHERE name = 'integer'",
-    "control": "SELECT max(CASE WHEN quantity <> 0 THEN total / quantity END) FROM items",
-}
+INTEGERS = "prices JOIN kinds ON kinds.id = kind WHERE name = 'integer'"
+OUTER_JOIN = "kinds LEFT JOIN prices ON kinds.id = kind"
 
 
-@pytest.mark.known_bug("a view's columns are computed before the query's conditions")
-@pytest.mark.parametrize("case", QUERIES)
-def test_unused_value_of_view_raises_no_error(sessions, case):
-    sessions.create_schema(SCHEMA)
-    outcome = try_execute(sessions.open_connection(), QUERIES[case])
-    assert outcome.rows == [(5,)], outcome
+@pytest.fixture(scope="module")
+def connections(compared_connections):
+    for connection in compared_connections:
+        connection.execute(SCHEMA)
+    return compared_connections
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT max(CASE WHEN quantity <> 0 THEN unit_price END) FROM prices",
+        "SELECT sum(unit_price) FILTER (WHERE quantity <> 0) FROM prices",
+        "SELECT sum(unit_price) FILTER (WHERE quantity <> 0) OVER () FROM prices",
+        "SELECT CASE WHEN quantity <> 0 THEN price END FROM doubled_prices",
+        "SELECT CASE WHEN q <> 0 THEN p END FROM (SELECT quantity q, 6 / quantity p FROM items) s",
+        "SELECT CASE WHEN kind = 2 THEN only_id END FROM prices",
+        f"SELECT number FROM {INTEGERS}",
+        f"SELECT DISTINCT number FROM {INTEGERS} ORDER BY number",
+        f"SELECT number, count(*) FROM {INTEGERS} GROUP BY number HAVING count(*) > 1",
+        "UPDATE kinds SET name = number FROM prices WHERE kinds.id = kind AND name = 'integer'"
+        " RETURNING name",
+        f"SELECT name, next_total, CASE name WHEN 'integer' THEN number END FROM {OUTER_JOIN}",
+        f"SELECT next_total, sum(next_total) FROM {OUTER_JOIN} GROUP BY CUBE (next_total)",
+        "SELECT name, next_total FROM prices FULL JOIN kinds ON kinds.id = prices.id + 1",
+        "SELECT (SELECT next_total), sum(next_total) FROM prices GROUP BY next_total",
+        "SELECT s, count(*) FROM (SELECT total + 1 AS n FROM items) s GROUP BY s, n",
+        """SELECT name, n FROM kinds LEFT JOIN LATERAL
+           (SELECT kinds.id + 1 AS n FROM items WHERE kind = kinds.id) s ON true""",
+        pytest.param(
+            """WITH p AS (SELECT quantity, total / quantity AS price FROM items)
+               SELECT CASE WHEN quantity <> 0 THEN price END FROM p""",
+            marks=pytest.mark.known_bug("a WITH query computes its columns for all its rows"),
+        ),
+    ],
+)
+def test_unused_value_of_view_raises_no_error(connections, query):
+    results = []
+    for connection in connections:
+        with connection.transaction(force_rollback=True):
+            outcome = try_execute(connection, query)
+        assert outcome.sqlstate == SUCCESS, outcome
+        results.append(sorted(outcome.rows, key=repr))
+    assert results[0] == results[1]
