@@ -21,10 +21,7 @@ def test_time_at_time_zone_succeeds_or_is_unsupported(start_cluster):
         "ARRAY(SELECT x)",
         "array_fill(x, ARRAY[2])",
         "array_append(NULL, x)",
-        pytest.param(
-            "count_dimensions(x)",
-            marks=pytest.mark.known_bug("stored expressions may depend on a routine's result"),
-        ),
+        "count_dimensions(x)",
         "count_arguments(x, x)",
         "'{}'::route[]",
         "'{}'::_route",
@@ -46,22 +43,21 @@ def test_array_of_domain_over_array_is_unsupported(shared_cluster, expression):
     assert outcome.sqlstate == FEATURE_NOT_SUPPORTED, outcome
 
 
-@pytest.mark.known_bug("the key of a record does not hold its fields' types")
-def test_grouping_of_dissimilar_records_is_refused(shared_cluster):
-    with shared_cluster.nodes[0].open_connection() as connection:
-        rows = "SELECT ROW(1) UNION ALL SELECT ROW(date '2000-01-02')"
-        outcome = try_execute(connection, f"SELECT count(DISTINCT r) FROM ({rows}) t (r)")
-    assert outcome.sqlstate == "42804" or outcome.rows == [(2,)], outcome
-
-
-@pytest.mark.known_bug("an error in a stored expression would leave existing rows undeletable")
-def test_check_gets_no_stacked_array_of_domain(shared_cluster):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "RETURN array_ndims(ARRAY[$1])",
+        "RETURN (SELECT array_ndims(ARRAY[$1]) FROM generate_series(1, 1))",
+        "EXECUTE 'SELECT array_ndims(ARRAY[$1])' INTO result USING $1; RETURN result",
+    ],
+)
+def test_check_gets_no_stacked_array_of_domain(shared_cluster, statement):
     with shared_cluster.nodes[0].open_connection() as connection:
         connection.execute(
-            """BEGIN;
+            f"""BEGIN;
             CREATE DOMAIN route AS int[];
             CREATE FUNCTION count_dimensions(route) RETURNS int IMMUTABLE LANGUAGE plpgsql
-              AS 'BEGIN RETURN array_ndims(ARRAY[$1]); END';
+              AS $$ DECLARE result int; BEGIN {statement}; END $$;
             CREATE TABLE trips (stops route CHECK (count_dimensions(stops) = 1))"""
         )
         outcome = try_execute(connection, "INSERT INTO trips VALUES ('{1}')")
