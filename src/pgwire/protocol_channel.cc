@@ -60,7 +60,7 @@ void ProtocolChannel::send_parameter_description(std::span<const sql::Type> para
   const std::size_t offset = begin_message('t');
   append_int16(std::ssize(parameter_types));
   for (const sql::Type type : parameter_types) {
-    append_int32(type.oid);
+    append_int32(type.get_declared_oid());
   }
   finish_message(offset);
 }

@@ -87,6 +87,17 @@ std::string_view ExpressionAnalyzer::get_unqualified_name(NodeList name) const {
 
 ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& call,
                                                       bool is_from_item) {
+  const auto is_placeholder = [this](const Node* node) {
+    return coercer_.is_output_placeholder(*node);
+  };
+  if (std::ranges::any_of(QUORATE_NODES(call, args), is_placeholder)) [[unlikely]] {
+    std::vector<Node*> inputs(call.args, call.args + call.n_args);
+    std::erase_if(inputs, is_placeholder);
+    PgQuery__FuncCall input_call = call;
+    input_call.args = inputs.data();
+    input_call.n_args = inputs.size();
+    return analyze_function_call(input_call, is_from_item);
+  }
   RoutineCall routine = analyze_routine_call(call, /*is_procedure=*/false);
   const std::string_view name = routine.function
                                     ? routine.function->definition->name

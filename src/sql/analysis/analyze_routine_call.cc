@@ -360,6 +360,7 @@ NamedValue ExpressionAnalyzer::analyze_column_or_call(const PgQuery__ColumnRef& 
 AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__FuncCall& call) {
   const NestedScope scope(names_);
   scope->clause = {.name = "CALL arguments"};
+  coercer_.untype_output_placeholders();
   auto [arguments, function, outputs] = analyze_routine_call(call, /*is_procedure=*/true);
   ProcedureCall procedure{*function};
   const Routine& routine = context_.catalog->resolve_routine(function->definition->routine_oid);

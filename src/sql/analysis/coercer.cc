@@ -125,6 +125,21 @@ ResolvedPtr Coercer::make_parameter(const PgQuery__ParamRef& reference) {
   return parameter;
 }
 
+bool Coercer::is_output_placeholder(const Node& argument) const {
+  if (argument.node_case != PG_QUERY__NODE__NODE_PARAM_REF || options_.variables != nullptr) {
+    return false;
+  }
+  const auto index = static_cast<std::size_t>(argument.param_ref->number) - 1;
+  return index < result_.parameter_types.size() &&
+         result_.parameter_types[index].is(types::void_type);
+}
+
+void Coercer::untype_output_placeholders() {
+  if (options_.variables == nullptr) {
+    std::ranges::replace(result_.parameter_types, types::void_type, types::unknown);
+  }
+}
+
 ResolvedPtr Coercer::infer_parameter_type(const ResolvedPtr& parameter, Type type) {
   const std::uint32_t index = parameter->index;
   untyped_parameters_.erase(parameter);
@@ -377,7 +392,8 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
 
 bool Coercer::is_subarray_type(Type type) const {
   return is_array_type(type) &&
-         (!is_domain_type(type) || context_.routine_depth > 0 || options_.variables != nullptr ||
+         (!is_domain_type(type) ||
+          (options_.variables != nullptr && options_.variables->stacks_domain_arrays) ||
           !context_.catalog->has_version_5_rules());
 }
 

@@ -18,6 +18,10 @@ class Coercer {
   [[nodiscard]] AnalyzedStatement finish_statement(QueryPtr query);
 
   ResolvedPtr make_parameter(const PgQuery__ParamRef& reference);
+  // pgJDBC passes each output of a routine as a parameter that it declares as void.
+  [[nodiscard]] bool is_output_placeholder(const Node& argument) const;
+  // Lets the types of those parameters be inferred, as CALL takes an argument for each output.
+  void untype_output_placeholders();
   Type resolve_type(const PgQuery__TypeName& type_name);
   void record_used_schema(Oid schema_oid) { result_.used_schema_oids.insert(schema_oid); }
 
@@ -42,7 +46,7 @@ class Coercer {
                                                    Type right) const;
 
   // Whether an array constructor gains a dimension from such a value. A domain over an array does
-  // so before version 5, and in routines, on whose results stored expressions may depend.
+  // so before version 5, and in the routines from that time.
   [[nodiscard]] bool is_subarray_type(Type type) const;
   // As get_stacked_type(), but by the rule of is_subarray_type().
   [[nodiscard]] Type resolve_stacked_type(Type element_type) const;

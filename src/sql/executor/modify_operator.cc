@@ -1,4 +1,5 @@
 #include "sql/executor/plan_instance.h"
+#include "sql/planner/conflict_arbiters.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
 #include "sql/table/write_plan.h"
@@ -72,6 +73,10 @@ class ModifyOperator final : public Operator {
   }
 
   void open() override {
+    if (!modify_.conflict_target.candidates.empty()) {
+      arbiters_ =
+          select_arbiters(modify_.conflict_target, instance.get_parameters(), *frame.evaluation);
+    }
     pipeline_.emplace(*modify_.write_plan, instance.modifications, instance.get_context());
     if (std::ranges::count(modify_.table->constraints, ConstraintKind::foreign_key,
                            &Constraint::kind) > 0) {
@@ -173,8 +178,7 @@ class ModifyOperator final : public Operator {
     }
     const ModifyAction& action = *modify_.conflict_action;
     const bool updates = action.command == CommandKind::update;
-    if (pipeline_->try_insert_row(new_row_, modify_.conflict_arbiters,
-                                  updates ? old_row_ : std::span<Value>())) {
+    if (pipeline_->try_insert_row(new_row_, arbiters_, updates ? old_row_ : std::span<Value>())) {
       return true;
     }
     if (!updates || pipeline_->is_row_skipped()) {
@@ -216,6 +220,7 @@ class ModifyOperator final : public Operator {
   }
 
   const ModifyNode& modify_;
+  std::vector<const Index*> arbiters_ = modify_.conflict_target.arbiters;
   Operator& input_;
   std::span<Value> old_row_;
   std::span<Value> new_row_;

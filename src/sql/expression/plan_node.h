@@ -316,6 +316,15 @@ struct ModifyAction {
   ExpressionList values;
 };
 
+// The indexes of ON CONFLICT. Both lists are empty if any unique index is an arbiter.
+struct ConflictTarget {
+  std::vector<const Index*> arbiters;
+  // Replaces `arbiters` if `conditions` have parameters: each execution selects the indexes whose
+  // predicates they imply.
+  std::vector<BoundIndex> candidates;
+  ExpressionList conditions;
+};
+
 // Applies, to each input row, the first action whose condition holds, and yields the rows that it
 // changed. Only MERGE has several actions.
 struct ModifyNode {
@@ -330,7 +339,7 @@ struct ModifyNode {
   std::vector<ModifyAction> actions;
   // ON CONFLICT. It reads the new row as EXCLUDED.
   std::optional<ModifyAction> conflict_action;
-  std::vector<const Index*> conflict_arbiters;
+  ConflictTarget conflict_target;
   // Those of the views that ON CONFLICT DO UPDATE writes through. The old row must satisfy them.
   ExpressionList conflict_view_conditions;
 };

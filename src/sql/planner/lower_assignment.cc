@@ -2,9 +2,10 @@
 
 #include <algorithm>
 
+#include "sql/analysis/tree_traversal.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/parser.h"
-#include "sql/planner/predicates.h"
+#include "sql/planner/conflict_arbiters.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/user_types.h"
@@ -205,11 +206,11 @@ void QueryLowering::lower_assignment(const ColumnAssignment& assignment, const M
   record_constant_parts(values[index]);
 }
 
-std::vector<const Index*> QueryLowering::infer_arbiters(const ConflictClause& clause,
-                                                        const ModifyTarget& target) {
+ConflictTarget QueryLowering::lower_conflict_target(const ConflictClause& clause,
+                                                    const ModifyTarget& target) {
   if (!clause.constraint_name.empty()) {
     require_privilege(*target.old_row.relation, Privilege::select, get_reading_role());
-    return {&resolve_arbiter_constraint(*target.node.table, clause.constraint_name)};
+    return {.arbiters = {&resolve_arbiter_constraint(*target.node.table, clause.constraint_name)}};
   }
   if (clause.keys.empty()) {
     return {};
@@ -224,26 +225,23 @@ std::vector<const Index*> QueryLowering::infer_arbiters(const ConflictClause& cl
     }
     ++position;
   }
-  const ExpressionList conditions = lower_conjuncts(clause.predicate);
-  std::vector<const Index*> arbiters;
+  ConflictTarget result{.conditions = lower_conjuncts(clause.predicate)};
   for (const BoundIndex& index : target.table->indexes) {
     const auto has_keys = [&](const ExpressionList& list) {
       return contains_all(index.keys, list) && contains_all(list, index.keys);
     };
     if (index.index->is_unique && index.index->is_ready &&
-        (has_keys(keys) || has_keys(version_3_keys)) &&
-        is_implied(index.predicate_conjuncts, conditions, [&](const ExpressionPtr& condition) {
-          return finish_expression(*condition)->value.is_true();
-        })) {
-      arbiters.push_back(index.index);
+        (has_keys(keys) || has_keys(version_3_keys))) {
+      result.candidates.push_back(index);
     }
   }
-  if (arbiters.empty()) {
-    throw SqlError(SqlState::invalid_column_reference,
-                   "there is no unique or exclusion constraint matching the ON CONFLICT "
-                   "specification");
+  if (result.candidates.empty()) {
+    throw_missing_arbiter();
   }
-  return arbiters;
+  if (clause.predicate == nullptr || !contains_kind(*clause.predicate, ResolvedKind::parameter)) {
+    return {.arbiters = select_arbiters(result, {}, *context_.evaluation)};
+  }
+  return result;
 }
 
 }  // namespace quorate::sql

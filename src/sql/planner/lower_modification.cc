@@ -71,7 +71,7 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
   }
 
   if (const std::optional<ConflictClause>& conflict = modification.conflict) {
-    target.node.conflict_arbiters = infer_arbiters(*conflict, target);
+    target.node.conflict_target = lower_conflict_target(*conflict, target);
     target.node.conflict_action = ModifyAction{.command = CommandKind::select};
     if (conflict->action.command == CommandKind::update) {
       (ranges_[modification.excluded_range] = target.new_row).is_target = false;

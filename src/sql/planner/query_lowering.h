@@ -190,8 +190,7 @@ class QueryLowering final : public ExpressionLowering {
                               const ExpressionPtr& value);
   void lower_assignment(const ColumnAssignment& assignment, const ModifyTarget& target,
                         ExpressionList& values);
-  std::vector<const Index*> infer_arbiters(const ConflictClause& clause,
-                                           const ModifyTarget& target);
+  ConflictTarget lower_conflict_target(const ConflictClause& clause, const ModifyTarget& target);
 
   PlanBody& body_;
   std::string_view source_text_;

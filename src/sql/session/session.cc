@@ -319,7 +319,7 @@ void Session::describe_statement(std::string_view name) {
   if (prepared.statement->plan) {
     record_described_types(session, *prepared.statement->plan);
   }
-  session.channel.send_parameter_description(prepared.statement->get_parameter_types());
+  session.channel.send_parameter_description(prepared.statement->list_client_parameter_types());
   send_result_description(session, *prepared.statement, plan.get(), {});
   session.monitor.end_work();
 }

@@ -245,7 +245,8 @@ void StatementEnvironment::replan_with_fixed_types(StatementPointer& statement,
     }
   }
   StatementPointer replanned = find_or_create_plan(
-      *statement, infers_parameter_types ? statement->type_hints : statement->plan->parameter_types,
+      *statement,
+      infers_parameter_types ? statement->type_hints : statement->list_client_parameter_types(),
       true);
   if (infers_parameter_types &&
       replanned->plan->parameter_types != statement->plan->parameter_types) {

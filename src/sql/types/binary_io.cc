@@ -188,12 +188,15 @@ Value read_record(std::string_view& input, Type type, const EvaluationContext& c
   return Value::from_record(std::move(fields), std::move(shape));
 }
 
-void write_record(std::string& output, const Value& record, const EvaluationContext& context) {
+// A driver checks the fields of a composite type against pg_attribute, which has their domains. It
+// looks up nothing for an anonymous record, so it could not decode a domain there.
+void write_record(std::string& output, const Value& record, Type record_type,
+                  const EvaluationContext& context) {
   const std::span<const Value> fields = record.get_elements();
   write_integer<std::int32_t>(output, fields.size());
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const Type type = (*record.get_record_shape())[index].type;
-    write_integer<Oid>(output, type.oid);
+    write_integer<Oid>(output, is_composite_type(record_type) ? type.get_declared_oid() : type.oid);
     append_sized_binary_value(output, fields[index], type, context);
   }
 }
@@ -307,10 +310,7 @@ constexpr BinaryFormat numeric{
       write_numeric(output, value);
     }};
 
-constexpr BinaryFormat record{
-    read_record, [](std::string& output, const Value& value, Type, const Context& context) {
-      write_record(output, value, context);
-    }};
+constexpr BinaryFormat record{read_record, write_record};
 
 constexpr BinaryFormat same_as_text{read_text, append_text_value};
 

@@ -4,13 +4,25 @@ import asyncio
 
 import asyncpg
 import pytest
+import sqlalchemy
 from cluster import ADMIN_PASSWORD
 from outcomes import try_execute
+from sqlalchemy.dialects import postgresql
+from sqlalchemy.ext.asyncio import create_async_engine
 from test_clients import run_client
 
 SCHEMA = """
 CREATE DOMAIN code AS text;
 CREATE TYPE address AS (street text, zip code);
+CREATE TABLE deliveries AS SELECT '(Main,1234)'::address AS destination;
+CREATE TABLE addresses AS SELECT (destination).* FROM deliveries;
+CREATE FUNCTION get_address() RETURNS address LANGUAGE sql AS 'TABLE addresses';
+CREATE FUNCTION make_address() RETURNS address LANGUAGE plpgsql
+  AS $$ BEGIN RETURN ROW('Main'::text, '1234'::code); END $$;
+CREATE FUNCTION split_number(n int, OUT tens int, OUT units int) LANGUAGE sql
+  AS 'SELECT n / 10, n % 10';
+CREATE FUNCTION open_numbers() RETURNS refcursor LANGUAGE plpgsql
+  AS 'DECLARE c refcursor; BEGIN OPEN c FOR SELECT 2; RETURN c; END';
 CREATE TABLE parcels (id serial, codes code[]);
 CREATE FUNCTION add_one(n int) RETURNS int LANGUAGE sql AS 'SELECT n + 1';
 CREATE PROCEDURE get_next(n int, OUT result int) LANGUAGE sql AS 'SELECT n + 1';
@@ -28,10 +40,37 @@ JDBC_STATEMENTS = {
         int result = call.getInt(1);""",
     "procedure_output": """
         var call = connection.prepareCall("call get_next(?, ?)");
-        call.setInt(1, 1);
-        call.registerOutParameter(2, Types.INTEGER);
-        call.execute();
+        for (int number = -7; number <= 1; ++number) {
+          call.setInt(1, number);
+          call.registerOutParameter(2, Types.INTEGER);
+          call.execute();
+        }
         int result = call.getInt(2);""",
+    "function_outputs": """
+        var call = connection.prepareCall("{call split_number(?, ?, ?)}");
+        int result = 0;
+        // The fifth execution names the statement.
+        for (int number = 50; number < 58; ++number) {
+          call.setInt(1, number);
+          call.registerOutParameter(2, Types.INTEGER);
+          call.registerOutParameter(3, Types.INTEGER);
+          call.execute();
+          result = call.getInt(3) - call.getInt(2);
+        }""",
+    "builtin_function": """
+        var call = connection.prepareCall("{? = call length(?)}");
+        call.registerOutParameter(1, Types.INTEGER);
+        call.setString(2, "ab");
+        call.execute();
+        int result = call.getInt(1);""",
+    "cursor_result": """
+        connection.setAutoCommit(false);
+        var call = connection.prepareCall("{? = call open_numbers()}");
+        call.registerOutParameter(1, Types.REF_CURSOR);
+        call.execute();
+        var rows = (ResultSet) call.getObject(1);
+        rows.next();
+        int result = rows.getInt(1);""",
     "domain_array": """
         var insert = connection.prepareStatement(
             "INSERT INTO parcels (codes) VALUES (?)", Statement.RETURN_GENERATED_KEYS);
@@ -48,7 +87,6 @@ def node(shared_cluster):
     return shared_cluster.nodes[0]
 
 
-@pytest.mark.known_bug("a void parameter is not omitted, and a domain is described as its base")
 @pytest.mark.parametrize("case", JDBC_STATEMENTS)
 def test_jdbc_statement_returns_its_result(node, tmp_path, case):
     source_path = tmp_path / "Client.java"
@@ -67,24 +105,66 @@ def test_jdbc_statement_returns_its_result(node, tmp_path, case):
     assert run_client(node, *command).strip() == "2"
 
 
-@pytest.mark.known_bug("a binary row names the base type of a field's domain")
-def test_asyncpg_reads_composite_with_domain_field(node):
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT '(Main,1234)'::address",
+        "SELECT ROW('Main', '1234')::address",
+        "SELECT destination FROM deliveries",
+        "SELECT (ARRAY[destination])[1] FROM deliveries",
+        "SELECT a FROM addresses a",
+        "SELECT get_address()",
+        "SELECT make_address()",
+        "SELECT ROW(street, zip) FROM addresses",
+    ],
+)
+def test_asyncpg_reads_composite_with_domain_field(node, query):
     async def fetch_address():
         url = f"postgresql://admin@{node.host}:{node.sql_port}/quorate"
         client = await asyncpg.connect(url, password=ADMIN_PASSWORD)
         try:
-            return await client.fetchval("SELECT '(Main,1234)'::address")
+            return await client.fetchval(query)
         finally:
             await client.close()
 
     assert tuple(asyncio.run(fetch_address())) == ("Main", "1234")
 
 
-@pytest.mark.known_bug("the index of ON CONFLICT is chosen before parameters are bound")
-def test_conflict_predicate_with_parameter_selects_partial_index(node):
-    statement = """INSERT INTO orders VALUES (1, 'active', 2)
-        ON CONFLICT (customer) WHERE status = %s
+@pytest.mark.parametrize(
+    "predicate", ["status = %s", "status = %s::varchar", "status IN (%s) AND quantity > 0"]
+)
+def test_conflict_predicate_with_parameter_selects_partial_index(node, predicate):
+    statement = f"""INSERT INTO orders VALUES (1, 'active', 2)
+        ON CONFLICT (customer) WHERE {predicate}
         DO UPDATE SET quantity = orders.quantity + excluded.quantity RETURNING quantity"""
     with node.open_connection() as connection:
-        outcome = try_execute(connection, statement, ["active"])
-    assert outcome.rows == [(3,)], outcome
+        # Each execution of the one plan selects its own index.
+        for status in ("active", "closed", None, "active"):
+            with connection.transaction(force_rollback=True):
+                outcome = try_execute(connection, statement, [status])
+            assert outcome.rows == [(3,)] if status == "active" else outcome.sqlstate == "42P10"
+
+
+def test_sqlalchemy_upserts_on_partial_index(node):
+    orders = sqlalchemy.table("orders", *map(sqlalchemy.column, ["customer", "status", "quantity"]))
+    statement = (
+        postgresql.insert(orders)
+        .values(customer=1, status="active", quantity=2)
+        .on_conflict_do_update(
+            index_elements=["customer"],
+            index_where=orders.c.status == "active",
+            set_={"quantity": orders.c.quantity + 2},
+        )
+        .returning(orders.c.quantity)
+    )
+
+    async def run_upsert():
+        url = f"postgresql+asyncpg://admin@{node.host}:{node.sql_port}/quorate"
+        engine = create_async_engine(url, connect_args={"password": ADMIN_PASSWORD})
+        try:
+            async with engine.connect() as connection:
+                return await connection.scalar(statement)
+        finally:
+            await engine.dispose()
+
+    assert asyncio.run(run_upsert()) == 3

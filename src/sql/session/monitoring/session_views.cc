@@ -69,8 +69,8 @@ void list_prepared_statements(StatementContext& context, RowSink emit_row) {
       continue;
     }
     std::vector<Value> parameter_types;
-    for (const Type type : prepared.statement->get_parameter_types()) {
-      parameter_types.push_back(Value::from_integer(type.oid));
+    for (const Type type : prepared.statement->list_client_parameter_types()) {
+      parameter_types.push_back(Value::from_integer(type.get_declared_oid()));
     }
     emit_row(std::array{
         make_text(name),

@@ -97,6 +97,8 @@ struct CompiledStatement {
   [[nodiscard]] std::span<const Type> get_parameter_types() const {
     return plan ? plan->parameter_types : type_hints;
   }
+  // As the client knows them: a domain that it has declared stays, although the plan has its base.
+  [[nodiscard]] std::vector<Type> list_client_parameter_types() const;
   // True for the statements that a failed transaction block accepts.
   [[nodiscard]] bool can_run_after_failure() const;
   // Without passwords.

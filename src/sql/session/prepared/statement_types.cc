@@ -171,7 +171,7 @@ bool adopt_current_parameters(SessionState& session, Transaction& attempt,
   }
   if (current->plan->parameter_types != statement->plan->parameter_types) {
     auto retyped = std::make_shared<CompiledStatement>(*statement);
-    retyped->type_hints = current->plan->parameter_types;
+    retyped->type_hints = current->list_client_parameter_types();
     retyped->plan = nullptr;
     current = try_plan_statement(session, std::move(retyped));
     if (!current) {

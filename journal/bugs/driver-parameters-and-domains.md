@@ -1,0 +1,10 @@
+# Drivers' calls, domains and upserts failed
+
+All were found by independent testing of clients (a model). The tests are in `test_driver_statements.py`, with the real drivers.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| pgJDBC's `CallableStatement` got 42883 | The driver passes each output as a parameter of type `void` | A function call omits such an argument, and `CALL` infers its type |
+| A pgJDBC batch with an array of a domain broke its connection | The description replaced the declared type by its base | It repeats a declared domain. The plan keeps the base type, so a conversion to the domain still checks its constraints |
+| asyncpg could not read a composite value with a field of a domain | The binary row had the base type's OID, and `pg_attribute` the domain's | A composite value names the domain. An anonymous record keeps the base type, because asyncpg has no codec for a domain there |
+| `ON CONFLICT ... WHERE status = $1`, as SQLAlchemy sends it, got 42P10 | The index was chosen before the parameters were bound | Each execution chooses among the indexes with those keys. Unlike in PostgreSQL, that also works in a generic plan |
