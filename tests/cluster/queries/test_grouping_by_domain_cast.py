@@ -9,7 +9,8 @@ def connections(compared_connections):
     for connection in compared_connections:
         connection.execute(
             """CREATE DOMAIN weight AS int; CREATE DOMAIN code AS text;
-            CREATE TABLE parcels (w weight, c code); INSERT INTO parcels VALUES (1, 'a'), (2, 'a')"""
+            CREATE TABLE parcels (w weight, c code);
+            INSERT INTO parcels VALUES (1, 'a'), (2, 'a')"""
         )
     return compared_connections
 
