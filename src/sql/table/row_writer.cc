@@ -26,6 +26,13 @@ bool can_be_referenced(const Index& index) {
                              [](const IndexKey& key) { return key.column.has_value(); });
 }
 
+// False for a conflict, a cancellation and a failure of the node, which end the statement.
+bool is_function_error(const SqlError& error) {
+  const std::string sqlstate(format_sqlstate(error.sqlstate));
+  return std::ranges::none_of(std::array{"08", "40", "53", "57", "58", "XX"},
+                              [&](const char* prefix) { return sqlstate.starts_with(prefix); });
+}
+
 }  // namespace
 
 std::int64_t reserve_row_ids(WallTime current_time, std::size_t count) {
@@ -319,8 +326,22 @@ void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
 
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
-  const EntryKind kind =
-      index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
+  EntryKind kind = EntryKind::absent;
+  bool has_failed = false;
+  try {
+    kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
+  } catch (const SqlError& error) {
+    // A build needs the key itself, to conflict with the step that adds the entry.
+    has_failed = index.calls_routine() && index.get_index().is_ready &&
+                 !context_->catalog->is_index_unverified(index.get_index().oid) &&
+                 is_function_error(error);
+    if (!has_failed) {
+      throw;
+    }
+  }
+  if (has_failed) [[unlikely]] {
+    remove_searched_entries(index.get_index());
+  }
   if (kind == EntryKind::absent) {
     return;
   }
@@ -339,6 +360,14 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
     }
   }
   context_->transaction->remove(entry_key_);
+}
+
+void RowWriter::remove_searched_entries(const Index& index) {
+  IndexEntrySearch& search = entry_searches_.try_emplace(index.oid, index).first->second;
+  for (const std::string& key :
+       search.find_entry_keys(strip_storage_prefix(old_row_key_), *context_)) {
+    context_->transaction->remove(key);
+  }
 }
 
 std::optional<std::string> RowWriter::find_duplicate_row(const IndexEntryEncoder& index,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "sql/catalog/descriptors.h"
 #include "sql/context/statement_context.h"
+#include "sql/table/index_entry_search.h"
 #include "sql/table/row_codec.h"
 
 namespace quorate {
@@ -71,6 +73,8 @@ class RowWriter {
   void put_row(std::span<const Value> row, WallTime expiry);
   void put_mirrored_row(std::span<const Value> row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
+  // For an old row whose key the index's function can no longer compute.
+  void remove_searched_entries(const Index& index);
   // The clustered key of the row, other than `own_clustered_key`, that has the unique entry_key_.
   [[nodiscard]] std::optional<std::string> find_duplicate_row(const IndexEntryEncoder& index,
                                                               std::string_view own_clustered_key);
@@ -85,6 +89,8 @@ class RowWriter {
   std::size_t insert_count_ = 0;
   // See InheritedIndex::find_row().
   std::size_t scanned_row_count_ = 0;
+  // By index.
+  std::map<Oid, IndexEntrySearch> entry_searches_;
   std::string row_key_;
   std::string old_row_key_;
   std::string entry_key_;
