@@ -5,6 +5,7 @@
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
 #include "sql/functions/overload_resolution.h"
@@ -131,11 +132,31 @@ void require_argument_order(const PgQuery__FuncCall& call) {
                   fmt::join(descriptions, ", "), is_ambiguous ? "is not unique" : "does not exist");
 }
 
+bool is_not_null_domain(Type type, const Catalog& catalog) {
+  const Domain* domain = is_domain_type(type) ? catalog.find_domain(type.domain_oid) : nullptr;
+  return domain != nullptr &&
+         (domain->is_not_null || is_not_null_domain(domain->base_type, catalog));
+}
+
 // Before version 5, a polymorphic parameter stands for the base type of a domain.
-std::vector<Type> list_binding_types(const ResolvedList& arguments, const Catalog& catalog) {
+// So it does if that domain would refuse a NULL literal of an SQL function. PostgreSQL inlines such
+// a function, and converts the literal only if the body evaluates it.
+std::vector<Type> list_binding_types(const Routine& routine, const ResolvedList& arguments,
+                                     const Catalog& catalog) {
+  const std::vector<const RoutineParameter*> parameters = routine.list_arguments();
+  bool has_polymorphic_null = false;
+  for (std::size_t index = 0; index < std::min(arguments.size(), parameters.size()); ++index) {
+    const ResolvedExpression& argument = *arguments[index];
+    has_polymorphic_null |=
+        routine.language == RoutineLanguage::sql && is_polymorphic_type(parameters[index]->type) &&
+        argument.is_constant() && argument.type.is(types::unknown) && argument.value.is_null();
+  }
   std::vector<Type> types = get_types(arguments);
-  if (!catalog.has_version_5_rules()) {
-    std::ranges::transform(types, types.begin(), &Type::get_base_type);
+  for (Type& type : types) {
+    if (!catalog.has_version_5_rules() ||
+        (has_polymorphic_null && is_not_null_domain(type, catalog))) {
+      type = type.get_base_type();
+    }
   }
   return types;
 }
@@ -151,7 +172,7 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
   }
   if (candidate.packs_array) {
     const Type element_type =
-        instantiate_function(candidate.signature, list_binding_types(arguments, catalog))
+        instantiate_function(candidate.signature, list_binding_types(routine, arguments, catalog))
             .argument_types.back();
     ResolvedList elements;
     for (const ResolvedPtr& element : std::span(arguments).subspan(parameters.size() - 1)) {
@@ -170,7 +191,8 @@ ResolvedFunction arrange_arguments(const Candidate& candidate, ResolvedList& arg
     throw_sql_error(SqlState::datatype_mismatch,
                     "the polymorphic arguments of {} do not fit its default values", routine.name);
   }
-  ResolvedFunction function = instantiate_routine(routine, list_binding_types(arranged, catalog));
+  ResolvedFunction function =
+      instantiate_routine(routine, list_binding_types(routine, arranged, catalog));
   for (std::size_t index = 0; index < arranged.size(); ++index) {
     const Type type = function.argument_types[index];
     arranged[index] = arranged[index]->kind == ResolvedKind::default_argument
