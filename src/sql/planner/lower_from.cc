@@ -9,28 +9,6 @@
 namespace quorate::sql {
 namespace {
 
-// Whether PostgreSQL merges such a subquery into the query that has it in FROM.
-bool is_simple_query(const ResolvedQuery& query) {
-  const auto is_volatile_call = [](const ResolvedExpression& node, std::size_t depth) {
-    return depth == 0 && node.call != nullptr &&
-           node.get_overload().options.volatility == Volatility::volatile_call;
-  };
-  return !query.set_operation && !query.is_limited() && !query.is_grouped() &&
-         query.distinctness == Distinctness::all && query.order_by.empty() &&
-         !query.has_window_calls && !query.has_set_calls &&
-         std::ranges::none_of(query.targets, [&](const NamedValue& target) {
-           return contains_node(*target.value, is_volatile_call);
-         });
-}
-
-// Whether each use of a subquery's column may compute it. The limit keeps nested subqueries from
-// doubling the size at each level.
-bool is_movable_column(const Expression& column) {
-  constexpr std::uint32_t max_size = 200;
-  return !column.is_slot() && !column.slots.empty() && !column.is_volatile() &&
-         !column.has_volatile_call && column.size <= max_size;
-}
-
 // Gives a function's row the fields that FROM expects.
 Value conform_record(const FunctionCall& call) {
   const std::vector<RecordField>& expected = call.function.output_columns;
@@ -89,6 +67,26 @@ ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
 }
 
 }  // namespace
+
+bool is_simple_query(const ResolvedQuery& query) {
+  const auto is_volatile_call = [](const ResolvedExpression& node, std::size_t depth) {
+    return depth == 0 && node.call != nullptr &&
+           node.get_overload().options.volatility == Volatility::volatile_call;
+  };
+  return !query.set_operation && !query.is_limited() && !query.is_grouped() &&
+         query.distinctness == Distinctness::all && query.order_by.empty() &&
+         !query.has_window_calls && !query.has_set_calls &&
+         std::ranges::none_of(query.targets, [&](const NamedValue& target) {
+           return contains_node(*target.value, is_volatile_call);
+         });
+}
+
+bool is_movable_column(const Expression& column) {
+  // Nested subqueries must not double the size at each level.
+  constexpr std::uint32_t max_size = 200;
+  return !column.is_slot() && !column.slots.empty() && !column.is_volatile() &&
+         !column.has_volatile_call && column.size <= max_size;
+}
 
 PlanNodePtr QueryLowering::lower_from_clause(PlanNodePtr input) {
   for (const FromItem& item : level_->query.from) {

@@ -2,9 +2,44 @@
 
 #include <algorithm>
 
+#include "sql/analysis/tree_traversal.h"
 #include "sql/planner/query_lowering.h"
 
 namespace quorate::sql {
+namespace {
+
+// Whether `query` certainly lowers only one reference to its WITH query `table`. It may lower the
+// subquery of an expression twice, and a walk does not enter a modification.
+bool is_lowered_once(RangeId table, const ResolvedQuery& query) {
+  struct ReferenceCounter final : TreeVisitor {
+    bool visit_expression(const ResolvedExpression& expression, std::size_t /*depth*/) override {
+      if (expression.query != nullptr && !is_in_expression) {
+        const ScopedAssignment scope(is_in_expression, true);
+        walk_tree(expression, *this);
+        return false;
+      }
+      return true;
+    }
+    void visit_item(const FromItem& item) override {
+      const auto* source = item.find_source<CommonTableSource>();
+      if (source != nullptr && source->table == table) {
+        max_count += is_in_expression ? 2 : 1;
+      }
+    }
+    void visit_query(const ResolvedQuery& part) override {
+      max_count += part.modification != nullptr ? 2 : 0;
+    }
+
+    RangeId table{};
+    bool is_in_expression = false;
+    std::size_t max_count = 0;
+  } counter;
+  counter.table = table;
+  walk_tree(query, counter);
+  return counter.max_count == 1;
+}
+
+}  // namespace
 namespace {
 
 // The inputs of an unmodified UNION ALL become inputs of the enclosing one, so that a long chain is
@@ -88,7 +123,13 @@ void QueryLowering::lower_common_tables() {
                           definition.materialization != Materialization::always;
     is_writing_ |= was_writing;
     body_.common_tables.push_back(table);
-    ranges_[definition.id] = {.common_table = std::move(table)};
+    const bool is_merged = table->is_inlinable && is_simple_query(*definition.query) &&
+                           std::ranges::any_of(table->outputs,
+                                               [](const ExpressionPtr& column) {
+                                                 return is_movable_column(*column);
+                                               }) &&
+                           is_lowered_once(definition.id, level_->query);
+    ranges_[definition.id] = {.common_table = std::move(table), .is_merged = is_merged};
   }
 }
 
@@ -135,6 +176,12 @@ LoweredQuery QueryLowering::lower_recursive_query(const CommonTableDefinition& d
 
 PlanNodePtr QueryLowering::lower_common_table_scan(const FromItem& item,
                                                    const CommonTableSource& source) {
+  if (const LoweredRange& definition = ranges_[source.table]; definition.is_merged) {
+    const CommonTable& table = *definition.common_table;
+    return define_derived_table(
+        item, {table.root, table.outputs}, /*is_lateral=*/false, /*is_simple=*/true,
+        [&](std::size_t index) -> std::string_view { return item.column_names[index]; });
+  }
   std::vector<Slot> slots;
   for (const Type type : source.column_types) {
     slots.push_back(

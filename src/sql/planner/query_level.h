@@ -37,6 +37,8 @@ struct LoweredRange {
   // For the identifier of a WITH query: the table, or the work table within its recursive term.
   std::shared_ptr<CommonTable> common_table;
   const WorkTableScanNode* work_table = nullptr;
+  // That WITH query is simple, and its only reference takes it as a subquery.
+  bool is_merged = false;
 
   [[nodiscard]] ExpressionPtr get_column(std::size_t index) const {
     return table != nullptr ? make_slot_reference(table->first_slot + static_cast<Slot>(index),

@@ -204,6 +204,11 @@ class QueryLowering final : public ExpressionLowering {
   bool forbids_subqueries_ = false;
 };
 
+// Whether PostgreSQL merges such a subquery into the query that has it in FROM.
+[[nodiscard]] bool is_simple_query(const ResolvedQuery& query);
+// Whether each use of a simple subquery's column may compute it.
+[[nodiscard]] bool is_movable_column(const Expression& column);
+
 [[noreturn]] void throw_view_recursion(const Relation& view);
 
 }  // namespace quorate::sql

@@ -14,6 +14,7 @@ CREATE VIEW prices AS SELECT *, total / quantity AS unit_price, value::int AS nu
 CREATE VIEW doubled_prices AS SELECT quantity, unit_price * 2 AS price FROM prices
 """
 INTEGERS = "prices JOIN kinds ON kinds.id = kind WHERE name = 'integer'"
+WITH = "WITH p AS (SELECT quantity, total / quantity AS price FROM items)"
 OUTER_JOIN = "kinds LEFT JOIN prices ON kinds.id = kind"
 
 
@@ -45,10 +46,21 @@ def connections(compared_connections):
         "SELECT s, count(*) FROM (SELECT total + 1 AS n FROM items) s GROUP BY s, n",
         """SELECT name, n FROM kinds LEFT JOIN LATERAL
            (SELECT kinds.id + 1 AS n FROM items WHERE kind = kinds.id) s ON true""",
+        f"{WITH} SELECT CASE WHEN quantity <> 0 THEN price END FROM p",
+        f"{WITH}, q AS (SELECT sum(price) FILTER (WHERE quantity <> 0) FROM p) TABLE q",
+        "WITH p AS (SELECT id + 1 AS n FROM items)"
+        " SELECT 2 BETWEEN SYMMETRIC 1 AND (SELECT max(n) FROM p)",
         pytest.param(
-            """WITH p AS (SELECT quantity, total / quantity AS price FROM items)
-               SELECT CASE WHEN quantity <> 0 THEN price END FROM p""",
-            marks=pytest.mark.known_bug("a WITH query computes its columns for all its rows"),
+            f"""{WITH} UPDATE kinds SET name = CASE WHEN quantity <> 0 THEN price END FROM p
+                WHERE kinds.id = quantity + 1 RETURNING name""",
+            marks=pytest.mark.known_bug("the references of a modification are not counted"),
+        ),
+        pytest.param(
+            f"SELECT kind FROM {INTEGERS} AND CASE name WHEN 'integer' THEN number > 0 END"
+            " OR name IS NULL",
+            marks=pytest.mark.known_bug(
+                "a join's condition reads a column that is computed before"
+            ),
         ),
     ],
 )
