@@ -1,8 +1,8 @@
 # Differences in PostgreSQL's regression suite
 
 The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
-the other. 32,860 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
-a feature that gives 0A000. This entry explains the 658 different values, the 11 different orders and the 74 statements that only
+the other. 32,901 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
+a feature that gives 0A000. This entry explains the 635 different values, the 11 different orders and the 62 statements that only
 PostgreSQL refused.
 
 ## Different values
@@ -10,13 +10,15 @@ PostgreSQL refused.
 | Files | Cause |
 |---|---|
 | `stats_ext` (334), `join_hash`, `memoize`, `merge`, `incremental_sort`, `explain`, `subselect` | A function returns the text or the estimates of `EXPLAIN` |
-| `stats` (45), `plancache` | The counters of `pg_stat_*` and of generic plans are NULL |
-| `window` (30), `tsrf`, `tuplesort`, `inet`, `groupingsets` | The order of ties, or of a query without `ORDER BY` |
-| `opr_sanity` (28), `type_sanity`, `misc_sanity`, `sanity_check`, `sysviews`, `rules`, `btree_index`, `init_privs`, `tidscan`, `misc_functions`, `polymorphism`, `collate.icu.utf8` | They inspect PostgreSQL's implementation: support functions, foreign key triggers, system views' text, WAL, histograms, ICU |
-| `alter_table`, `reloptions`, `create_index`, `cluster`, `tablespace`, `strings`, `mvcc`, `insert`, `vacuum`, `fast_default`, `enum` | Storage: TOAST, file nodes, sizes, `indisclustered`, ignored options, `enumsortorder`, the names of colliding array types |
-| `create_view`, `updatable_views`, `create_function_sql`, `create_procedure`, `collate` | Equivalent text of a definition |
+| `stats` (45), `plancache`, `rowsecurity` | OIDs differ, and the counters of `pg_stat_*` and of generic plans are NULL, as are the value lists of `pg_stats` |
+| `window` (32), `tsrf`, `tuplesort`, `inet`, `groupingsets`, `create_index` | The order of ties, or of a query without `ORDER BY` |
+| `opr_sanity` (27), `type_sanity`, `misc_sanity`, `sanity_check`, `sysviews`, `rules`, `btree_index`, `init_privs`, `tidscan`, `misc_functions`, `polymorphism`, `collate.icu.utf8` | They inspect PostgreSQL's implementation: support functions, foreign key triggers, system views' text, WAL, histograms, ICU |
+| `alter_table`, `reloptions`, `create_index`, `cluster`, `tablespace`, `strings`, `mvcc`, `insert`, `vacuum`, `fast_default`, `enum` | Storage: TOAST, file nodes, sizes, `indisclustered`, ignored options, `enumsortorder`, the names of colliding array types, the dropped column that a rewrite leaves |
+| `create_view`, `updatable_views`, `create_function_sql`, `create_procedure`, `collate`, `create_index` | Equivalent text of a definition |
 | `advisory_lock` | The harness passes PostgreSQL's OID to both servers |
-| `limit`, `portals`, `rowsecurity`, `xmlmap`, `transactions`, `temp`, `prepare` | An earlier refusal that a rollback cannot undo, such as `FETCH BACKWARD` |
+| `limit`, `portals`, `rowsecurity`, `xmlmap` | An earlier refusal that a rollback cannot undo, such as `FETCH BACKWARD` |
+| `transactions`, `cluster` | The harness runs a refused statement in a block of PostgreSQL, which a `COMMIT AND CHAIN` then commits, or which undoes a `CLUSTER` |
+| `prepare` | There is no database `postgres` |
 | `sequence`, `truncate` | Sequences are allocated in blocks |
 | `password` | `pg_authid` hides verifiers |
 | `jsonb_jsonpath` | The `id` of `keyvalue()` is an offset in the storage format |
@@ -25,8 +27,10 @@ PostgreSQL refused.
 Differences of routines:
 
 - An uncorrelated function beside a correlated one in `ROWS FROM` runs again for each outer row (`rangefuncs`).
-- A `DELETE` succeeds where PostgreSQL gives 27000, and a `BEFORE` trigger's condition may read `NEW.tableoid`. The different
-  values of `triggers` come after these two.
+- A `DELETE` succeeds where PostgreSQL gives 27000, because it visits the rows in another order. The different value of
+  `triggers` comes after it.
+
+Both [follow PostgreSQL's manual](bugs/differences-that-follow-the-manual.md).
 
 ## Accepted only here
 
@@ -35,7 +39,7 @@ Differences of routines:
 - Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
 - `LATERAL` references to the target of `UPDATE`, and comparisons of records whose fields are different kinds of integers or strings.
 - Some invalid definitions of polymorphic and PL/pgSQL functions, and results whose field types need a cast.
-- `DROP USER` in `object_address`, which was not examined.
+- `DROP USER` of a role that has only default privileges, and `DROP CONSTRAINT` while the referenced table has pending events.
 
 ## Limits that PostgreSQL shares
 

@@ -36,3 +36,10 @@ def test_order_of_records_agrees_with_postgres(compared_connections, query, case
         for connection in compared_connections
     )
     assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
+
+
+@pytest.mark.known_bug("the analysis refuses the comparison, because an index would compare keys")
+def test_comparison_that_reaches_no_dissimilar_field_succeeds(compared_connections):
+    query = "SELECT p = q FROM (SELECT ROW(1, 1) p, ROW(2, 1.0) q) s"
+    actual, expected = (try_execute(connection, query).rows for connection in compared_connections)
+    assert actual == expected
