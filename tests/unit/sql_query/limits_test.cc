@@ -172,11 +172,12 @@ class MemoryTest : public testing::TestWithParam<const char*> {
  protected:
   static constexpr std::size_t memory_size = std::size_t{16} << 20U;
 
+  // OFFSET makes the operators hold `s`, instead of computing it later from `x`.
   static QueryResult run_with_options(const EngineOptions& options) {
     TestDatabase database(options);
     return TestClient(database).run_query(
         fmt::format("WITH t AS (SELECT x, x % 40000 AS k, repeat(md5(x::text), 8) AS s FROM "
-                    "generate_series(1, 100000) x) {}",
+                    "generate_series(1, 100000) x OFFSET 0) {}",
                     GetParam()));
   }
 };
