@@ -61,6 +61,13 @@ bool does_condition_imply(const Expression& condition, const ExpressionPtr& cons
   // A comparison, also with ANY or ALL of an array, gives one result for values that are equal.
   const bool is_negated = consequence->kind == ExpressionKind::logical_not;
   const Expression& test = is_negated ? *consequence->arguments[0] : *consequence;
+  if (const auto known =
+          test.is_slot() ? match_restriction(condition, test, test.slots) : std::nullopt) {
+    return known->comparison == Comparison::equal &&
+           is_known_true(is_negated ? make_expression(ExpressionKind::logical_not, types::boolean,
+                                                      {known->operand})
+                                    : known->operand);
+  }
   const FunctionDefinition* definition = test.function.definition;
   if (definition == nullptr || !definition->comparison || !test.arguments[1]->is_constant()) {
     return false;

@@ -145,6 +145,18 @@ def test_conflict_predicate_with_parameter_selects_partial_index(node, predicate
             assert outcome.rows == [(3,)] if status == "active" else outcome.sqlstate == "42P10"
 
 
+@pytest.mark.parametrize(("predicate", "flag"), [("is_open", True), ("NOT is_open", False)])
+def test_conflict_predicate_compares_boolean_column_of_partial_index(node, predicate, flag):
+    statement = """INSERT INTO tickets VALUES (1, %(flag)s)
+        ON CONFLICT (id) WHERE is_open = %(flag)s DO NOTHING RETURNING id"""
+    with node.open_connection() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE TABLE tickets (id int, is_open bool)")
+        connection.execute(f"CREATE UNIQUE INDEX ON tickets (id) WHERE {predicate}")
+        for expected_rows in ([(1,)], []):
+            assert connection.execute(statement, {"flag": flag}).fetchall() == expected_rows
+        assert try_execute(connection, statement, {"flag": not flag}).sqlstate == "42P10"
+
+
 def test_sqlalchemy_upserts_on_partial_index(node):
     orders = sqlalchemy.table("orders", *map(sqlalchemy.column, ["customer", "status", "quantity"]))
     statement = (
