@@ -10,5 +10,7 @@
   still followed the current one, so after `DROP COLUMN` a `%ROWTYPE` variable silently returned another column, as independent testing
   of that change (a model) showed. A function that opened a cursor got 40001 after any schema change. It was undone: every cache of a
   routine needs both catalogs, since a volatile function that it calls must write with the current one.
-- **Cost:** 40001 where PostgreSQL returns the rows, or 55006 after the transaction's own change.
+- **Later fix:** Such a statement is planned again with the current catalog, in which the indexes that its view lacks are marked as not ready. Types and columns thus have one meaning.
+  That also keeps a later unique index from removing a join over rows that had duplicates.
+- **Cost:** A table that was rewritten since gives 40001, or 55006 after the transaction's own change. The view has only the old storage, whose rows have the old column types.
 - **Test:** `tests/cluster/cursors/test_cursor_schema_changes.py`.

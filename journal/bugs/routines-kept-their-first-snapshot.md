@@ -11,10 +11,13 @@
   - A request that covers writes from before a handler's block survives that block's rollback.
   - A plan that writes pins the snapshot, because its keys are validated from the snapshot that it reads.
   - An implicit transaction that has already written without locks runs its statement again with them.
+- **Failed attempt:** Every write of a routine that names `pg_sleep` locked by itself. 20,000 inserts then took 38 s instead of 0.1 s, on three local nodes of a busy host. Now the first 32 after each sleep do.
 - **Rejected, without code:**
   - A request for every nested write: a loop of 100,000 inserts would take 100,000 round trips.
   - Only refreshes by time: a batch job on a busy table would start again from its beginning at each conflict, and a first validation after a sleep would repeat the sleep.
   - Spilling notices to a file: a loop that never ends would fill the disk.
-- **Still open:** A trigger, or a function that a write calls, keeps that write's snapshot. So its statement gets 40001 if it waits after 4 MiB of notices.
+- **Still open:** A trigger, or a function that a write calls, keeps that write's snapshot: the write validates its keys from that snapshot, and reads constraints in the transaction's.
+  If it loops without writing while its rows change, the statement runs again, after a time that doubles. That ends a polling loop, unless it waits for a value to differ from its first read.
+  Its statement also gets 40001 if it waits after 4 MiB of notices. The expected failures are in `test_trigger_snapshots.py`.
 - **Cost:** Such a routine pays a round trip for each writing statement, and one barrier. Its reads of earlier snapshots count if the block later changes the schema or loses a lock.
 - **Tests:** `test_routine_snapshots.py` and `test_routines_beside_writers.py` in `tests/cluster/locks`.

@@ -120,7 +120,14 @@ void Transaction::refresh_for_nested_retry(RetryReason reason) {
 
 bool Transaction::has_stale_reads() {
   try {
-    state_->compare_with_snapshot(*state_->get_latest_snapshot());
+    const std::shared_ptr<const Snapshot> latest = state_->get_latest_snapshot();
+    if (is_read_committed()) {
+      std::string encoded_reads;
+      state_->read_committed->write_reads.append_recorded_reads(encoded_reads);
+      SnapshotComparison(*state_, *latest).validate_reads(encoded_reads);
+    } else {
+      state_->compare_with_snapshot(*latest);
+    }
     return false;
   } catch (const ConflictError&) {
     return true;

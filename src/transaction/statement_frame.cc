@@ -101,7 +101,7 @@ bool Transaction::State::can_retry_nested_frame(RetryReason reason) const {
   if (&nested == frame->outermost_ || !is_read_committed() ||
       nested.effects_.contains(Effect::session_lock) ||
       (reason != RetryReason::changed_rows && reason != RetryReason::uncertified_search &&
-       reason != RetryReason::irreversible_effect)) {
+       reason != RetryReason::irreversible_effect && reason != RetryReason::polled_rows)) {
     return false;
   }
   RetryState state = nested.controller_->get_retry_state(reason);

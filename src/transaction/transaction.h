@@ -216,7 +216,7 @@ class Transaction {
   // At every level, call before the result or error of the outermost statement is reported. Retries
   // it if a view has read stale rows since refresh_within_statement().
   void validate_earlier_views();
-  // Above READ COMMITTED: whether this node's latest snapshot shows that the commit will conflict.
+  // Whether this node's latest snapshot has changed a read that is still to be validated.
   [[nodiscard]] bool has_stale_reads();
   // Whether the innermost view belongs to a routine that has locked or written before.
   [[nodiscard]] bool is_view_under_lock() const;

@@ -2,11 +2,11 @@
 #include <list>
 
 #include "sql/catalog/catalog_keys.h"
-#include "sql/catalog/catalog_store.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/executor/row_hash_table.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
+#include "sql/executor/view_indexes.h"
 #include "sql/planner/optimizer.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
@@ -95,20 +95,11 @@ class RangeMerger {
   IndexCursor* current_ = nullptr;
 };
 
-// A STABLE function is planned with the current catalog, but reads through its caller's view, in
-// which a later index or a rewritten table has no entries.
 void require_index_in_view(Transaction& transaction, const Relation& table, const Index& index) {
+  if (std::ranges::count(list_indexes_after_view(transaction, table), index.storage_id) == 0) {
+    return;
+  }
   const std::string key = make_descriptor_key(table.oid);
-  std::string value;
-  if (!transaction.get(key, value, {ReadIntent::uncertified})) {
-    return;
-  }
-  const auto descriptor = decode<StoredDescriptor>(value);
-  if (std::ranges::any_of(std::get<Relation>(descriptor).indexes, [&](const Index& earlier) {
-        return earlier.storage_id == index.storage_id && earlier.is_ready;
-      })) {
-    return;
-  }
   if (!transaction.has_written_key(key)) {
     throw ConflictError(key, {}, transaction.get_snapshot_sequence_number());
   }

@@ -133,11 +133,11 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   const ScopedAssignment pinned_snapshot(
       context.can_refresh_snapshot,
       context.can_refresh_snapshot && routine.volatility != Volatility::immutable);
-  snapshot_mode_ = std::max(routine_->snapshot_mode,
-                            caller_ != nullptr ? caller_->snapshot_mode_ : SnapshotMode::shared);
-  if (routine_->snapshot_mode != SnapshotMode::shared) [[unlikely]] {
+  wait_behavior_ =
+      routine_->wait_behavior | (caller_ != nullptr ? caller_->wait_behavior_ : WaitBehavior());
+  if (routine_->wait_behavior.is_observable()) [[unlikely]] {
     // The settings and handlers of the routine do not apply to the earlier writes of its caller.
-    refresh_snapshot();
+    refresh_snapshot(/*is_wait_boundary=*/routine_->sets_lock_timeout);
   }
   if (!runtime_->host->has_own_settings(routine)) [[likely]] {
     allows_transaction_end_ = allows_transaction_end;
@@ -145,7 +145,12 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     return transaction_end_;
   }
 
-  run_as_routine(*runtime_, routine, [this] { run_with_handlers(); });
+  run_as_routine(*runtime_, routine, [this] {
+    run_with_handlers();
+    if (routine_->sets_lock_timeout) {
+      refresh_snapshot(/*is_wait_boundary=*/true);
+    }
+  });
   return std::nullopt;
 }
 
@@ -208,9 +213,11 @@ void Activation::run_instructions() {
   }
 }
 
-void Activation::refresh_snapshot() {
+void Activation::refresh_snapshot(bool is_wait_boundary) {
   if (context_->can_refresh_snapshot && is_volatile_) [[unlikely]] {
-    runtime_->host->refresh_snapshot(snapshot_mode_);
+    runtime_->host->refresh_snapshot(wait_behavior_, is_wait_boundary);
+  } else if (has_looped_ && is_volatile_) {
+    runtime_->host->retry_if_polling();
   }
 }
 
@@ -285,6 +292,7 @@ std::string Activation::describe_position() const {
 
 void Activation::execute(const instructions::Jump& jump) {
   close_scopes(jump.scope_count);
+  has_looped_ |= jump.target <= address_;
   next_address_ = jump.target;
 }
 

@@ -93,8 +93,8 @@ class Activation {
   // activation.cc
   void run_with_handlers();
   void run_instructions();
-  // Call before planning a statement, or an expression that reads rows.
-  void refresh_snapshot();
+  // Call before planning a statement, or an expression that reads rows. See RoutineHost.
+  void refresh_snapshot(bool is_wait_boundary = false);
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
   // undone_labels.cc: throws 55P04 if a value has an enum label that a rollback has removed.
@@ -201,8 +201,9 @@ class Activation {
   Address address_ = 0;
   Address next_address_ = 0;
   bool is_volatile_;
-  // The greatest of this routine and its callers.
-  SnapshotMode snapshot_mode_ = SnapshotMode::shared;
+  // Includes that of its callers.
+  WaitBehavior wait_behavior_;
+  bool has_looped_ = false;
   bool is_running_ = false;
   bool allows_transaction_end_ = false;
   TransactionEnd transaction_end_;

@@ -78,17 +78,18 @@ ResolvedFunction make_transition_function(const Relation& table) {
           .overload = &definition};
 }
 
-bool calls_sleep_function(const Program& program) {
-  bool has_call = false;
-  for (const SqlFragment& fragment : program.fragments) {
-    visit_nodes(*fragment.parsed.node, [&](const Node& node) {
-      has_call |=
-          node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-          get_string(*QUORATE_NODES(*node.func_call, funcname).back()).starts_with("pg_sleep");
-      return !has_call;
+std::vector<FragmentIndex> list_sleeping_fragments(const Program& program) {
+  std::vector<FragmentIndex> indexes;
+  for (FragmentIndex index = 0; index < program.fragments.size(); ++index) {
+    visit_nodes(*program.fragments[index].parsed.node, [&](const Node& node) {
+      if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
+          get_string(*QUORATE_NODES(*node.func_call, funcname).back()).starts_with("pg_sleep")) {
+        indexes.push_back(index);
+      }
+      return true;
     });
   }
-  return has_call;
+  return indexes;
 }
 
 bool has_handler(const Program& program, SqlState condition) {
@@ -98,20 +99,6 @@ bool has_handler(const Program& program, SqlState condition) {
              return std::ranges::count(handler.conditions, condition) != 0;
            });
   });
-}
-
-// A routine can observe when its writes are locked if it sleeps, or bounds or handles a lock wait.
-SnapshotMode choose_snapshot_mode(const Routine& routine, const Program& program) {
-  const auto is_lock_timeout = [](const auto& setting) {
-    return convert_to_lower_case(setting.first) == "lock_timeout";
-  };
-  if (calls_sleep_function(program) || has_handler(program, SqlState::deadlock_detected) ||
-      std::ranges::any_of(routine.settings, is_lock_timeout)) {
-    return SnapshotMode::per_statement;
-  }
-  return has_handler(program, SqlState::lock_not_available)
-             ? SnapshotMode::per_statement_with_lock_timeout
-             : SnapshotMode::shared;
 }
 
 }  // namespace
@@ -132,7 +119,13 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
                 "PL/pgSQL function {}{}", routine.name,
                 routine.oid != 0 ? routine.format_input_types(context.evaluation->catalog) : "");
   if (routine.volatility == Volatility::volatile_call) {
-    snapshot_mode = choose_snapshot_mode(routine, program);
+    sleeping_fragments = list_sleeping_fragments(program);
+    sets_lock_timeout = std::ranges::any_of(routine.settings, [](const auto& setting) {
+      return convert_to_lower_case(setting.first) == "lock_timeout";
+    });
+    wait_behavior = {.controls_waits = sets_lock_timeout || !sleeping_fragments.empty(),
+                     .handles_lock_timeout = has_handler(program, SqlState::lock_not_available),
+                     .handles_deadlock = has_handler(program, SqlState::deadlock_detected)};
   }
   for (VariableIndex index = 0; const RoutineParameter& parameter : routine.parameters) {
     if (parameter.is_input() || routine.is_procedure) {

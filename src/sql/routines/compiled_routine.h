@@ -52,7 +52,10 @@ class CompiledRoutine {
   // As the context of an error names it.
   std::string description;
   decltype(StatementVariables::tables) transition_tables;
-  SnapshotMode snapshot_mode = SnapshotMode::shared;
+  // These three are set only for a volatile routine.
+  WaitBehavior wait_behavior;
+  bool sets_lock_timeout = false;
+  std::vector<FragmentIndex> sleeping_fragments;
   // Set for a RETURN or BEGIN ATOMIC body, except while it is created.
   std::shared_ptr<const BoundNames> bound_names;
 

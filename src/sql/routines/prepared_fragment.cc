@@ -4,8 +4,11 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/catalog/privileges.h"
+#include "sql/executor/view_indexes.h"
 #include "sql/expression/stored_expression.h"
 #include "sql/parser/nodes.h"
+#include "sql/planner/plan_body.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,7 +57,7 @@ PreparedFragment::PreparedFragment(const SqlFragment& fragment, const VariableSe
   bind_variables(fragment, variable_set, /*passes_all_variables=*/false, context);
   if (is_plannable_statement(node) || node.node_case == PG_QUERY__NODE__NODE_CALL_STMT) {
     // A variant parses the statement alone, which must then have the same locations.
-    const ParsedStatement& parsed = fragment.parsed;
+    const ParsedStatement& parsed = parsed_ = fragment.parsed;
     const std::string text =
         std::string(parsed.text.begin() - parsed.source_text.begin(), ' ').append(parsed.text);
     plan = create_plan(node, context,
@@ -136,6 +139,41 @@ void PreparedFragment::try_lower_expression(const SqlFragment& fragment,
   expression = lower_standalone_expression(*column.value, nullptr, context).root;
   columns =
       std::make_shared<std::vector<RecordField>>(1, RecordField{column.name, column.value->type});
+}
+
+std::shared_ptr<const Plan> PreparedFragment::select_plan_for_view(StatementContext& context) {
+  if (!context.transaction->may_view_precede_catalog()) [[likely]] {
+    return plan;
+  }
+  const std::vector<const Relation*> tables = list_plan_relations(*plan);
+  std::vector<StorageId> storage_ids;
+  for (const Relation* table : tables) {
+    std::ranges::copy(list_indexes_after_view(*context.transaction, *table),
+                      std::back_inserter(storage_ids));
+  }
+  if (storage_ids.empty()) {
+    return plan;
+  }
+  if (storage_ids == avoided_storage_ids_) {
+    return view_plan_;
+  }
+  Catalog catalog(*plan->body->catalog, nullptr);
+  for (const Relation* table : tables) {
+    auto copy = std::make_shared<Relation>(*table);
+    // Nothing replaces the clustered index of a rewritten table, whose scan reports the error.
+    for (std::size_t position = 1; position < copy->indexes.size(); ++position) {
+      Index& index = copy->indexes[position];
+      index.is_ready &= std::ranges::count(storage_ids, index.storage_id) == 0;
+    }
+    catalog.put_descriptor(std::move(copy));
+  }
+  const ScopedAssignment replaced_catalog(context.catalog, &catalog);
+  view_plan_ = create_plan(*parsed_.node, context,
+                           {.parameter_type_hints = parameter_types,
+                            .allows_parameters = false,
+                            .variables = variables});
+  avoided_storage_ids_ = std::move(storage_ids);
+  return view_plan_;
 }
 
 bool PreparedFragment::have_same_shapes(std::span<const Value> values) {

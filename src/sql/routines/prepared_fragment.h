@@ -47,6 +47,8 @@ struct PreparedFragment {
     return (shapes.empty() || have_same_shapes(values)) && stamp.try_reuse(context);
   }
   [[nodiscard]] bool have_same_shapes(std::span<const Value> values);
+  // Returns `plan`, or an equivalent one without the indexes that the innermost view lacks.
+  [[nodiscard]] std::shared_ptr<const Plan> select_plan_for_view(StatementContext& context);
 
   ResolutionStamp stamp;
   std::vector<ShapeDependency> shapes;
@@ -66,6 +68,12 @@ struct PreparedFragment {
   void bind_variables(const SqlFragment& fragment, const VariableSet& variable_set,
                       bool passes_all_variables, StatementContext& context);
   void try_lower_expression(const SqlFragment& fragment, StatementContext& context);
+
+  // That of `plan`.
+  ParsedStatement parsed_;
+  // The latest other result of select_plan_for_view(), and the indexes that it avoids.
+  std::shared_ptr<const Plan> view_plan_;
+  std::vector<StorageId> avoided_storage_ids_;
 };
 
 using PreparedPointer = boost::local_shared_ptr<PreparedFragment>;

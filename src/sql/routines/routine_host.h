@@ -13,14 +13,21 @@
 
 namespace quorate::sql {
 
-// How the statements of a volatile routine take snapshots at READ COMMITTED.
-enum class SnapshotMode : std::uint8_t {
-  // They share one for a time, and their writes are locked together.
-  shared,
-  // As the next one if lock_timeout is set.
-  per_statement_with_lock_timeout,
-  // Each takes its own, locks its own writes and is retried by itself.
-  per_statement,
+// How a volatile routine can observe when its statements take snapshots and lock their writes.
+struct WaitBehavior {
+  // It calls pg_sleep, or has a SET lock_timeout clause.
+  bool controls_waits = false;
+  bool handles_lock_timeout = false;
+  bool handles_deadlock = false;
+
+  [[nodiscard]] bool is_observable() const {
+    return controls_waits || handles_lock_timeout || handles_deadlock;
+  }
+  friend WaitBehavior operator|(WaitBehavior left, WaitBehavior right) {
+    return {left.controls_waits || right.controls_waits,
+            left.handles_lock_timeout || right.handles_lock_timeout,
+            left.handles_deadlock || right.handles_deadlock};
+  }
 };
 
 // What routines need from a client's session, or from its substitute in a MaintenanceScope.
@@ -54,7 +61,11 @@ class RoutineHost {
 
   // Call before a volatile routine plans a statement, if context.can_refresh_snapshot. Moves the
   // transaction to a new snapshot if that is due.
-  virtual void refresh_snapshot(SnapshotMode mode) = 0;
+  // With `is_wait_boundary`, it is: the statement sleeps, or lock_timeout is about to change.
+  virtual void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) = 0;
+  // Takes its place in a loop if the snapshot cannot move. Retries the calling statement if the
+  // loop seems to wait for a commit that has happened.
+  virtual void retry_if_polling() = 0;
   // Calls `action`, which runs the writing plan of such a statement. If every statement takes a new
   // snapshot, it also locks the writes, and calls `action` again if their rows have changed.
   virtual void run_write(absl::FunctionRef<void()> action) = 0;

@@ -31,7 +31,7 @@ void RunningQuery::open_execution(std::span<const Value> parameters, bool is_vol
   if (is_volatile || !context.transaction->is_in_query()) {
     frame.emplace(*context.transaction, &view_.emplace(*context.transaction));
   }
-  execution_.emplace(prepared_->plan, parameters, context);
+  execution_.emplace(prepared_->select_plan_for_view(context), parameters, context);
   execution_->set_max_row_count(max_row_count_);
 }
 

@@ -321,7 +321,7 @@ Portal& resolve_nested_cursor(SessionState& session, std::string_view name) {
     if (session.environment.get_context().can_refresh_snapshot && cursor.execution &&
         cursor.statement->calls_writing_routine) {
       session.routine_snapshots.require_statement_snapshots();
-      session.routine_snapshots.refresh_snapshot(SnapshotMode::per_statement);
+      session.routine_snapshots.refresh_snapshot({}, /*is_wait_boundary=*/false);
     }
     session.record_effect(Effect::session_object);
   }

@@ -52,6 +52,7 @@ Recovery choose_recovery(RetryReason reason, const RetryState& state) {
                                                                         : Recovery::validate_reads);
     case RetryReason::schema_error:
     case RetryReason::implicit_lock:
+    case RetryReason::polled_rows:
       return can_repeat_later ? Recovery::retry_statement : Recovery::none;
     case RetryReason::unlocked_writes:
     case RetryReason::forced_statement_retry:

@@ -30,6 +30,8 @@ enum class RetryReason : std::uint8_t {
   implicit_lock,
   // A routine needs a later snapshot, which its transaction has given up at an unlocked write.
   unlocked_writes,
+  // A routine keeps reading rows that have changed, and a running write pins the snapshot.
+  polled_rows,
   // quorate.force_retry.
   forced_statement_retry,
   forced_transaction_retry,

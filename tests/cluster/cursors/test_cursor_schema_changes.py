@@ -19,12 +19,13 @@ REWRITE = "ALTER TABLE parcels ALTER weight TYPE text"
 @pytest.mark.parametrize(
     ("change", "is_own", "expected"),
     [
-        (CREATE_INDEX, False, "40001"),
+        (CREATE_INDEX, False, [(1,), (1,)]),
         (REWRITE, False, "40001"),
-        (CREATE_INDEX, True, "55006"),
+        (CREATE_INDEX, True, [(1,), (1,)]),
+        (REWRITE, True, "55006"),
         ("CREATE INDEX ON parcels (weight)", False, [(1,), (1,)]),
     ],
-    ids=["index", "rewrite", "own_index", "control_unused_index"],
+    ids=["index", "rewrite", "own_index", "own_rewrite", "control_unused_index"],
 )
 def test_stable_function_reads_no_later_storage(sessions, change, is_own, expected):
     sessions.create_schema(SCHEMA)
@@ -50,14 +51,39 @@ def test_locking_cursor_is_planned_at_first_fetch(sessions, change, fetch):
     assert outcome.rows == [(5,)], outcome
 
 
-@pytest.mark.known_bug("a STABLE function is planned with a later catalog than its view has")
-def test_stable_function_returns_rows_after_later_index(sessions):
+@pytest.mark.known_bug("a STABLE function cannot read the storage from before a rewrite")
+def test_stable_function_returns_rows_after_later_rewrite(sessions):
     sessions.create_schema(SCHEMA)
     reader = sessions.begin_block(
         0, "DECLARE counts CURSOR FOR SELECT count_parcels(id) FROM routes; FETCH counts"
     )
-    sessions.open_connection(0).execute(CREATE_INDEX)
+    sessions.open_connection(0).execute(REWRITE)
     assert try_execute(reader, "SELECT 1; FETCH ALL counts").rows == [(1,), (1,)]
+
+
+def test_stable_function_removes_no_join_for_later_unique_index(sessions):
+    sessions.create_schema(
+        f"""{SCHEMA} INSERT INTO parcels VALUES (0, 2, 1);
+        CREATE FUNCTION count_pairs() RETURNS bigint STABLE LANGUAGE sql
+        AS 'SELECT count(*) FROM routes LEFT JOIN parcels ON route = routes.id'"""
+    )
+    reader = sessions.begin_block(0, "DECLARE counts CURSOR FOR SELECT count_pairs()")
+    sessions.open_connection(0, "DELETE FROM parcels WHERE id = 0").execute(
+        "CREATE UNIQUE INDEX ON parcels (route)"
+    )
+    assert try_execute(reader, "SELECT 1; FETCH ALL counts").rows == [(4,)]
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "SERIALIZABLE"])
+def test_held_cursor_commits_after_own_index(sessions, level):
+    sessions.create_schema(SCHEMA)
+    reader = sessions.open_connection(
+        0,
+        f"""BEGIN ISOLATION LEVEL {level};
+            DECLARE counts CURSOR WITH HOLD FOR SELECT count_parcels(id) FROM routes;
+            {CREATE_INDEX}; COMMIT""",
+    )
+    assert try_execute(reader, "FETCH ALL counts").rows == [(1,)] * 3
 
 
 @pytest.mark.parametrize(

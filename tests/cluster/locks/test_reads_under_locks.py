@@ -126,9 +126,14 @@ def test_retries_for_cursor_of_routine_end(sessions, lock):
     assert fetch_value(sessions.begin_block(0, "SELECT run_body()"), "FETCH loaded") == 1
 
 
-def test_worker_keeps_job_while_it_reads_busy_rows(sessions):
-    body = """SELECT FROM trailers LIMIT 1 FOR UPDATE SKIP LOCKED; SELECT FROM parcels;
-              SELECT pg_sleep(0.1); RETURN nextval('runs')"""
+@pytest.mark.parametrize(
+    "pause",
+    ["EXECUTE 'SELECT PG_SLEEP(0.1)'", "SELECT pg_sleep(0.1)"],
+    ids=["shared_snapshot", "statement_snapshots"],
+)
+def test_worker_keeps_job_while_it_reads_busy_rows(sessions, pause):
+    body = f"""SELECT FROM trailers LIMIT 1 FOR UPDATE SKIP LOCKED; SELECT FROM parcels;
+              {pause}; RETURN nextval('runs')"""
     sessions.create_schema(SCHEMA + "CREATE SEQUENCE runs;" + define_function(body))
     writer = sessions.open_connection(1)
     call = sessions.submit_call(fetch_value, sessions.begin_block(0), "SELECT run_body()")

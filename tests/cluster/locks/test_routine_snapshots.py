@@ -64,6 +64,27 @@ def test_polling_loop_ends_after_commit(sessions, kind, write, is_in_block):
     assert sessions.fetch_rows(COUNTS) == [(int(write != "NULL"),), (1,), (0,)]
 
 
+def define_trigger(body):
+    return f"""CREATE FUNCTION run_trigger() RETURNS trigger LANGUAGE plpgsql
+                 AS $$ DECLARE item record; BEGIN {body}; RETURN NEW; END $$;
+               CREATE TRIGGER run_trigger BEFORE UPDATE ON counters
+                 FOR EACH ROW EXECUTE FUNCTION run_trigger()"""
+
+
+@pytest.mark.parametrize("is_in_block", [True, False], ids=["block", "autocommit"])
+@pytest.mark.parametrize("kind", ["query", "without_sleep", "skip_locked", "delete"])
+def test_polling_trigger_ends_after_commit(sessions, kind, is_in_block):
+    sessions.create_schema(
+        SCHEMA + define_trigger(f"PERFORM nextval('runs'); {POLLING_LOOPS[kind]}")
+    )
+    caller = open_caller(sessions, is_in_block)
+    call = start_marked_statement(sessions, caller, INCREMENT.format(1))
+    sessions.open_connection(1, "INSERT INTO jobs VALUES (7)")
+    assert call.result().sqlstate == SUCCESS, call.result()
+    caller.execute("COMMIT")
+    assert sessions.fetch_rows(COUNTS) == [(1,), (0,), (0,)]
+
+
 def test_calling_query_and_loop_keep_their_snapshots(sessions):
     body = f"""FOR item IN SELECT n FROM counters LOOP
                  {WAIT_FOR_JOB}; number := number + item.n;
@@ -89,6 +110,23 @@ def test_write_that_waits_runs_again_alone(sessions, is_in_block):
     assert call.result().rows == [(1,)]
     caller.execute("COMMIT")
     assert sessions.fetch_rows(COUNTS) == [(1,), (2,), (0,)]
+
+
+def test_batch_is_locked_before_sleep_and_under_lock_timeout(sessions):
+    """Only the first writes of the batch are locked one by one."""
+    batch = f"FOR i IN 1..100 LOOP INSERT INTO jobs VALUES (i); END LOOP; {INCREMENT.format(1)}"
+    sessions.create_schema(SCHEMA + define_function(batch, "SET lock_timeout = '1s'"))
+    sleeper = sessions.begin_block(0)
+    call = sessions.submit_call(
+        try_execute, sleeper, f"DO 'BEGIN {batch}; PERFORM pg_sleep(60); END'"
+    )
+    wait_for_blocked_statement(sessions.open_connection(0))
+    probe = try_execute(sessions.begin_block(1), f"{COUNTS} FOR UPDATE NOWAIT")
+    assert probe.sqlstate == "55P03"
+    sleeper.cancel()
+    assert call.result().sqlstate == "57014"
+    sessions.begin_block(1, INCREMENT.format(1))
+    assert try_execute(sessions.begin_block(0), "SELECT run_body()").sqlstate == "55P03"
 
 
 def test_handler_keeps_locks_of_earlier_writes(sessions):

@@ -54,9 +54,14 @@ LOCKS = {
 }
 
 
+@pytest.mark.parametrize(
+    "pause",
+    ["EXECUTE 'SELECT pg_sleep(0.1)'", "PERFORM pg_sleep(0.1)"],
+    ids=["shared_snapshot", "statement_snapshots"],
+)
 @pytest.mark.parametrize("kind", LOCKS)
-def test_uncontended_lock_before_read_of_busy_row(sessions, kind):
-    body = f"{LOCKS[kind]}; PERFORM FROM totals; PERFORM pg_sleep(0.1); RETURN ''"
+def test_uncontended_lock_before_read_of_busy_row(sessions, kind, pause):
+    body = f"{LOCKS[kind]}; PERFORM FROM totals; {pause}; RETURN ''"
     sessions.create_schema(SCHEMA + define_function(body))
     writer = sessions.open_connection(1)
     call = sessions.submit_call(try_execute, sessions.begin_block(0), "SELECT run_body()")

@@ -64,7 +64,8 @@ class MaintenanceHost final : public SettingsHost {
     }
   }
 
-  void refresh_snapshot(SnapshotMode /*mode*/) override {}
+  void refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {}
+  void retry_if_polling() override {}
   void run_write(absl::FunctionRef<void()> action) override { action(); }
 
   [[nodiscard]] std::function<void()> create_savepoint() override {

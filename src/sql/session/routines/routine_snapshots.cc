@@ -18,6 +18,8 @@ constexpr Duration read_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration initial_write_refresh_interval = std::chrono::seconds(2);
 // A statement that has run this often meets another conflict in each run.
 constexpr int max_shared_retry_count = 8;
+// A batch job that sleeps between its batches must not pay a round trip for each row.
+constexpr int max_separate_write_count = 32;
 constexpr std::size_t max_held_output_size = std::size_t{4} << 20U;
 
 // Runs a routine's writing plan as FrameRunner runs a client's.
@@ -95,6 +97,13 @@ class NestedWriteRunner final : public RetryController {
 
 }  // namespace
 
+void RoutineSnapshots::begin_run(bool began_at_read_committed) {
+  run_ = {.began_at_read_committed = began_at_read_committed};
+  if (session_.statement_retry_count == 0) {
+    polling_retry_count_ = 0;
+  }
+}
+
 void RoutineSnapshots::hold_output() {
   if (const Transaction& transaction = *session_.environment.get_context().transaction;
       transaction.is_read_committed() && transaction.is_in_statement() &&
@@ -136,12 +145,16 @@ void RoutineSnapshots::schedule_refresh(MonotonicTime start_time) {
   run_.write_deadline = now + run_.write_interval;
 }
 
-void RoutineSnapshots::refresh_snapshot(SnapshotMode mode) {
-  const bool is_required = mode == SnapshotMode::per_statement ||
-                           (mode == SnapshotMode::per_statement_with_lock_timeout &&
-                            session_.environment.get_settings().lock_timeout > Duration::zero()) ||
-                           run_.requires_statement_snapshots ||
-                           session_.statement_retry_count >= max_shared_retry_count;
+void RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) {
+  if (is_wait_boundary) {
+    run_.separate_write_count = 0;
+  }
+  const bool is_required =
+      (behavior.controls_waits && run_.separate_write_count < max_separate_write_count) ||
+      behavior.handles_deadlock ||
+      (behavior.handles_lock_timeout &&
+       session_.environment.get_settings().lock_timeout > Duration::zero()) ||
+      run_.requires_statement_snapshots || session_.statement_retry_count >= max_shared_retry_count;
   run_.has_statement_snapshot = false;
   if (!is_required && !is_refresh_due()) {
     return;
@@ -159,6 +172,36 @@ void RoutineSnapshots::refresh_snapshot(SnapshotMode mode) {
     transaction.request_retry(RetryReason::unlocked_writes);
   }
   schedule_refresh(start_time);
+}
+
+void RoutineSnapshots::retry_if_polling() {
+  const StatementContext& context = session_.environment.get_context();
+  Transaction& transaction = *context.transaction;
+  if (!run_.began_at_read_committed || !transaction.get_catalog_version()) {
+    return;
+  }
+  const MonotonicTime now = SystemClock().get_monotonic_time();
+  const std::uint64_t write_count = transaction.get_write_position().write_count;
+  if (run_.first_loop_time == MonotonicTime()) {
+    run_.first_loop_time = run_.polling_start_time = now;
+  }
+  if (std::exchange(run_.write_count, write_count) != write_count) {
+    run_.polling_start_time = now;
+  }
+  // The loop may only be a long computation, so the retries must not take much longer than it.
+  const Duration min_duration =
+      std::max<Duration>(read_refresh_interval * (1 << std::min(polling_retry_count_, 20)),
+                         run_.polling_start_time - run_.first_loop_time);
+  if (now - run_.polling_start_time < min_duration || now < run_.read_deadline) {
+    return;
+  }
+  const bool may_be_stale = context.has_empty_skipping_search || transaction.has_stale_reads();
+  schedule_refresh(now);
+  if (may_be_stale) {
+    ++polling_retry_count_;
+    run_.first_loop_time = {};
+    transaction.request_retry(RetryReason::polled_rows);
+  }
 }
 
 void RoutineSnapshots::move_to_latest_snapshot() {
@@ -186,6 +229,7 @@ void RoutineSnapshots::run_write(absl::FunctionRef<void()> action) {
   if (const StatementContext& context = session_.environment.get_context();
       context.can_refresh_snapshot && std::exchange(run_.has_statement_snapshot, false) &&
       context.transaction->is_read_committed()) {
+    ++run_.separate_write_count;
     NestedWriteRunner(session_).run_action(action);
   } else {
     action();

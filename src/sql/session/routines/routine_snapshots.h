@@ -18,9 +18,7 @@ class RoutineSnapshots {
   explicit RoutineSnapshots(Session::State& session) : session_(session) {}
 
   // Call before each run of an outermost statement.
-  void begin_run(bool began_at_read_committed) {
-    run_ = {.began_at_read_committed = began_at_read_committed};
-  }
+  void begin_run(bool began_at_read_committed);
   // As of the statement's first run, whose write may have raised the transaction's level.
   [[nodiscard]] bool began_at_read_committed() const { return run_.began_at_read_committed; }
   // For the rest of the run, which has to avoid a retry.
@@ -29,8 +27,9 @@ class RoutineSnapshots {
   void hold_output();
   void record_notice(std::size_t byte_count);
 
-  // See RoutineHost for these two.
-  void refresh_snapshot(SnapshotMode mode);
+  // See RoutineHost for these three.
+  void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary);
+  void retry_if_polling();
   void run_write(absl::FunctionRef<void()> action);
   // The locks up to this position may cover writes that precede an open block with handlers.
   [[nodiscard]] std::uint64_t get_shared_lock_position() const { return run_.shared_lock_position; }
@@ -41,6 +40,8 @@ class RoutineSnapshots {
     bool requires_statement_snapshots = false;
     // The latest statement of a routine has one.
     bool has_statement_snapshot = false;
+    // Statements that have locked their own writes since the latest wait boundary.
+    int separate_write_count = 0;
     std::size_t notice_byte_count = 0;
     std::uint64_t shared_lock_position = 0;
     // The transaction's at the latest statement of a routine.
@@ -49,6 +50,9 @@ class RoutineSnapshots {
     MonotonicTime read_deadline;
     MonotonicTime write_deadline;
     Duration write_interval{};
+    // Of the first call of retry_if_polling(), and of the first one after the latest write.
+    MonotonicTime first_loop_time;
+    MonotonicTime polling_start_time;
   };
 
   [[nodiscard]] bool is_refresh_due();
@@ -57,6 +61,8 @@ class RoutineSnapshots {
 
   Session::State& session_;
   RunState run_;
+  // Of the outermost statement, by retry_if_polling().
+  int polling_retry_count_ = 0;
 };
 
 }  // namespace quorate::sql

@@ -96,9 +96,11 @@ class SessionHost final : public SettingsHost {
     }
   }
 
-  void refresh_snapshot(SnapshotMode mode) override {
-    session_.routine_snapshots.refresh_snapshot(mode);
+  void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) override {
+    session_.routine_snapshots.refresh_snapshot(behavior, is_wait_boundary);
   }
+
+  void retry_if_polling() override { session_.routine_snapshots.retry_if_polling(); }
 
   void run_write(absl::FunctionRef<void()> action) override {
     session_.routine_snapshots.run_write(action);

@@ -1,0 +1,53 @@
+"""At READ COMMITTED, a trigger beside concurrent writers. The expected values are PostgreSQL's."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+from sql_workloads import wait_for_blocked_statement
+
+INSERT = "INSERT INTO scans VALUES (0) RETURNING n"
+UPDATE = "UPDATE counters SET n = n + 1"
+
+
+def create_trigger(sessions, body, clause=""):
+    sessions.create_schema(
+        f"""CREATE TABLE counters (id int PRIMARY KEY, n int); INSERT INTO counters VALUES (1, 0);
+        CREATE TABLE scans (n int);
+        CREATE FUNCTION run_trigger() RETURNS trigger LANGUAGE plpgsql {clause}
+          AS $$ BEGIN {body}; RETURN NEW; END $$;
+        CREATE TRIGGER run_trigger BEFORE INSERT ON scans
+          FOR EACH ROW EXECUTE FUNCTION run_trigger()"""
+    )
+
+
+@pytest.mark.known_bug("a trigger keeps the snapshot of its statement", strict=False)
+def test_trigger_reads_two_versions_of_row(sessions):
+    read = "(SELECT n FROM counters)"
+    create_trigger(sessions, f"NEW.n := {read}; PERFORM pg_sleep(2); NEW.n := {read} - NEW.n")
+    call = sessions.submit_call(try_execute, sessions.begin_block(0), INSERT)
+    wait_for_blocked_statement(sessions.open_connection(0))
+    sessions.open_connection(0, UPDATE)
+    assert call.result().rows == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "notice_count",
+    [
+        10,
+        pytest.param(100, marks=pytest.mark.known_bug("a trigger's write cannot run again alone")),
+    ],
+)
+def test_trigger_waits_after_notices(sessions, notice_count):
+    notices = f"FOR i IN 1..{notice_count} LOOP RAISE NOTICE '%', repeat('x', 60000); END LOOP"
+    create_trigger(sessions, f"{notices}; {UPDATE}")
+    holder = sessions.begin_block(1, UPDATE)
+    call = sessions.start_blocked_statement(sessions.begin_block(0), INSERT, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("a trigger's writes are locked after its SET clause has ended")
+def test_lock_timeout_of_trigger_ends_wait_of_its_write(sessions):
+    create_trigger(sessions, UPDATE, "SET lock_timeout = '100ms'")
+    sessions.begin_block(1, UPDATE)
+    caller = sessions.begin_block(0, "SET statement_timeout = '3s'")
+    assert try_execute(caller, INSERT).sqlstate == "55P03"
