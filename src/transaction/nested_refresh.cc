@@ -91,7 +91,7 @@ void Transaction::refresh_within_statement(StatementValidation validation) {
     state.record_cursor_ranges();
     (may_lag ? read_committed.write_reads : read_committed.locked_reads)
         .append_recorded_reads(encoded_reads);
-    if (may_lag) {
+    if (may_lag || state.has_view_after_grant) {
       state.reads.append_untraced_reads(encoded_reads);
     }
     state.retry_if_changed({state, *latest}, encoded_reads);

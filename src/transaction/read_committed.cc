@@ -153,6 +153,10 @@ void Transaction::State::validate_locked_reads() {
   std::string reads_under_lock;
   record_cursor_ranges();
   read_committed->locked_reads.append_recorded_reads(reads_under_lock);
+  if (get_statement_effects().contains(Effect::routine_call)) {
+    // The routine has planned its statements with the snapshot's catalog.
+    reads.append_untraced_reads(reads_under_lock);
+  }
   retry_if_changed({*this, *latest}, reads_under_lock);
 }
 

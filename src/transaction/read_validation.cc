@@ -68,6 +68,18 @@ void Transaction::State::begin_statement_reads() {
   }
 }
 
+bool Transaction::has_reads_after_grant() const {
+  return state_->has_view_after_grant && !is_read_committed();
+}
+
+void Transaction::validate_reads_after_grants() {
+  if (is_read_committed()) {
+    state_->validate_locked_reads();
+  } else if (has_reads_after_grant() && has_stale_reads()) {
+    require_retry(RetryReason::changed_rows);
+  }
+}
+
 void Transaction::validate_reads(ReadScope scope) {
   State& state = *state_;
   // A replay's outcome is certified and ordered even when it is an error.

@@ -53,7 +53,7 @@ void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest
   ++services.counters.refresh_count;
   empty_ranges.clear();
   snapshot = std::move(latest);
-  lacks_grants = lacks_holder_commits = false;
+  lacks_grants = lacks_holder_commits = has_view_after_grant = false;
   pending_refresh = PendingRefresh::none;
 }
 

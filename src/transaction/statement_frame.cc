@@ -15,6 +15,7 @@ ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool 
       lacks_grants_(transaction_->lacks_grants),
       follows_lock_(lacks_grants_ || transaction_->has_statement_written()) {
   transaction_->views.push_back(this);
+  transaction_->has_view_after_grant |= lacks_grants_;
 }
 
 ReadView::~ReadView() {

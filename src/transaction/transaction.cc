@@ -365,7 +365,7 @@ void Transaction::wait_for_barrier() {
 }
 
 void Transaction::waive_certification() {
-  state_->requires_certification = false;
+  state_->requires_certification &= has_reads_after_grant();
 }
 
 CommitResult Transaction::commit(const CommitOptions& options) {

@@ -218,6 +218,12 @@ class Transaction {
   void validate_earlier_views();
   // Whether this node's latest snapshot has changed a read that is still to be validated.
   [[nodiscard]] bool has_stale_reads();
+  // Above READ COMMITTED: whether a query has followed a grant that the snapshot precedes. Its
+  // reads then need a validation, however recent the snapshot was.
+  [[nodiscard]] bool has_reads_after_grant() const;
+  // At every level, retries the statement if what it has read after a grant lacks the commit of an
+  // earlier holder. The retry keeps the locks.
+  void validate_reads_after_grants();
   // Whether the innermost view belongs to a routine that has locked or written before.
   [[nodiscard]] bool is_view_under_lock() const;
   // Whether the statement has read under a lock since lock_statement_writes().
@@ -234,7 +240,8 @@ class Transaction {
   // Throws NotPrimaryError outside the primary component.
   void check_primary() const;
   // Reverses require_certification(), for a linearizable transaction whose client has seen nothing
-  // of it yet: without writes, it is then as good as a read-only one.
+  // of it yet: without writes, it is then as good as a read-only one. Has no effect
+  // with has_reads_after_grant().
   void waive_certification();
   // Waits until this node has applied every commit acknowledged so far. The snapshot stays.
   void wait_for_barrier();

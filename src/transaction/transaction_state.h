@@ -209,6 +209,8 @@ struct Transaction::State final : RunningTransaction {
   bool has_uncharged_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
+  // A view has been created on `snapshot` while that lacked a grant.
+  bool has_view_after_grant = false;
   bool has_removals = false;
   bool is_finished = false;
   bool locks_writes = true;

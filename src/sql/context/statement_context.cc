@@ -4,6 +4,10 @@
 
 namespace quorate::sql {
 
+bool StatementContext::are_reads_current() const {
+  return is_snapshot_current && !transaction->has_reads_after_grant();
+}
+
 void StatementContext::confirm_statement() {
   if (routine_depth != confirmed_routine_depth) {
     return;
@@ -13,7 +17,7 @@ void StatementContext::confirm_statement() {
     transaction->lock_statement_writes(is_snapshot_current   ? StatementValidation::none
                                        : has_negative_answer ? StatementValidation::always
                                                              : StatementValidation::if_rows_read);
-  } else if (is_in_block && std::exchange(needs_read_validation, false) && !is_snapshot_current) {
+  } else if (is_in_block && std::exchange(needs_read_validation, false) && !are_reads_current()) {
     transaction->validate_reads(ReadScope::statement);
   }
 }

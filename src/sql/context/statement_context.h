@@ -92,6 +92,8 @@ struct StatementContext {
   // Where sorts spill above memory_limit. If empty, they fail with 53200 instead.
   std::string_view temporary_directory;
 
+  // Whether a negative answer or an error needs no validation.
+  [[nodiscard]] bool are_reads_current() const;
   // Call before the client receives the result of a write. In a block, it locks the writes at READ
   // COMMITTED, and otherwise validates a negative answer. May wait, and throw RetryRequest.
   void confirm_statement();

@@ -156,11 +156,8 @@ class FrameRunner final : public RetryController {
                                                                          !is_utility());
     // See RoutineSnapshots::hold_output().
     const ScopedAssignment min_flush_size(session_.channel.min_flush_size, 0);
-    if (context.can_refresh_snapshot && portal_->statement->calls_writing_routine &&
-        !context.is_read_only && (is_portal_resumed_ || is_view_observable())) [[unlikely]] {
-      // The fetch cannot run again, so only the statements of its routines can.
-      session_.routine_snapshots.require_statement_snapshots();
-      refresh_snapshot(RetryReason::conflict);
+    if (context.can_refresh_snapshot && (is_portal_resumed_ || is_view_observable())) [[unlikely]] {
+      prepare_fetch();
     }
     const StatementFrame frame(get_attempt(), open_view(), this);
     const absl::Cleanup record_effects = [&] {
@@ -178,7 +175,7 @@ class FrameRunner final : public RetryController {
       handle_error(error);
       throw;
     }
-    get_attempt().validate_earlier_views();
+    validate_routine_reads();
     if (const EffectSet effects = frame.get_effects();
         effects.contains(Effect::routine_call) &&
         (effects.contains(Effect::write) || effects.contains(Effect::lock_grant))) [[unlikely]] {
@@ -188,6 +185,30 @@ class FrameRunner final : public RetryController {
     force_recovery();
     if (get_attempt().is_read_committed()) [[unlikely]] {
       finish_read_committed_run();
+    }
+  }
+
+  // The portal's view is older than the command, unlike those of its volatile routines.
+  void prepare_fetch() {
+    session_.routine_snapshots.request_refresh();
+    if (portal_->statement->calls_writing_routine && !session_.transaction.is_read_only()) {
+      // The fetch cannot run again, so only the statements of its routines can.
+      session_.routine_snapshots.require_statement_snapshots();
+      refresh_snapshot(RetryReason::conflict);
+    }
+  }
+
+  void validate_routine_reads() {
+    // Later runs are left to the commit, whose conflicts lead to implicit locks.
+    constexpr int max_retry_count = 2;
+    Transaction& attempt = get_attempt();
+    attempt.validate_earlier_views();
+    // A retry of the whole transaction would queue for its locks again.
+    if (attempt.has_reads_after_grant() &&
+        (began_at_read_committed_ || session_.restart_point.is_attempt_linearizable()) &&
+        !session_.transaction.is_in_block() && session_.statement_count == 1 &&
+        retry_count_ < max_retry_count && attempt.has_stale_reads()) [[unlikely]] {
+      attempt.request_retry(RetryReason::changed_rows);
     }
   }
 
@@ -239,7 +260,7 @@ class FrameRunner final : public RetryController {
       return;
     }
     force_recovery();
-    attempt.validate_earlier_views();
+    validate_routine_reads();
     if (attempt.is_read_committed() &&
         (is_for_write_ || attempt.get_statement_effects().contains(Effect::write) ||
          attempt.get_statement_effects().contains(Effect::lock_grant) ||

@@ -125,6 +125,11 @@ void Session::State::record_effect(Effect effect) {
   if (Transaction* attempt = transaction.find_attempt()) {
     if (effect == Effect::sequence_assignment) {
       transaction.confirm_login(/*is_for_write=*/true);
+      // No retry is possible afterwards, so later reads should follow the grants too.
+      if (attempt->has_reads_after_grant() && statement_retry_count == 0) {
+        attempt->request_retry(RetryReason::implicit_lock);
+      }
+      attempt->validate_reads_after_grants();
       if (!restart_point.is_attempt_linearizable() &&
           !(attempt->is_read_committed() && environment.get_context().is_snapshot_current)) {
         attempt->request_retry(RetryReason::irreversible_effect);

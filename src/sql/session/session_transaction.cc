@@ -251,7 +251,7 @@ void SessionTransaction::confirm_error(const SqlError& error) {
 void SessionTransaction::confirm_answers() {
   StatementContext& context = environment_.get_context();
   if (attempt_ && std::exchange(context.needs_read_validation, false) &&
-      !context.is_snapshot_current) {
+      !context.are_reads_current()) {
     attempt_->validate_reads(ReadScope::certified);
   }
 }

@@ -40,6 +40,18 @@ def test_writing_function_of_held_cursor_sees_later_writes(start_cluster, level)
     assert fetch_value(connection, "FETCH c") == 11
 
 
+def test_volatile_function_sees_commit_before_fetch(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        *SETUP,
+        "CREATE FUNCTION read_counter() RETURNS int LANGUAGE sql AS 'SELECT n FROM counters'",
+    )
+    connection.execute("BEGIN ISOLATION LEVEL READ COMMITTED")
+    connection.execute("DECLARE c CURSOR FOR SELECT n, read_counter() FROM counters")
+    cluster.open_connection().execute("UPDATE counters SET n = 10")
+    assert connection.execute("FETCH c").fetchall() == [(0, 10)]
+
+
 def test_writing_function_of_plain_cursor_follows_other_writer(start_cluster):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(*SETUP)

@@ -135,7 +135,7 @@ bool RoutineSnapshots::is_refresh_due() {
     run_.write_interval *= 2;
     return true;
   }
-  return now >= run_.read_deadline;
+  return std::exchange(run_.is_refresh_requested, false) || now >= run_.read_deadline;
 }
 
 void RoutineSnapshots::schedule_refresh(MonotonicTime start_time) {

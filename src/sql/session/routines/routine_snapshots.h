@@ -21,6 +21,8 @@ class RoutineSnapshots {
   void begin_run(bool began_at_read_committed);
   // As of the statement's first run, whose write may have raised the transaction's level.
   [[nodiscard]] bool began_at_read_committed() const { return run_.began_at_read_committed; }
+  // The next statement of a routine takes a new snapshot.
+  void request_refresh() { run_.is_refresh_requested = true; }
   // For the rest of the run, which has to avoid a retry.
   void require_statement_snapshots() { run_.requires_statement_snapshots = true; }
   // Call before a routine runs. Output that the client has received would prevent a retry.
@@ -37,6 +39,7 @@ class RoutineSnapshots {
  private:
   struct RunState {
     bool began_at_read_committed = false;
+    bool is_refresh_requested = false;
     bool requires_statement_snapshots = false;
     // The latest statement of a routine has one.
     bool has_statement_snapshot = false;
