@@ -191,6 +191,29 @@ bool LockClient::is_blocked(KeyRange range, LockMode mode, LockId owner) const {
   return table_copy_.is_blocked(range, mode, owner, back_rank);
 }
 
+bool LockClient::has_independent_blocker(LockRequest request, LockId owner) const {
+  request.id.client = owner.client;
+  request.owner_number = owner.number;
+  const std::scoped_lock lock(mutex_);
+  const auto waits_for_owner = [&](const LockRequest& waiter) {
+    const auto is_own = [owner](const LockRequest& holder) { return holder.get_owner() == owner; };
+    for (std::size_t index = 0; index < waiter.intervals.size(); ++index) {
+      if (table_copy_.find_held_key(waiter.intervals[index].get_range(), waiter.get_mode(index),
+                                    is_own)) {
+        return true;
+      }
+    }
+    return false;
+  };
+  std::set<LockId> visited_ids;
+  bool is_found = false;
+  table_copy_.visit_blockers(
+      {std::move(request)}, /*visits_only_first=*/false, [&](const LockRequest& blocker) {
+        is_found = is_found || (visited_ids.insert(blocker.id).second && !waits_for_owner(blocker));
+      });
+  return is_found;
+}
+
 bool LockClient::is_being_removed(std::string_view key, LockId owner) const {
   const std::scoped_lock lock(mutex_);
   const auto is_selected = [owner](const LockRequest& holder) {
@@ -242,9 +265,9 @@ std::set<std::int32_t> LockClient::list_blocking_processes(std::int32_t process_
   };
   for (const auto& [number, own] : requests_) {
     const LockRequest& request = own.acquisition.request;
-    // A session does not wait for its references.
+    // A session usually continues while its references wait.
     if (request.process_id != process_id || own.ticket->state != LockState::waiting ||
-        request.kind == LockKind::reference) {
+        (request.kind == LockKind::reference && !own.ticket->is_awaited)) {
       continue;
     }
     if (const QueuedLock* waiter = table_copy_.find_lock(request.id)) {

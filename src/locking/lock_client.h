@@ -25,6 +25,8 @@ struct LockTicket {
   std::atomic<LockState> state = LockState::submitted;
   // It has queued behind another request.
   std::atomic<bool> has_waited = false;
+  // Its owner has begun to wait for the decision.
+  mutable std::atomic<bool> is_awaited = false;
   // For LockWaitPolicy::skip_locked, once granted.
   std::vector<KeyInterval> selected_intervals;
 };
@@ -74,6 +76,9 @@ class LockClient {
 
   // The rest describes the table as of the applied log, with this node's requests on their way.
   [[nodiscard]] bool is_blocked(KeyRange range, LockMode mode, LockId owner) const;
+  // Whether `request` would wait for a request that does not itself wait for a lock of `owner`. The
+  // sequencer lets it pass the others.
+  [[nodiscard]] bool has_independent_blocker(LockRequest request, LockId owner) const;
   // Whether a READ COMMITTED block other than that of `owner` has removed the key.
   [[nodiscard]] bool is_being_removed(std::string_view key, LockId owner) const;
   // The granted requests of other owners that conflict with `request`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
 
 namespace quorate {
 namespace {
@@ -161,11 +162,17 @@ void LockTable::break_cycle(const std::vector<WaitEdge>& cycle) {
       return;
     }
   }
+  // Without its references, a transaction may take its locks out of order. It repeats a request
+  // that was waiting.
+  const auto get_priority = [](const QueuedLock& lock) {
+    const bool is_reference = lock.request.kind == LockKind::reference;
+    return std::tuple(!is_reference, is_reference && !lock.is_granted(), lock.arrival_index);
+  };
   const QueuedLock* latest_implicit = nullptr;
   for (const auto& [waiter, blocker] : cycle) {
     for (const QueuedLock* lock : {waiter, blocker}) {
       if (lock->request.is_preemptible(lock->is_granted()) &&
-          (latest_implicit == nullptr || lock->arrival_index > latest_implicit->arrival_index)) {
+          (latest_implicit == nullptr || get_priority(*lock) > get_priority(*latest_implicit))) {
         latest_implicit = lock;
       }
     }

@@ -57,6 +57,7 @@ struct ReadSetPosition {
   // The offset is valid only while the set has this generation.
   std::uint32_t generation = 0;
   std::uint32_t offset = 0;
+  WallTime earliest_expiry = WallTime::max();
 };
 
 struct TracePosition {
@@ -71,6 +72,7 @@ struct Savepoint {
   ReadSetPosition query_reads;
   TracePosition trace;
   std::uint64_t lock_position = 0;
+  std::uint32_t parent_count = 0;
 };
 
 // What Transaction::validate_reads() compares.

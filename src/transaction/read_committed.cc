@@ -273,7 +273,7 @@ bool Transaction::has_unvalidated_reads() const {
 }
 
 bool Transaction::is_view_under_lock() const {
-  return is_read_committed() && state_->is_view_under_lock();
+  return state_->read_committed && state_->is_view_under_lock();
 }
 
 void Transaction::lock_statement_writes(StatementValidation validation) {

@@ -5,10 +5,11 @@
 namespace quorate {
 namespace {
 
-void undo_writes(Transaction::State& state, WritePosition position) {
-  state.writes.roll_back_to(position);
+void undo_writes(Transaction::State& state, const Savepoint& savepoint, bool forgets_keys) {
+  state.writes.roll_back_to(savepoint.writes, forgets_keys);
   state.record_undone_write();
-  state.deadlines.roll_back_to(position);
+  state.deadlines.roll_back_to(savepoint.writes);
+  state.locks.get_reference_locks().roll_back_parents(savepoint.parent_count);
 }
 
 }  // namespace
@@ -18,11 +19,12 @@ Savepoint Transaction::create_savepoint() {
           .reads = state_->reads.mark_position(),
           .query_reads = state_->query_reads.mark_position(),
           .trace = state_->trace.get_position(),
-          .lock_position = state_->locks.get_position()};
+          .lock_position = state_->locks.get_position(),
+          .parent_count = state_->locks.get_reference_locks().get_parent_count()};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {
-  undo_writes(*state_, savepoint.writes);
+  undo_writes(*state_, savepoint, /*forgets_keys=*/false);
   state_->trace.roll_back_to(savepoint.trace);
   state_->locks.release_locks_after(savepoint.lock_position);
   if (!has_unvalidated_reads() &&
@@ -33,8 +35,13 @@ void Transaction::roll_back_to(const Savepoint& savepoint) {
 
 void Transaction::discard_statement(const Savepoint& start) {
   State& state = *state_;
-  undo_writes(state, start.writes);
+  // A merge drops the reads of written keys, also those of earlier statements.
+  undo_writes(state, start,
+              /*forgets_keys=*/state.reads.is_position_valid(start.reads) &&
+                  state.query_reads.is_position_valid(start.query_reads));
   state.trace.discard_after(start.trace);
+  state.reads.discard_expiries_after(start.reads);
+  state.query_reads.discard_expiries_after(start.query_reads);
   state.reads.discard_after(start.reads);
   state.query_reads.discard_after(start.query_reads);
   if (state.is_read_committed()) {

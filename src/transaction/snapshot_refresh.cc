@@ -120,6 +120,7 @@ bool Transaction::refresh_after_lost_search() {
 
 bool Transaction::refresh_for_retry(RetryReason reason) {
   State& state = *state_;
+  state.locks.wait_before_retry();
   const bool is_optional =
       reason == RetryReason::implicit_lock || reason == RetryReason::forced_statement_retry;
   // A grant is a barrier too.

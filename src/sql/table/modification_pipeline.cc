@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -86,9 +88,26 @@ void ModificationPipeline::end_operations() {
 
 inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
                                                        std::span<Value> new_row) {
-  return plan_.triggers == nullptr ||
-         statement_.get_triggers(context_).fire_row_triggers(
-             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
+  return plan_.triggers == nullptr || call_before_triggers(old_row, new_row);
+}
+
+bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
+                                                std::span<Value> new_row) {
+  WriteDependencies* dependencies =
+      old_row.empty() ? nullptr : context_.transaction->get_locks().find_write_dependencies();
+  if (dependencies != nullptr) {
+    std::string key;
+    encode_row_key(key, *plan_.table, old_row);
+    dependencies->begin_row_change(
+        std::move(key), new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive);
+  }
+  const absl::Cleanup end_row_change = [dependencies] {
+    if (dependencies != nullptr) {
+      dependencies->end_row_change();
+    }
+  };
+  return statement_.get_triggers(context_).fire_row_triggers(
+      TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
 }
 
 bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {

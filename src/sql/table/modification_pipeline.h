@@ -96,6 +96,7 @@ class ModificationPipeline {
 
  private:
   [[nodiscard]] bool fire_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
+  [[nodiscard]] bool call_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
   void require_current_row(std::span<const Value> old_row);
   // Stage 4. `old_row` is empty for an insert, and `new_row` for a delete.
   void record_change(std::span<const Value> old_row, std::span<Value> new_row);

@@ -93,6 +93,7 @@ LockState LockHandle::wait_for_decision(std::optional<Duration> blocker_timeout,
       return state;
     }
     waiter_ = &decision;
+    ticket_->is_awaited = true;
   }
   bool is_interrupted = false;
   if (client_ == nullptr) {

@@ -27,11 +27,11 @@ void ReferencedRows::add_row(std::string_view key, std::size_t prefix_size, bool
   } else if (key > span->last_key) {
     span->last_key = key;
   }
-  if (key_hashes_.size() <= max_hash_count && key_hashes_.insert(KeyHash(key).get_bits()).second) {
-    encoded_size_ += max_tag_and_length_size + key.size();
-    if (!is_large()) {
-      Encoder{new_keys_}(key);
-    }
+  const std::uint64_t hash = KeyHash(key).get_bits();
+  const bool is_new = key_hashes_.size() <= max_hash_count && key_hashes_.insert(hash).second;
+  encoded_size_ += is_new ? max_tag_and_length_size + key.size() : 0;
+  if (!is_large() && (is_new || truncated_hashes_.erase(hash) != 0)) {
+    ordered_keys_.emplace_back(key);
   }
   if (!is_certified && !is_large()) {
     uncertified_keys_.emplace(key);
@@ -48,15 +48,10 @@ bool ReferencedRows::is_large() const {
   return encoded_size_ > max_listed_size;
 }
 
-std::vector<KeyInterval> ReferencedRows::take_new_keys() {
-  std::vector<KeyInterval> keys;
-  for (Decoder decoder{std::string_view(new_keys_)}; !decoder.is_at_end();) {
-    std::string_view key;
-    decoder(key);
-    keys.push_back(KeyInterval::from_read({.key = key}));
+void ReferencedRows::truncate_ordered_keys(std::size_t key_count) {
+  for (; ordered_keys_.size() > key_count; ordered_keys_.pop_back()) {
+    truncated_hashes_.insert(KeyHash(ordered_keys_.back()).get_bits());
   }
-  new_keys_.clear();
-  return keys;
 }
 
 std::vector<KeyInterval> ReferencedRows::list_spans() const {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,8 +30,10 @@ class ReferencedRows {
   [[nodiscard]] const std::set<std::string>& get_uncertified_keys() const {
     return uncertified_keys_;
   }
-  // The rows added since the last call. Incomplete once is_large() is true.
-  [[nodiscard]] std::vector<KeyInterval> take_new_keys();
+  // In the order of their addition. Incomplete once is_large() is true.
+  [[nodiscard]] std::span<const std::string> get_ordered_keys() const { return ordered_keys_; }
+  // Keeps the first `key_count` of those. The others stay in every other result.
+  void truncate_ordered_keys(std::size_t key_count);
   // Per table, from the first referenced key to the last.
   [[nodiscard]] std::vector<KeyInterval> list_spans() const;
   // Never false for an interval with a referenced key. A range, and any key once there are over
@@ -51,8 +54,9 @@ class ReferencedRows {
   // Incomplete once is_large() is true.
   absl::flat_hash_set<std::uint64_t> index_entry_hashes_;
   std::set<std::string> uncertified_keys_;
-  // Encoded.
-  std::string new_keys_;
+  absl::InlinedVector<std::string, 2> ordered_keys_;
+  // Of the keys that truncate_ordered_keys() has removed.
+  absl::flat_hash_set<std::uint64_t> truncated_hashes_;
   // Of the distinct keys of rows and index entries, as reads.
   std::size_t encoded_size_ = 0;
 };

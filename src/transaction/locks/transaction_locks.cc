@@ -9,8 +9,8 @@
 namespace quorate {
 namespace {
 
-// Later references wait for locks only at the commit.
-constexpr std::size_t max_reference_lock_count = 1024;
+// Of one run of a statement. Its later writes are locked at its end.
+constexpr int max_due_request_count = 1024;
 // Of further keys, a statement keeps only the last, which may be that of its error.
 constexpr std::size_t max_conflicting_key_count = 1024;
 // An optimistic transaction takes no lock on a key that it inserts and deletes. The first requests
@@ -138,23 +138,23 @@ std::unique_ptr<LockHandle> TransactionLocks::request_lock(LockAcquisition acqui
   return state == LockState::granted ? std::move(handle) : nullptr;
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(const LockAcquisition& acquisition,
+std::unique_ptr<LockHandle> TransactionLocks::acquire_lock(LockAcquisition& acquisition,
                                                            bool expects_changes) {
-  // A worker whose row has gone must not hold up the workers behind it while it waits for the next
-  // row. With several requests, the later ones are probably still to be used.
-  if (const HeldLocks::LockMap& locks = held_locks_.get_locks();
-      locks.size() < 2 || std::next(locks.rbegin())->first <= retry_position_) {
-    erase_unused_locks();
+  const bool is_reference_blocked = reference_locks_.submit_request(/*includes_writes=*/true);
+  const bool may_wait = acquisition.policy == LockWaitPolicy::wait;
+  const bool may_release = may_wait && may_release_inherited_locks();
+  std::unique_ptr<LockHandle> handle;
+  if (!may_wait || !(is_reference_blocked || reference_locks_.is_waiting())) {
+    handle = may_release ? request_free_lock(acquisition.request) : request_lock(acquisition);
   }
-  submit_reference_lock();
-  std::unique_ptr<LockHandle> handle = request_lock(acquisition);
-  // PostgreSQL would have waited for the parents first, whose holder may ask for this lock next.
-  if (acquisition.policy == LockWaitPolicy::wait && !reference_locks_.empty() &&
-      reference_locks_.back()->get_ticket().has_waited && !reference_locks_.back()->is_granted()) {
+  // PostgreSQL would have waited for the earlier writes and parents first, whose holder may ask for
+  // this lock next.
+  if (may_wait && (!handle || reference_locks_.is_waiting())) {
     handle.reset();
-    if (requester_.wait_for_decision(*reference_locks_.back()) != LockState::granted) {
-      reference_locks_.pop_back();
+    if (may_release) {
+      release_inherited_locks(&acquisition.request);
     }
+    reference_locks_.wait_for_requests();
     handle = request_lock(acquisition);
   }
   // The statement's earlier locks may have ended during the wait.
@@ -207,10 +207,59 @@ bool TransactionLocks::wait_for_conflicting_key() {
   if (removed_key == keys.end()) {
     return false;
   }
+  removed_key_ = *removed_key;
+  try {
+    transaction_.request_retry(RetryReason::changed_rows);
+  } catch (const RetryRequest& request) {
+    if (request.recovery != Recovery::retry_statement || request.is_nested) {
+      wait_for_removed_key();
+    }
+    throw;
+  }
+  wait_for_removed_key();
+  return true;
+}
+
+void TransactionLocks::wait_before_retry() {
+  if (removed_key_) {
+    if (may_release_inherited_locks()) {
+      release_inherited_locks(nullptr);
+    }
+    wait_for_removed_key();
+  }
+}
+
+void TransactionLocks::wait_for_removed_key() {
+  const std::string key = *std::exchange(removed_key_, std::nullopt);
   std::ignore = request_lock({{.kind = LockKind::probe,
                                .mode = LockMode::row_share,
-                               .intervals = make_intervals({removed_key, 1})}});
-  return true;
+                               .intervals = make_intervals({&key, 1})}});
+}
+
+void TransactionLocks::lock_due_writes() {
+  if (find_write_dependencies() != nullptr && has_due_write_locks() &&
+      due_request_count_ < max_due_request_count) {
+    LockAcquisition acquisition;
+    const bool is_exact = write_dependencies_->take_due_locks(acquisition.request);
+    if (!acquisition.request.intervals.empty()) {
+      // After a few widened requests, whole tables are locked.
+      due_request_count_ = is_exact ? due_request_count_ + 1 : max_due_request_count;
+      // A rollback after an error in the wait repeats the request too.
+      due_lock_position_ = UINT64_MAX;
+      std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
+      // The searches for the children of a removed row may be yet to come.
+      if (write_request_count_ < max_repeated_key_request_count ||
+          (write_dependencies_->locks_existing_keys() &&
+           acquisition.request.mode == LockMode::exclusive)) {
+        record_earlier_holder();
+      }
+      due_lock_position_ = handle->get_number();
+      has_due_grant_ = true;
+      held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+    }
+  }
+  // The writes may precede the innermost savepoint.
+  held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
@@ -221,15 +270,18 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   implicit_locks_.get_referenced_rows() = {};
   implicit_locks_.get_rekeyed_rows() = {};
   const bool needs_request = !acquisition.request.intervals.empty();
+  const bool has_grant = std::exchange(has_due_grant_, false) || needs_request;
+  write_request_count_ += has_grant ? 1 : 0;
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     const bool removes_parent = statement.locks_existing_keys && !statement.searches.is_empty() &&
                                 acquisition.request.mode == LockMode::exclusive;
-    if (++write_request_count_ <= max_repeated_key_request_count || removes_parent) {
+    if (write_request_count_ <= max_repeated_key_request_count || removes_parent) {
       record_earlier_holder();
     }
     held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
   }
+  held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
   const bool includes_searches = transaction_.lacks_holder_commits || statement.locks_existing_keys;
   if (statement.snapshot_sequence_number < grant_sequence_number_ &&
       dependencies.find_changed_key(statement, *transaction_.get_latest_snapshot(),
@@ -237,7 +289,7 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
     return WriteLockResult::changed;
   }
   dependencies.add_statement(std::move(statement));
-  return needs_request ? WriteLockResult::granted : WriteLockResult::already_held;
+  return has_grant ? WriteLockResult::granted : WriteLockResult::already_held;
 }
 
 void TransactionLocks::prepare_view_change() {
@@ -246,6 +298,9 @@ void TransactionLocks::prepare_view_change() {
   }
   LockRequest unused_request;
   WriteDependencies::Statement statement = get_write_dependencies().take_statement(unused_request);
+  if (!transaction_.is_in_statement()) {
+    held_locks_.cancel_pending_keys(nullptr);
+  }
   implicit_locks_.get_referenced_rows() = {};
   if (statement.last_write != nullptr) {
     statement.has_unlocked_keys = statement.has_unlocked_searches = true;
@@ -261,62 +316,33 @@ void TransactionLocks::validate_unlocked_writes() const {
 
 void TransactionLocks::lock_referenced_rows() {
   if (has_explicit_locks()) {
-    submit_reference_lock();
-  }
-}
-
-void TransactionLocks::submit_reference_lock() {
-  // At this level, lock_statement_writes() requests the parents.
-  if (transaction_.isolation_level == IsolationLevel::read_committed) {
-    return;
-  }
-  std::vector<KeyInterval> keys = implicit_locks_.get_referenced_rows().take_new_keys();
-  if (!keys.empty() && reference_locks_.size() < max_reference_lock_count &&
-      transaction_.services.channel->get_cluster_version() >= ClusterVersion::v4) {
-    reference_locks_.push_back(requester_.submit_request({{.kind = LockKind::reference,
-                                                           .mode = LockMode::row_share,
-                                                           .intervals = std::move(keys)}}));
+    reference_locks_.submit_request(/*includes_writes=*/false);
   }
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
+  roll_back_locks(position);
+  // After an exception handler's rollback, the run continues.
+  if (!transaction_.is_in_statement()) {
+    release_unused_locks();
+  }
+}
+
+void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(row_lock_announcements_, is_later);
-  finish_retry();
-  if (held_locks_.get_position() > position) {
+  if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
-    held_locks_.erase_locks_after(position, /*keeps_used_locks=*/false);
+    held_locks_.erase_locks_after(position);
+    reference_locks_.release_locks_after(position);
+  }
+  if (due_lock_position_ > position) {
+    due_lock_position_ = position;
+    write_dependencies_->repeat_due_locks();
   }
 }
 
-void TransactionLocks::mark_unused_after(std::uint64_t position) {
-  retry_position_ = position;
-  held_locks_.mark_unused_after(position);
-  for (const auto& [key, count] : std::exchange(session_acquisitions_, {})) {
-    requester_.get_session().advisory_locks_.at(key).acquisition_count -= count;
-  }
-}
-
-void TransactionLocks::release_unused_locks() {
-  erase_unused_locks();
-  finish_retry();
-}
-
-void TransactionLocks::finish_retry() {
-  if (std::exchange(retry_position_, std::nullopt)) {
-    std::erase_if(requester_.get_session().advisory_locks_,
-                  [](const auto& entry) { return entry.second.acquisition_count == 0; });
-  }
-}
-
-void TransactionLocks::erase_unused_locks() {
-  if (retry_position_) {
-    held_locks_.erase_locks_after(*retry_position_, /*keeps_used_locks=*/true);
-  }
-}
-
-// A handler's rollback ends retry_position_, although the statement is still in its retry.
 bool TransactionLocks::may_reuse_locks() const {
   return retry_position_ || transaction_.isolation_level == IsolationLevel::read_committed;
 }
@@ -341,6 +367,16 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     return std::ranges::none_of(
         keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
   };
+  const auto are_held_rows_unchanged = [&] {
+    return transaction_.snapshot->get_sequence_number() >= grant_sequence_number_ ||
+           are_rows_unchanged();
+  };
+  if (std::ranges::all_of(keys, [&](const std::string& key) {
+        return held_locks_.has_confirmed_lock(key, mode);
+      })) {
+    return are_held_rows_unchanged();
+  }
+  lock_due_writes();
   LockAcquisition acquisition{{.mode = mode}, policy};
   std::vector<KeyInterval>& intervals = acquisition.request.intervals;
   for (const std::string& key : keys) {
@@ -349,8 +385,8 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
     }
   }
   if (intervals.empty()) {
-    return transaction_.snapshot->get_sequence_number() >= grant_sequence_number_ ||
-           are_rows_unchanged();
+    confirm_explicit_use();
+    return are_held_rows_unchanged();
   }
   const bool expects_changes = policy == LockWaitPolicy::no_wait || retry_position_ ||
                                std::ranges::any_of(intervals, [&](const auto& key) {
@@ -366,6 +402,7 @@ bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mod
                     fmt::format("could not obtain lock on row in relation \"{}\"", table_name));
   }
   add_row_lock(std::move(handle), std::move(acquisition.request));
+  confirm_explicit_use();
   return are_rows_unchanged();
 }
 
@@ -374,6 +411,7 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                                                           std::size_t max_group_count,
                                                           LockMode mode) {
   transaction_.record_effect(Effect::row_lock);
+  lock_due_writes();
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
   // A new grant in every run of a statement would require a validation in every run.
@@ -384,6 +422,7 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
     for (const std::string& key : leading_keys) {
       std::ignore = held_locks_.use_lock(key, mode);
     }
+    confirm_explicit_use();
     indexes.resize(leading_keys.size() / group_size);
     std::iota(indexes.begin(), indexes.end(), 0);
     return indexes;
@@ -393,12 +432,12 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                     fmt::format("SKIP LOCKED cannot lock more than {} rows in one transaction",
                                 max_locked_row_count));
   }
-  std::unique_ptr<LockHandle> handle =
-      acquire_lock({{.mode = mode, .intervals = make_intervals(keys)},
-                    LockWaitPolicy::skip_locked,
-                    static_cast<std::uint32_t>(group_size),
-                    static_cast<std::uint32_t>(max_group_count),
-                    transaction_.snapshot->get_sequence_number()});
+  LockAcquisition acquisition{{.mode = mode, .intervals = make_intervals(keys)},
+                              LockWaitPolicy::skip_locked,
+                              static_cast<std::uint32_t>(group_size),
+                              static_cast<std::uint32_t>(max_group_count),
+                              transaction_.snapshot->get_sequence_number()};
+  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
   if (!handle) {
     return indexes;
   }
@@ -497,6 +536,13 @@ void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
         state == LockState::deadlocked || state == LockState::waiting) {
       throw_if_lock_failed(state);
     }
+    // The next statement of a migration must see the rows of those blocks.
+    if (handle->get_ticket().has_waited || (transaction_.release_position != 0 &&
+                                            transaction_.services.lock_client.has_released_conflict(
+                                                request, transaction_.release_position))) {
+      transaction_.pending_refresh =
+          std::max(transaction_.pending_refresh, PendingRefresh::optional);
+    }
   }
   for (std::string& key : keys) {
     writer_exclusions_[std::move(key)] = make_table_key_lock(handle);
@@ -544,19 +590,22 @@ bool TransactionLocks::announce_row_locks(std::string key, LockWaitPolicy policy
 
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
-  LockRequest request{.mode = mode,
-                      .intervals = {{std::string(range.begin), std::string(range.end)},
-                                    KeyInterval::from_read({.key = identity_key})}};
+  lock_due_writes();
+  LockAcquisition acquisition{{.mode = mode,
+                               .intervals = {{std::string(range.begin), std::string(range.end)},
+                                             KeyInterval::from_read({.key = identity_key})}},
+                              policy};
   // A retry that queued again would follow another holder in every run.
-  if (!may_reuse_locks() || !held_locks_.use_equal_lock(request)) {
-    std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
+  if (!may_reuse_locks() || !held_locks_.use_equal_lock(acquisition.request)) {
+    std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     if (!handle) {
       throw LockError("55P03", "could not obtain lock on relation");
     }
     // An optimistic transaction writes the table without a lock.
     record_earlier_holder();
-    held_locks_.add_lock({std::move(handle), std::move(request)});
+    held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
   }
+  confirm_explicit_use();
   transaction_.refresh_after_grants();
   // Without the refresh, the range may no longer be the table's.
   if (transaction_.pending_refresh != PendingRefresh::none) {
@@ -574,20 +623,25 @@ void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key,
 bool TransactionLocks::lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                                          LockWaitPolicy policy) {
   auto& session_locks = requester_.get_session().advisory_locks_;
+  if (scope == AdvisoryScope::transaction && held_locks_.has_confirmed_lock(key, mode)) {
+    return true;
+  }
+  lock_due_writes();
   if (scope == AdvisoryScope::transaction ? !held_locks_.use_lock(key, mode)
                                           : !session_locks.contains({key, mode})) {
-    LockRequest request{
-        .kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})};
-    std::unique_ptr<LockHandle> handle = acquire_lock({request, policy});
+    LockAcquisition acquisition{
+        {.kind = LockKind::advisory, .mode = mode, .intervals = make_intervals({&key, 1})}, policy};
+    std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     if (!handle) {
       return false;
     }
     if (scope == AdvisoryScope::transaction) {
-      held_locks_.add_lock({std::move(handle), std::move(request)});
+      held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
     } else {
       session_locks[{key, mode}].handle = std::move(handle);
     }
   }
+  confirm_explicit_use();
   if (scope == AdvisoryScope::session) {
     ++session_locks[{key, mode}].acquisition_count;
     ++session_acquisitions_[{key, mode}];
@@ -599,7 +653,7 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   std::optional<StagedKeys> staged_keys = implicit_locks_.make_staged_keys(is_staged);
   std::vector<std::string> referenced_rows = implicit_locks_.list_referenced_rows();
   if (!has_explicit_locks() && implicit_locks_.get_handles().empty() && !staged_keys &&
-      referenced_rows.empty() && reference_locks_.empty()) {
+      referenced_rows.empty() && reference_locks_.get_position() == 0) {
     return false;
   }
   LockClaim claim{.owner = requester_.get_owner(),
@@ -616,7 +670,7 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   for (const auto& handle : implicit_locks_.get_handles()) {
     claim.released_numbers.push_back(handle->get_number());
   }
-  for (const auto& handle : reference_locks_) {
+  for (const LockHandle* handle : reference_locks_.list_handles()) {
     claim.released_numbers.push_back(handle->get_number());
   }
   attach_lock_claim(read_set, claim);
@@ -638,10 +692,11 @@ void TransactionLocks::finish_commit() {
   for (const auto& [position, lock] : held_locks_.get_locks()) {
     lock.handle->mark_released();
   }
-  held_locks_.erase_locks_after(0, /*keeps_used_locks=*/false);
-  for (const auto& handle : reference_locks_) {
+  held_locks_.erase_locks_after(0);
+  for (LockHandle* handle : reference_locks_.list_handles()) {
     handle->mark_released();
   }
+  reference_locks_.release_locks_after(0);
   writer_exclusions_.clear();
   row_lock_announcements_.clear();
   implicit_locks_.finish_commit();

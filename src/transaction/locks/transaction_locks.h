@@ -13,6 +13,7 @@
 
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
+#include "transaction/locks/reference_locks.h"
 #include "transaction/locks/write_dependencies.h"
 
 namespace quorate {
@@ -46,7 +47,10 @@ class TransactionLocks {
   // `session` may be null.
   TransactionLocks(RunningTransaction& transaction, SessionLocks* session)
       : transaction_(transaction), requester_(transaction, session) {}
-  ~TransactionLocks() { release_locks_after(0); }
+  ~TransactionLocks() {
+    roll_back_locks(0);
+    finish_retry();
+  }
   TransactionLocks(const TransactionLocks&) = delete;
   TransactionLocks& operator=(const TransactionLocks&) = delete;
 
@@ -95,8 +99,15 @@ class TransactionLocks {
   // The statement fails or skips a row because `key` exists.
   void record_conflicting_key(std::string_view key);
   // At READ COMMITTED, call after the statement's barrier. If another block has removed one of
-  // those keys, waits until that ends and returns true, so that the statement must be retried.
+  // those keys, the statement must be retried once that block has ended. Throws RetryRequest, or
+  // waits and returns true.
   [[nodiscard]] bool wait_for_conflicting_key();
+  // Call between two runs. Performs that wait, without the locks of the discarded run.
+  void wait_before_retry();
+  // At READ COMMITTED, within a statement: locks what it has written and referenced so far, without
+  // validating it. The methods that take another lock call it first, so that the order of the locks
+  // is that of the statement's actions.
+  void lock_due_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request.
   [[nodiscard]] WriteLockResult lock_statement_writes();
@@ -112,11 +123,12 @@ class TransactionLocks {
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
-    return std::max(held_locks_.get_position(), table_key_position_);
+    return std::max(
+        {held_locks_.get_position(), reference_locks_.get_position(), table_key_position_});
   }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
-  // release_unused_locks(), unless the next run asks for them again.
+  // release_unused_locks() or before a wait, unless the next run has asked for them again.
   void mark_unused_after(std::uint64_t position);
   // Call when a retried statement is complete.
   void release_unused_locks();
@@ -131,7 +143,11 @@ class TransactionLocks {
     conflicting_keys_.clear();
     session_acquisitions_.clear();
     write_request_count_ = retry_position_ ? write_request_count_ : 0;
+    due_request_count_ = 0;
+    has_due_grant_ = false;
+    removed_key_.reset();
   }
+  [[nodiscard]] ReferenceLocks& get_reference_locks() { return reference_locks_; }
   [[nodiscard]] bool has_due_write_locks() const {
     return write_dependencies_ && write_dependencies_->has_table_keys();
   }
@@ -174,12 +190,12 @@ class TransactionLocks {
   [[nodiscard]] WriteDependencies& get_write_dependencies();
   [[nodiscard]] KeyVersions read_latest_versions(const LockRequest& request) const;
   void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
-  void submit_reference_lock();
   // Returns null if the lock is unavailable.
   [[nodiscard]] std::unique_ptr<LockHandle> request_lock(LockAcquisition acquisition);
   // Returns null if the lock is unavailable. After a wait, or with `expects_changes`, the
-  // transaction continues only if its snapshot can be refreshed.
-  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(const LockAcquisition& acquisition,
+  // transaction continues only if its snapshot can be refreshed. The pending keys of held_locks_
+  // may be added to `acquisition`.
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition& acquisition,
                                                          bool expects_changes = true);
   // Returns a request that is granted or final. See WriterExclusionMode::online.
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
@@ -189,7 +205,20 @@ class TransactionLocks {
   [[nodiscard]] bool may_reuse_locks() const;
   // Call before adding a lock that another transaction may have held since the snapshot.
   void record_earlier_holder();
+  void roll_back_locks(std::uint64_t position);
+  void wait_for_removed_key();
+
+  // These are in inherited_locks.cc.
+  [[nodiscard]] bool may_release_inherited_locks() const;
+  // Returns null if the request would have to wait for another transaction.
+  [[nodiscard]] std::unique_ptr<LockHandle> request_free_lock(const LockRequest& request);
+  // Releases the keys that the run has not used yet. The pending ones are added to `request`.
+  void release_inherited_locks(LockRequest* request);
+  // A rollback to an earlier position makes the pending keys unused again. Precondition: they
+  // have become pending since lock_due_writes(), so no write depends on them.
+  void confirm_explicit_use();
   void erase_unused_locks();
+  void erase_unused_session_locks();
   void finish_retry();
 
   RunningTransaction& transaction_;
@@ -197,7 +226,8 @@ class TransactionLocks {
   ImplicitLocks implicit_locks_{transaction_, requester_};
   HeldLocks held_locks_;
   std::unique_ptr<WriteDependencies> write_dependencies_;
-  std::vector<std::unique_ptr<LockHandle>> reference_locks_;
+  ReferenceLocks reference_locks_{transaction_, requester_, held_locks_,
+                                  implicit_locks_.get_referenced_rows()};
   std::map<std::string, TableKeyLock> writer_exclusions_;
   std::map<std::string, TableKeyLock> row_lock_announcements_;
   // Of the latest entry of both maps.
@@ -208,12 +238,20 @@ class TransactionLocks {
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // Of lock_statement_writes(), in all runs of the running statement.
   int write_request_count_ = 0;
+  // Of lock_due_writes(), in this run, and the position of the last one.
+  int due_request_count_ = 0;
+  std::uint64_t due_lock_position_ = 0;
+  // There has been one since lock_statement_writes().
+  bool has_due_grant_ = false;
+  // For wait_before_retry().
+  std::optional<std::string> removed_key_;
   // Precedes every lock that has set lacks_holder_commits.
   std::uint64_t contended_position_ = 0;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
   // The position before the running statement, if that is being retried.
   std::optional<std::uint64_t> retry_position_;
+  int retry_count_ = 0;
   // LockClient::get_loss_count() when no lock of the transaction had been lost.
   std::uint64_t checked_loss_count_ = 0;
 };

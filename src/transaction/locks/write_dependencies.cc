@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "locking/lock_service.h"
 #include "runtime/fiber.h"
 #include "transaction/interruptible_wait.h"
@@ -138,7 +140,7 @@ void WriteDependencies::require_write_locks(Statement& statement, std::size_t ma
   });
 }
 
-void WriteDependencies::add_required_locks(LockRequest& request, std::size_t max_key_count) {
+bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max_key_count) {
   std::map<std::pair<std::string_view, LockMode>, KeyIntervalSet> groups;
   std::size_t key_count = 0;
   std::size_t request_size = 0;
@@ -163,6 +165,51 @@ void WriteDependencies::add_required_locks(LockRequest& request, std::size_t max
     request.interval_modes.resize(request.intervals.size(), mode);
     request.mode = std::max(request.mode, mode);
   }
+  return !is_widened;
+}
+
+bool WriteDependencies::make_request(Statement& statement, LockRequest& request) {
+  if (const BufferedWrite* write = transaction_.writes.get_last_write();
+      write != nullptr && write->position >= statement.start.write_count) {
+    statement.last_write = write;
+  }
+  if (statement.last_write == nullptr && required_locks_.empty()) {
+    return true;
+  }
+  const std::size_t limit =
+      transaction_.services.lock_client.get_table_size() < max_lock_table_size / 2
+          ? max_locked_row_count
+          : reduced_locked_row_count;
+  const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
+  require_write_locks(statement, max_key_count);
+  const bool is_exact = add_required_locks(request, max_key_count);
+  for (const std::string& key : table_keys_) {
+    // Using a request of an earlier run for this key would keep its rows locked.
+    if (constexpr LockMode mode = LockMode::row_exclusive;
+        !held_locks_.use_retained_lock(key, mode)) {
+      request.intervals.push_back(make_interval(key));
+      request.interval_modes.push_back(mode);
+      request.mode = std::max(request.mode, mode);
+    }
+  }
+  return is_exact;
+}
+
+bool WriteDependencies::take_due_locks(LockRequest& request) {
+  for (auto& [group, collector] : required_locks_) {
+    for (const KeyIntervalSet keys = collector.take_intervals();
+         const KeyInterval& interval : keys.get_intervals()) {
+      collector.add_interval(interval);
+      requested_locks_[group].add_interval(interval);
+    }
+  }
+  for (const auto& [key, mode] : changing_rows_) {
+    require_lock(key, mode);
+  }
+  Statement part{.start = std::exchange(due_position_, transaction_.writes.get_position())};
+  const bool is_exact = make_request(part, request);
+  locks_existing_keys_ |= part.locks_existing_keys;
+  return is_exact;
 }
 
 WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
@@ -172,32 +219,21 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
                       .existing_keys = existing_keys_.take_intervals(),
                       .searches = searches_.take_intervals(),
                       .locks_existing_keys = std::exchange(locks_existing_keys_, false)};
-  if (const BufferedWrite* write = writes.get_last_write();
-      write != nullptr && write->position >= statement.start.write_count) {
-    statement.last_write = write;
-  }
+  due_position_ = start_;
   if (has_ranges(statement.existing_keys)) {
     statement.snapshot = transaction_.snapshot;
   }
-  const std::set<std::string> table_keys = std::exchange(table_keys_, {});
-  if (statement.last_write == nullptr && required_locks_.empty()) {
-    return statement;
-  }
-  const std::size_t limit =
-      transaction_.services.lock_client.get_table_size() < max_lock_table_size / 2
-          ? max_locked_row_count
-          : reduced_locked_row_count;
-  const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
-  require_write_locks(statement, max_key_count);
-  add_required_locks(request, max_key_count);
-  for (const std::string& key : table_keys) {
-    // Using a request of an earlier run for this key would keep its rows locked.
-    if (constexpr LockMode mode = LockMode::row_exclusive; !held_locks_.has_used_lock(key, mode)) {
-      request.intervals.push_back(make_interval(key));
-      request.interval_modes.push_back(mode);
-      request.mode = std::max(request.mode, mode);
+  // An exception handler may have released them.
+  for (auto& [group, collector] : std::exchange(requested_locks_, {})) {
+    for (const KeyIntervalSet keys = collector.take_intervals();
+         const KeyInterval& interval : keys.get_intervals()) {
+      if (!interval.is_single_key() || !held_locks_.use_lock(interval.begin, group.second)) {
+        required_locks_[group].add_interval(interval);
+      }
     }
   }
+  const absl::Cleanup clear_table_keys = [this] { table_keys_.clear(); };
+  make_request(statement, request);
   return statement;
 }
 

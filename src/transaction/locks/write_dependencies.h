@@ -52,6 +52,11 @@ class WriteDependencies {
   void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
+  // Enclose the BEFORE triggers of an existing row, whose lock is due before any that they take.
+  void begin_row_change(std::string key, LockMode mode) {
+    changing_rows_.emplace_back(std::move(key), mode);
+  }
+  void end_row_change() { changing_rows_.pop_back(); }
 
   // The rest is for TransactionLocks.
 
@@ -77,6 +82,14 @@ class WriteDependencies {
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
+  // Within a statement, assigns to `request` the locks that have become due since the last call.
+  // take_statement() asks for them again unless they are still held. Returns false if `request` has
+  // been widened.
+  [[nodiscard]] bool take_due_locks(LockRequest& request);
+  // Call when the lock of such a request has been released.
+  void repeat_due_locks() { due_position_ = start_; }
+  // Whether a request of the running statement includes a key that its snapshot has.
+  [[nodiscard]] bool locks_existing_keys() const { return locks_existing_keys_; }
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
   // not known.
   [[nodiscard]] std::optional<std::string> find_changed_key(const Statement& statement,
@@ -100,6 +113,8 @@ class WriteDependencies {
     std::size_t added_size_ = 0;
   };
   using IndexMap = std::map<std::string, IndexLocking, std::less<>>;
+  // By index prefix and mode.
+  using LockGroups = std::map<std::pair<std::string_view, LockMode>, IntervalCollector>;
 
   [[nodiscard]] const IndexMap::value_type& find_index(std::string_view key) const;
   // Omits the keys that need no lock.
@@ -108,7 +123,10 @@ class WriteDependencies {
   // Returns false if the transaction has that lock.
   bool add_missing_lock(std::string_view key, LockMode mode);
   void require_write_locks(Statement& statement, std::size_t max_key_count);
-  void add_required_locks(LockRequest& request, std::size_t max_key_count);
+  // Returns false if it has widened the keys.
+  bool add_required_locks(LockRequest& request, std::size_t max_key_count);
+  // Assigns every missing lock of `statement`. Returns false if it has widened the keys.
+  bool make_request(Statement& statement, LockRequest& request);
   [[nodiscard]] std::optional<std::string> find_removed_key(const Statement& statement,
                                                             const Snapshot& later) const;
   [[nodiscard]] std::optional<std::string> find_row(
@@ -125,12 +143,16 @@ class WriteDependencies {
 
   // Of the running statement.
   WritePosition start_;
+  // take_due_locks() has returned the earlier writes.
+  WritePosition due_position_;
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
   std::set<std::string> table_keys_;
   bool locks_existing_keys_ = false;
-  // By index prefix and mode.
-  std::map<std::pair<std::string_view, LockMode>, IntervalCollector> required_locks_;
+  LockGroups required_locks_;
+  // Those that take_due_locks() has removed from required_locks_.
+  LockGroups requested_locks_;
+  std::vector<std::pair<std::string, LockMode>> changing_rows_;
 };
 
 }  // namespace quorate

@@ -33,7 +33,9 @@ struct BufferedWrite {
   std::uint32_t position = 0;
   // If not zero, this write stands for all puts of a SegmentRun, which have that encoded size.
   // `mutation` is then empty.
-  std::uint32_t run_size = 0;
+  std::uint32_t run_size : 31 = 0;
+  // The key has no earlier write, not even one that was rolled back.
+  std::uint32_t is_first_of_key : 1 = 0;
   const BufferedWrite* previous_version = nullptr;
   const BufferedWrite* previous_write = nullptr;
 };

@@ -185,7 +185,7 @@ void ReadSet::clear() {
 }
 
 void ReadSet::discard_after(ReadSetPosition position) {
-  if (position.generation != generation_) {
+  if (!is_position_valid(position)) {
     return;
   }
   const std::string removed = reads_.substr(position.offset);

@@ -34,11 +34,19 @@ class ReadSet {
   void clear();
   [[nodiscard]] ReadSetPosition mark_position() {
     last_read_offset_ = std::string::npos;
-    return {generation_, static_cast<std::uint32_t>(reads_.size())};
+    return {generation_, static_cast<std::uint32_t>(reads_.size()), earliest_expiry_};
   }
   // Forgets the rows and schema objects that were first read after `position`, unless reads have
   // been merged or removed since.
   void discard_after(ReadSetPosition position);
+  // Whether no read has been merged or removed since `position`.
+  [[nodiscard]] bool is_position_valid(ReadSetPosition position) const {
+    return position.generation == generation_;
+  }
+  // As discard_after(), for the deadlines of those rows.
+  void discard_expiries_after(ReadSetPosition position) {
+    earliest_expiry_ = is_position_valid(position) ? position.earliest_expiry : earliest_expiry_;
+  }
   [[nodiscard]] bool is_empty() const { return reads_.empty(); }
   void add_expiries(const ReadSet& other) {
     add_expiry(other.earliest_expiry_);

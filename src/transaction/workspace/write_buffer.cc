@@ -140,6 +140,7 @@ void WriteBuffer::add(Mutation mutation) {
       .mutation = mutation, .position = next_position_++, .previous_write = last_write_};
   if (mutation.kind != MutationKind::discard_range) {
     index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
+      write->is_first_of_key = previous ? 0 : 1;
       write->previous_version = previous ? previous->latest_write : nullptr;
       if (write->previous_version != nullptr && previous->get_write().run_size != 0) [[unlikely]] {
         // The arena verifies only its own bytes.
@@ -183,12 +184,12 @@ bool WriteBuffer::has_room_for(std::size_t encoded_size, std::size_t add_count) 
              max_write_buffer_size;
 }
 
-void WriteBuffer::roll_back_to(WritePosition position) try {
+void WriteBuffer::roll_back_to(WritePosition position, bool forgets_keys) try {
   for (; get_last_write() != nullptr && last_write_->position >= position.write_count;
        last_write_ = last_write_->previous_write) {
     count_write(*last_write_, -1);
     if (last_write_->mutation.kind != MutationKind::discard_range) {
-      index_.undo_write(*last_write_);
+      index_.undo_write(*last_write_, forgets_keys && last_write_->is_first_of_key != 0);
     }
   }
 } catch (const StorageReadError&) {

@@ -35,8 +35,9 @@ class WriteBuffer {
   void add_segments(std::vector<RowSegment> segments, const std::filesystem::path& directory);
   // Whether the limits allow mutations of that size, of which `add_count` go through add().
   [[nodiscard]] bool has_room_for(std::size_t encoded_size, std::size_t add_count) const;
-  // If it meets damage, it returns, and every later read and the commit throw.
-  void roll_back_to(WritePosition position);
+  // With `forgets_keys`, the keys that were first written after `position` may count as never
+  // written. If it meets damage, it returns, and every later read and the commit throw.
+  void roll_back_to(WritePosition position, bool forgets_keys = false);
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
   // Gives each version of the keys of `source` the value that it has there, and keeps its position.
   // Returns false, without an effect, if the versions differ otherwise or the buffers are large.

@@ -8,6 +8,9 @@ namespace {
 // A run is merged once the newer ones together are this many times its size.
 constexpr std::size_t merge_size_ratio = 3;
 
+// Marks the node of a forgotten key, which no run has. Erasing it would invalidate readers.
+constexpr BufferedWrite forgotten_write;
+
 bool precedes(std::string_view first, std::string_view second, bool is_forward) {
   return is_forward ? is_key_less(first, second) : is_key_less(second, first);
 }
@@ -58,6 +61,11 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_any_entry() {
     if (tree_size_ != index_->tree_->size()) {
       move_to_node(index_->tree_->find(TreeKey(node_key_)));
     }
+    while (!node_key_.empty() && node_->second == &forgotten_write) {
+      advance_in_tree();
+    }
+  }
+  if (!node_key_.empty()) {
     next = {node_key_, node_->second};
   }
   const auto run_entry = run_positions_.empty() ? std::nullopt : peek_run_entry();
@@ -135,9 +143,10 @@ void WriteIndex::insert_node(Tree::iterator successor, std::string_view key,
   last_node_ = std::next(tree_->insert(successor, {TreeKey(arena_->copy_bytes(key)), write}));
 }
 
-void WriteIndex::undo_write(const BufferedWrite& write) {
+void WriteIndex::undo_write(const BufferedWrite& write, bool forgets_key) {
   if (write.position >= spilled_write_count_) {
-    tree_->at(TreeKey(write.mutation.key)) = write.previous_version;
+    tree_->at(TreeKey(write.mutation.key)) =
+        forgets_key ? &forgotten_write : write.previous_version;
     return;
   }
   while (!undone_ranges_.empty() && undone_ranges_.back().begin >= write.position) {
@@ -161,6 +170,13 @@ WriteIndexEntry WriteIndex::skip_undone_writes(WriteIndexEntry entry) const {
   return entry;
 }
 
+std::optional<WriteIndexEntry> WriteIndex::read_node(const Tree::value_type& node) const {
+  if (node.second == &forgotten_write) {
+    return std::nullopt;
+  }
+  return skip_undone_writes({node.first.bytes, node.second});
+}
+
 std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) const {
   if (runs_.empty()) [[likely]] {
     return std::nullopt;
@@ -176,9 +192,8 @@ std::optional<WriteIndexEntry> WriteIndex::find_in_runs(std::string_view key) co
 
 std::optional<WriteIndexEntry> WriteIndex::find_entry(std::string_view key) const {
   const auto node = seek_key(key);
-  std::optional<WriteIndexEntry> entry = node != tree_->end() && node->first.bytes == key
-                                             ? skip_undone_writes({node->first.bytes, node->second})
-                                             : find_in_runs(key);
+  std::optional<WriteIndexEntry> entry =
+      node != tree_->end() && node->first.bytes == key ? read_node(*node) : find_in_runs(key);
   if (is_hidden(entry)) {
     entry.reset();
   }

@@ -98,13 +98,14 @@ class WriteIndex {
   void insert_write(std::string_view key, const auto& create_write) {
     const auto node = seek_key(key);
     if (node != tree_->end() && node->first.bytes == key) {
-      node->second = create_write(skip_undone_writes({key, node->second}));
+      node->second = create_write(read_node(*node));
     } else {
       insert_node(node, key, create_write(find_in_runs(key)));
     }
   }
-  // Precondition: all later writes have been undone.
-  void undo_write(const BufferedWrite& write);
+  // Precondition: all later writes have been undone. With `forgets_key`, a key that has not been
+  // spilled no longer has an entry.
+  void undo_write(const BufferedWrite& write, bool forgets_key);
   // Whether find_entry() and readers omit the keys whose writes were all undone.
   void hide_undone_keys(bool are_hidden) { hides_undone_keys_ = are_hidden; }
 
@@ -140,6 +141,8 @@ class WriteIndex {
   [[nodiscard]] bool is_hidden(const std::optional<WriteIndexEntry>& entry) const {
     return hides_undone_keys_ && entry && entry->latest_write == nullptr;
   }
+  // Nullopt for a forgotten key.
+  [[nodiscard]] std::optional<WriteIndexEntry> read_node(const Tree::value_type& node) const;
   void create_tree();
   // The first node whose key is not less than `key`. Takes constant time after the same key or its
   // predecessor.

@@ -1,8 +1,7 @@
 """Blocks that lock rows in one order all commit, as in PostgreSQL 15."""
 
-from concurrent.futures import wait
-
 import pytest
+from cluster import wait_until
 from lock_sessions import BEGIN
 from outcomes import SUCCESS, try_execute
 
@@ -19,22 +18,54 @@ def run_in_both_blocks(sessions, holder, statement):
     return holder_sqlstate, future.result().sqlstate
 
 
-@pytest.mark.known_bug("a statement's rows are locked after its triggers have run", strict=False)
-def test_trigger_locks_after_its_row(sessions):
+@pytest.mark.parametrize(
+    ("timing", "lock"),
+    [
+        ("AFTER UPDATE ON counters", "FROM totals FOR UPDATE"),
+        ("BEFORE UPDATE ON counters FOR EACH ROW", "FROM totals FOR UPDATE"),
+        ("AFTER UPDATE ON counters FOR EACH ROW", "pg_advisory_xact_lock(1)"),
+        ("AFTER UPDATE ON counters", "1; LOCK totals IN EXCLUSIVE MODE"),
+    ],
+    ids=["after", "before", "advisory", "table"],
+)
+def test_trigger_locks_after_its_row(sessions, timing, lock):
     sessions.create_schema(
         f"""{COUNTERS}
         CREATE TABLE totals (id int PRIMARY KEY);
         INSERT INTO totals VALUES (1);
         CREATE FUNCTION lock_total() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM FROM totals FOR UPDATE; RETURN NULL; END';
-        CREATE TRIGGER lock_total AFTER UPDATE ON counters EXECUTE FUNCTION lock_total()"""
+          AS 'BEGIN PERFORM {lock}; RETURN NEW; END';
+        CREATE TRIGGER lock_total {timing} EXECUTE FUNCTION lock_total()"""
     )
     holder = sessions.begin_block(0, "SELECT FROM counters WHERE id = 1 FOR UPDATE")
     update = "UPDATE counters SET n = n + 1 WHERE id = 1"
     assert run_in_both_blocks(sessions, holder, update) == (SUCCESS, SUCCESS)
 
 
-@pytest.mark.known_bug("a waiting INSERT holds the locks of its later keys", strict=False)
+@pytest.mark.parametrize("is_retried", [False, True], ids=["first_run", "retry"])
+def test_handler_keeps_locks_of_earlier_writes(sessions, is_retried):
+    """The block with the handler takes the locks of the INSERT, and its rollback releases them."""
+    sessions.create_schema(
+        f"""{COUNTERS}
+        CREATE TABLE parcels (id int PRIMARY KEY, counter int REFERENCES counters);
+        CREATE FUNCTION add_parcel() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO parcels VALUES (1, 1);
+          BEGIN PERFORM FROM counters WHERE id = 2 FOR UPDATE; RAISE 'rejected';
+          EXCEPTION WHEN raise_exception THEN NULL; END;
+        END $$"""
+    )
+    holder = sessions.begin_block(0, "UPDATE counters SET n = 1 WHERE id = 2")
+    call = sessions.start_blocked_statement(sessions.begin_block(1), "SELECT add_parcel()", holder)
+    holder.execute("COMMIT" if is_retried else "ROLLBACK")
+    assert call.result().sqlstate == SUCCESS
+    for statement, expected_sqlstate in [
+        ("SELECT FROM counters WHERE id = 2 FOR UPDATE", SUCCESS),
+        ("SELECT FROM counters WHERE id = 1 FOR UPDATE NOWAIT", "55P03"),
+        ("SET lock_timeout = '50ms'; INSERT INTO parcels VALUES (1)", "55P03"),
+    ]:
+        assert try_execute(sessions.begin_block(2), statement).sqlstate == expected_sqlstate
+
+
 def test_waiting_insert_holds_no_later_key(sessions):
     sessions.create_schema(COUNTERS)
     holder = sessions.begin_block(0, "DELETE FROM counters WHERE id = 1")
@@ -42,7 +73,6 @@ def test_waiting_insert_holds_no_later_key(sessions):
     assert run_in_both_blocks(sessions, holder, insert) == (SUCCESS, SUCCESS)
 
 
-@pytest.mark.known_bug("a retried statement keeps the locks of its earlier run", strict=False)
 def test_single_row_upsert_and_delete_do_not_deadlock(sessions):
     """pg_sleep() widens the interval between the two lock requests of the DELETE."""
     upsert = "INSERT INTO parcels (code) VALUES (1) ON CONFLICT (code) DO UPDATE SET n = 1"
@@ -59,21 +89,27 @@ def test_single_row_upsert_and_delete_do_not_deadlock(sessions):
     assert (deletion.result().sqlstate, upsert_sqlstate) == (SUCCESS, SUCCESS)
 
 
-@pytest.mark.known_bug("above READ COMMITTED, a write is locked with later requests", strict=False)
-def test_update_before_locking_query_does_not_deadlock(sessions):
+@pytest.mark.parametrize(
+    "write", ["UPDATE counters SET n = 1", "DELETE FROM counters"], ids=["update", "delete"]
+)
+@pytest.mark.parametrize(
+    "lock",
+    ["FROM counters WHERE id = 2 FOR UPDATE", "pg_advisory_xact_lock(1)"],
+    ids=["row", "advisory"],
+)
+def test_write_before_lock_does_not_deadlock(sessions, write, lock):
     sessions.create_schema(COUNTERS)
-    last_statements = "SELECT FROM counters WHERE id = 2 FOR UPDATE; COMMIT"
+    last_statements = f"SELECT {lock}; COMMIT"
     first = sessions.open_connection(0, "BEGIN; SELECT FROM counters WHERE id = 1 FOR UPDATE")
     second = sessions.open_connection(1)
     future = sessions.start_blocked_statement(
-        second, f"BEGIN; UPDATE counters SET n = 1 WHERE id = 1; {last_statements}", first
+        second, f"BEGIN; {write} WHERE id = 1; {last_statements}", first
     )
     first_sqlstate = try_execute(first, last_statements).sqlstate
     first.rollback()
     assert (first_sqlstate, future.result().sqlstate) == (SUCCESS, SUCCESS)
 
 
-@pytest.mark.known_bug("a migration keeps the snapshot from before its wait", strict=False)
 def test_migration_sees_writer_for_which_it_waited(sessions):
     sessions.create_schema(COUNTERS)
     writer = sessions.begin_block(1, "INSERT INTO counters VALUES (3, 0)")
@@ -87,18 +123,61 @@ def test_migration_sees_writer_for_which_it_waited(sessions):
     assert sessions.fetch_rows("SELECT sum(total) FROM counters") == [(6,)]
 
 
-@pytest.mark.known_bug("a retried statement keeps the locks of its earlier run", strict=False)
-def test_ordered_locking_query_does_not_deadlock(sessions):
-    """Row 1 begins to match while the query waits for row 2."""
+def is_row_free(connection, row_id):
+    query = f"SELECT FROM counters WHERE id = {row_id} FOR UPDATE NOWAIT"
+    sqlstate = try_execute(connection, f"{BEGIN}; {query}").sqlstate
+    connection.execute("ROLLBACK")
+    return sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT id FROM counters WHERE n = 0 ORDER BY id LIMIT 10 FOR UPDATE",
+        "SELECT id FROM counters WHERE n = 0 ORDER BY id FOR UPDATE",
+        "UPDATE counters SET n = 7 WHERE n = 0",
+    ],
+    ids=["limit", "all", "update"],
+)
+def test_retry_waits_without_later_rows(sessions, statement):
+    """Row 1 begins to match while the statement waits for row 2."""
     sessions.create_schema(f"{COUNTERS} UPDATE counters SET n = 5 WHERE id = 1")
     first = sessions.begin_block(0, "UPDATE counters SET n = 0 WHERE id = 2")
     second = sessions.begin_block(1)
-    selection = sessions.start_blocked_statement(
-        second, "SELECT id FROM counters WHERE n = 0 ORDER BY id LIMIT 10 FOR UPDATE; COMMIT", first
-    )
+    future = sessions.start_blocked_statement(second, statement, first)
     sessions.open_connection(0, "UPDATE counters SET n = 0 WHERE id = 1")
     third = sessions.begin_block(2, "SELECT FROM counters WHERE id = 1 FOR UPDATE")
     first.execute("COMMIT")
-    wait([selection], timeout=1)
-    update_sqlstate = try_execute(third, "UPDATE counters SET n = 1 WHERE id = 2; COMMIT").sqlstate
-    assert (selection.result().sqlstate, update_sqlstate) == (SUCCESS, SUCCESS)
+    sessions.wait_until_blocked(future, second, third)
+    third.execute("UPDATE counters SET n = 0 WHERE id = 2; COMMIT")
+    assert future.result().message.endswith(" 2"), future.result()
+    observer = sessions.open_connection()
+    assert not is_row_free(observer, 1) and not is_row_free(observer, 2)
+
+
+def test_retry_keeps_earlier_rows_of_one_request(sessions):
+    """The first run locks rows 1 and 3 together. The second one needs row 2 between them."""
+    sessions.create_schema(
+        f"""{COUNTERS} INSERT INTO counters VALUES (3, 0);
+        CREATE TABLE choices AS SELECT ARRAY[1, 3] ids;
+        CREATE FUNCTION lock_counters() RETURNS void LANGUAGE plpgsql AS $$
+          DECLARE chosen int[] := (SELECT ids FROM choices);
+          BEGIN
+            PERFORM FROM counters WHERE id = ANY (chosen) ORDER BY id LIMIT 2 FOR UPDATE;
+            PERFORM FROM counters WHERE id = 2 FOR UPDATE;
+          END $$"""
+    )
+    first = sessions.begin_block(
+        0, "UPDATE counters SET n = 1 WHERE id = 1; UPDATE choices SET ids = '{1}'"
+    )
+    third = sessions.begin_block(2, "SELECT FROM counters WHERE id = 2 FOR UPDATE")
+    second = sessions.begin_block(1)
+    call = sessions.start_blocked_statement(second, "SELECT lock_counters()", first)
+    first.execute("COMMIT")
+    sessions.wait_until_blocked(call, second, third)
+    observer = sessions.open_connection()
+    wait_until(lambda: is_row_free(observer, 3), "row 3 is released")
+    assert not is_row_free(observer, 1)
+    third.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert try_execute(second, "COMMIT").sqlstate == SUCCESS

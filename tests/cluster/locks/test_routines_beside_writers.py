@@ -100,7 +100,6 @@ def test_procedure_part_with_stale_error_runs_again(sessions):
     assert sessions.fetch_rows("SELECT n FROM counters ORDER BY id") == [(9,), (0,), (0,)]
 
 
-@pytest.mark.known_bug("a retried statement keeps the locks of its earlier run", strict=False)
 def test_handler_releases_lock_after_statement_retry(sessions):
     sessions.create_schema(
         f"""{SCHEMA}

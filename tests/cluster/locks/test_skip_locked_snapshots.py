@@ -73,3 +73,31 @@ def test_skip_locked_does_not_return_completed_job(start_cluster, has_conflict):
         try_execute(second, complete_job)
     try_execute(second, "COMMIT")
     assert fetch_value(first, "SELECT count(*) FROM completions") == 1
+
+
+@pytest.mark.parametrize("consistency", ["prefix", "linearizable"])
+@pytest.mark.parametrize("has_older_job", [True, False], ids=["older_job", "empty_queue"])
+def test_autocommit_function_sees_job_of_lock_holder(sessions, consistency, has_older_job):
+    sessions.create_schema(
+        f"""CREATE TABLE depots (id int PRIMARY KEY, is_closed bool);
+        INSERT INTO depots VALUES (1, false);
+        CREATE TABLE jobs (priority int PRIMARY KEY);
+        INSERT INTO jobs SELECT 9 WHERE {has_older_job};
+        CREATE FUNCTION take_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
+          PERFORM FROM depots FOR UPDATE;
+          SELECT priority INTO job FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE SKIP LOCKED;
+          DELETE FROM jobs WHERE priority = job;
+          UPDATE depots SET is_closed = true WHERE job IS NULL;
+          RETURN job;
+        END $$"""
+    )
+    holder = sessions.begin_block(0, "SELECT FROM depots FOR UPDATE; INSERT INTO jobs VALUES (1)")
+    caller = sessions.open_connection(
+        1,
+        "SET default_transaction_isolation = 'read committed';"
+        f"SET quorate.read_consistency = {consistency}",
+    )
+    call = sessions.start_blocked_statement(caller, "SELECT take_job()", holder)
+    holder.execute("COMMIT")
+    assert call.result().rows == [(1,)], call.result()
+    assert sessions.fetch_rows("SELECT is_closed FROM depots") == [(False,)]

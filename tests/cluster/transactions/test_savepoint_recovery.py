@@ -7,7 +7,6 @@ ROUTES = """CREATE TABLE routes (id int PRIMARY KEY, n int);
     INSERT INTO routes VALUES (1, 0), (2, 0);"""
 
 
-@pytest.mark.known_bug("the reads of an UPDATE that got 40001 are still certified")
 def test_savepoint_recovers_from_conflict_of_update(sessions):
     sessions.create_schema(ROUTES)
     block = sessions.open_connection(
@@ -20,7 +19,6 @@ def test_savepoint_recovers_from_conflict_of_update(sessions):
     assert try_execute(block, "COMMIT").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the deadline of a row that got 40001 is still certified", strict=False)
 def test_savepoint_recovers_from_conflict_with_expiry(sessions):
     sessions.create_schema(
         f"{ROUTES} CREATE TABLE holds (id int PRIMARY KEY, is_open bool) WITH (ttl = '2 seconds')"
@@ -33,12 +31,40 @@ def test_savepoint_recovers_from_conflict_with_expiry(sessions):
     assert try_execute(block, "COMMIT").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug(
-    "above READ COMMITTED, the lock on a referenced parent is kept", strict=False
-)
 def test_rollback_to_savepoint_releases_parent_lock(sessions):
     sessions.create_schema(f"{ROUTES} CREATE TABLE parcels (route int REFERENCES routes)")
     holder = sessions.open_connection(0, "BEGIN; SELECT FROM routes WHERE id = 2 FOR UPDATE")
     holder.execute("SAVEPOINT child; INSERT INTO parcels VALUES (1); ROLLBACK TO child")
     deleter = sessions.open_connection(1, "SET lock_timeout = '2s'")
     assert try_execute(deleter, "DELETE FROM routes WHERE id = 1").sqlstate == SUCCESS
+
+
+def test_rolled_back_parent_is_not_locked_later(sessions):
+    sessions.create_schema(f"{ROUTES} CREATE TABLE parcels (route int REFERENCES routes)")
+    holder = sessions.open_connection(0, "BEGIN; SAVEPOINT child; INSERT INTO parcels VALUES (1)")
+    holder.execute("ROLLBACK TO child; SELECT FROM routes WHERE id = 2 FOR UPDATE")
+    lock_parent = "SELECT FROM routes WHERE id = 1 FOR UPDATE NOWAIT"
+    other = sessions.open_connection(1)
+    assert try_execute(other, lock_parent).sqlstate == SUCCESS
+    holder.execute("INSERT INTO parcels VALUES (1); SELECT pg_advisory_xact_lock(1)")
+    assert try_execute(other, lock_parent).sqlstate == "55P03"
+
+
+@pytest.mark.parametrize(
+    "earlier_statements",
+    [
+        "SELECT FROM routes WHERE id = 1",
+        "SAVEPOINT seen; UPDATE routes SET n = 2 WHERE id = 1 RETURNING n; ROLLBACK TO seen",
+    ],
+    ids=["read", "undone_write"],
+)
+def test_savepoint_keeps_conflict_of_earlier_statement(sessions, earlier_statements):
+    sessions.create_schema(ROUTES)
+    block = sessions.open_connection(
+        0, f"BEGIN; UPDATE routes SET n = 1 WHERE id = 2; {earlier_statements}"
+    )
+    sessions.open_connection(0, "UPDATE routes SET n = 5 WHERE id = 1")
+    block.execute("SAVEPOINT attempt")
+    assert try_execute(block, "UPDATE routes SET n = n + 1 WHERE id IN (1, 99)").sqlstate == "40001"
+    block.execute("ROLLBACK TO attempt")
+    assert try_execute(block, "COMMIT").sqlstate == "40001"

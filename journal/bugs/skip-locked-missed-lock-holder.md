@@ -1,0 +1,8 @@
+# An autocommit function's SKIP LOCKED missed the previous holder's commit
+
+- **Found by:** Independent checking of histories (a model).
+- **Symptom:** At `READ COMMITTED`, a function locked a row, searched a queue with `SKIP LOCKED`, and committed a decision without the job that the row's previous holder had added.
+- **Cause:** The search of `SKIP LOCKED` is recorded only under a lock. An implicit transaction leaves `READ COMMITTED` at its first write or row lock, and its views then never counted as under one.
+- **Fix:** In a transaction that has left that level, a view counts if its snapshot precedes a grant. The commit certifies the search.
+- **Cost:** Such a call runs again if another worker changes the part of the queue that it has searched.
+- **Test:** `test_autocommit_function_sees_job_of_lock_holder`.

@@ -1,0 +1,112 @@
+#include "transaction/locks/reference_locks.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace quorate {
+namespace {
+
+// Beyond these limits, only the commit waits.
+constexpr std::size_t max_request_count = 1024;
+constexpr std::size_t max_request_write_count = 1024;
+// Of all requests together.
+constexpr std::size_t max_written_key_size = std::size_t{32} << 10U;
+
+}  // namespace
+
+bool ReferenceLocks::submit_request(bool includes_writes) {
+  // At READ COMMITTED, the statement itself locks these keys.
+  if (transaction_.isolation_level == IsolationLevel::read_committed ||
+      locks_.size() >= max_request_count ||
+      transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+    return false;
+  }
+  const Progress previous_progress = progress_;
+  LockRequest request{.kind = LockKind::reference};
+  for (const auto keys = parents_.get_ordered_keys(); progress_.parent_count < keys.size();) {
+    request.intervals.push_back(KeyInterval::from_read({.key = keys[progress_.parent_count++]}));
+    request.interval_modes.push_back(LockMode::row_share);
+  }
+  if (includes_writes) {
+    add_written_keys(request);
+  }
+  if (request.intervals.empty()) {
+    return false;
+  }
+  request.mode = std::ranges::max(request.interval_modes);
+  const bool is_blocked =
+      includes_writes &&
+      transaction_.services.lock_client.has_independent_blocker(request, requester_.get_owner());
+  std::unique_ptr<LockHandle> handle = requester_.submit_request({request});
+  const std::uint64_t position = handle->get_number();
+  locks_.push_back({std::move(handle), std::move(request), position, previous_progress});
+  return is_blocked;
+}
+
+void ReferenceLocks::add_written_keys(LockRequest& request) {
+  const WriteBuffer& writes = transaction_.writes;
+  const WritePosition start = std::exchange(progress_.write_position, writes.get_position());
+  std::vector<const BufferedWrite*> new_writes;
+  for (const BufferedWrite* write = writes.get_last_write();
+       write != nullptr && write->position >= start.write_count;
+       write = writes.load_write(write->previous_write)) {
+    if (new_writes.size() == max_request_write_count) {
+      return;
+    }
+    new_writes.push_back(write);
+  }
+  for (const BufferedWrite* write : new_writes) {
+    const Mutation& mutation = write->mutation;
+    if (write->run_size == 0 && mutation.kind != MutationKind::discard_range &&
+        is_row_key(mutation.key) && progress_.written_key_size < max_written_key_size &&
+        writes.find(mutation.key, writes.get_position()) == write &&
+        !held_locks_.has_confirmed_lock(mutation.key, LockMode::share_row_exclusive)) {
+      progress_.written_key_size += mutation.key.size();
+      request.intervals.push_back(KeyInterval::from_read({.key = mutation.key}));
+      request.interval_modes.push_back(get_write_lock_mode(mutation.kind));
+    }
+  }
+}
+
+bool ReferenceLocks::is_waiting() const {
+  return std::ranges::any_of(locks_, [](const Lock& lock) {
+    return lock.handle && (lock.handle->get_ticket().state == LockState::waiting ||
+                           lock.handle->get_ticket().state == LockState::lost);
+  });
+}
+
+void ReferenceLocks::wait_for_requests() {
+  for (Lock& lock : locks_) {
+    if (lock.handle && lock.handle->get_ticket().state == LockState::lost) {
+      lock.handle = requester_.submit_request({lock.request});
+    }
+    if (lock.handle && requester_.wait_for_decision(*lock.handle) != LockState::granted) {
+      lock.handle.reset();
+    }
+  }
+}
+
+void ReferenceLocks::release_locks_after(std::uint64_t position) {
+  for (; get_position() > position; locks_.pop_back()) {
+    const std::size_t parent_count = progress_.parent_count;
+    progress_ = locks_.back().previous_progress;
+    progress_.parent_count = std::min(progress_.parent_count, parent_count);
+  }
+}
+
+void ReferenceLocks::roll_back_parents(std::size_t parent_count) {
+  parents_.truncate_ordered_keys(parent_count);
+  progress_.parent_count = std::min(progress_.parent_count, parent_count);
+}
+
+std::vector<LockHandle*> ReferenceLocks::list_handles() const {
+  std::vector<LockHandle*> handles;
+  for (const Lock& lock : locks_) {
+    if (lock.handle) {
+      handles.push_back(lock.handle.get());
+    }
+  }
+  return handles;
+}
+
+}  // namespace quorate
