@@ -95,19 +95,29 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
                                                 std::span<Value> new_row) {
   WriteDependencies* dependencies =
       old_row.empty() ? nullptr : context_.transaction->get_locks().find_write_dependencies();
+  const LockMode mode = new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive;
+  std::string key;
   if (dependencies != nullptr) {
-    std::string key;
     encode_row_key(key, *plan_.table, old_row);
-    dependencies->begin_row_change(
-        std::move(key), new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive);
+    dependencies->begin_row_change(key, mode);
   }
   const absl::Cleanup end_row_change = [dependencies] {
     if (dependencies != nullptr) {
       dependencies->end_row_change();
     }
   };
-  return statement_.get_triggers(context_).fire_row_triggers(
-      TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
+  if (statement_.get_triggers(context_).fire_row_triggers(
+          TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row})) {
+    return true;
+  }
+  // The trigger has decided on this version of the row.
+  if (!old_row.empty()) {
+    writer_.retain_row(old_row);
+  }
+  if (dependencies != nullptr && mode == LockMode::exclusive) {
+    dependencies->require_lock(key, mode);
+  }
+  return false;
 }
 
 bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {
