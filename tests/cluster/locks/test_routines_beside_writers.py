@@ -1,6 +1,5 @@
 """Routines beside concurrent writers. The expected values are those of PostgreSQL 15."""
 
-import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
 from psycopg import pq
 from sql_workloads import wait_for_blocked_statement
