@@ -441,7 +441,9 @@ void GroupMember::update_own_status() {
       .durable_sequence_number = synced.last_sequence_number,
       .stable_sequence_number = get_stable_sequence_number(),
       .acknowledged_position = log_.get_acknowledged_position(),
-      .is_disk_stalled = is_disk_stalled(),
+      // Only from three nodes on can a quorum do without this one.
+      .is_disk_stalled =
+          is_disk_stalled() || (is_applier_stalled_ && log.get_latest_view().nodes.size() > 2),
       .distance = compute_distance(context_.nodes, election_.get_view()),
       .service = service_status_,
       .successor = handover_.get_successor(),

@@ -67,6 +67,9 @@ class GroupMember {
   void handle_log_eviction(LogPosition base_position) { context_.disk.advance_base(base_position); }
   // Log writes wait for disk space, so they are not merely slow.
   void set_log_suspended(bool is_suspended) { is_log_suspended_ = is_suspended; }
+  // The storage has long applied nothing, so the peers elect a sequencer as if the disk had
+  // stalled.
+  void set_applier_stalled(bool is_stalled) { is_applier_stalled_ = is_stalled; }
   // True if the log lacks entries that the live stream will not bring.
   [[nodiscard]] bool is_fetch_needed() const;
   [[nodiscard]] bool has_buffered_batch() const { return log_.has_buffered_batch(); }
@@ -211,6 +214,7 @@ class GroupMember {
   bool is_view_check_due_ = false;
   bool is_ordering_blocked_ = false;
   bool is_log_suspended_ = false;
+  bool is_applier_stalled_ = false;
 
   std::vector<NodeId> file_nodes_;
   WallTime wall_time_;

@@ -67,6 +67,9 @@ void Applier::apply_stable_batches() {
   parts_.lag_meter.record_progress(parts_.group.compute_stable_upper_bound(),
                                    parts_.group.get_last_quorum_time(), get_sequence_number());
   release_entries();
+  parts_.group.set_applier_stalled(task_start_time_ &&
+                                   parts_.thread.current_time - *task_start_time_ >
+                                       parts_.options.apply_stall_timeout);
   if (task_count_ == 0 && installation_) {
     start_installation();
   }
@@ -86,6 +89,7 @@ void Applier::apply_stable_batches() {
   }
   const SequenceNumber first_sequence_number = *dispatched_sequence_number_ + 1;
   ++task_count_;
+  task_start_time_ = task_start_time_.value_or(parts_.thread.current_time);
   // From version 4 on, every node follows the restart rule, so one rollback cannot lose an entry.
   // Until then, a node that is rolled back to before a configuration change counts quorums as it
   // did then.
@@ -140,7 +144,7 @@ void Applier::complete_apply(absl::StatusOr<ReplayResult> result) {
     parts_.thread.stop_replica(result.status());
     return;
   }
-  --task_count_;
+  task_start_time_ = --task_count_ > 0 ? std::optional(parts_.thread.current_time) : std::nullopt;
   state_ = std::move(result->state);
   parts_.counters.applied_commit_count += result->commit_count;
   parts_.counters.applied_small_commit_count += result->small_commit_count;

@@ -104,6 +104,8 @@ class Applier {
   std::atomic<SequenceNumber> installed_sequence_number_{};
   StorageState state_;
   MonotonicTime apply_time_;
+  // When the running task began. Unset while there is none, or it is an installation.
+  std::optional<MonotonicTime> task_start_time_;
   SequenceNumber released_sequence_number_;
   // The last entry of the pending tasks. Unknown while one reads the log or installs a checkpoint.
   std::optional<SequenceNumber> dispatched_sequence_number_;

@@ -48,6 +48,8 @@ struct ReplicaOptions {
   // A node whose storage lags by more leaves `synced`. The sequencer orders no more while every
   // quorum has a node that lags by half of this.
   Duration max_lag = std::chrono::seconds(2);
+  // After one task of the applier has run for this long, the node counts in no working quorum.
+  Duration apply_stall_timeout = std::chrono::seconds(10);
   // A joiner fetches no more while this many entries await its storage.
   std::uint64_t max_unapplied_entry_count = 400'000;
   std::size_t batch_cache_byte_count = std::size_t{48} << 20U;

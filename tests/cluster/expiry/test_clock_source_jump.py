@@ -6,19 +6,26 @@ from outcomes import SUCCESS, try_execute
 from preload_libraries import compile_library
 
 # While the file TRIGGER_PATH exists, CLOCK_REALTIME, CLOCK_BOOTTIME and the receive time of
-# datagrams are two hours ahead.
+# datagrams are JUMP_MS ahead.
 CLOCK_LIBRARY_SOURCE = r"""
 #define _GNU_SOURCE
+#include <stdlib.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
-static long get_offset_s(void) { return access(TRIGGER_PATH, F_OK) == 0 ? 7200 : 0; }
+// `time` has whole seconds, followed by a fraction in units of 1 / units_per_second.
+static void add_jump(long* time, long units_per_second) {
+  if (access(TRIGGER_PATH, F_OK) != 0) return;
+  time[1] += atol(JUMP_MS) * (units_per_second / 1000);
+  time[0] += time[1] / units_per_second;
+  time[1] %= units_per_second;
+}
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
   int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) time->tv_sec += get_offset_s();
+  if (clock == CLOCK_REALTIME || clock == CLOCK_BOOTTIME) add_jump((long*)time, 1000000000);
   return result;
 }
 
@@ -27,7 +34,7 @@ int recvmmsg(int socket, struct mmsghdr* messages, unsigned limit, int flags, st
   for (int index = 0; index < count; ++index) {
     struct cmsghdr* control = CMSG_FIRSTHDR(&messages[index].msg_hdr);
     for (; control; control = CMSG_NXTHDR(&messages[index].msg_hdr, control)) {
-      if (control->cmsg_type == SCM_TIMESTAMP) *(long*)CMSG_DATA(control) += get_offset_s();
+      if (control->cmsg_type == SCM_TIMESTAMP) add_jump((long*)CMSG_DATA(control), 1000000);
     }
   }
   return count;
@@ -35,17 +42,24 @@ int recvmmsg(int socket, struct mmsghdr* messages, unsigned limit, int flags, st
 """
 
 
-@pytest.mark.parametrize("is_node_down", [False, True], ids=["three_clocks", "two_clocks"])
-def test_jump_of_the_sequencer_expires_no_row(create_cluster, tmp_path, is_node_down):
-    cluster = create_cluster(node_count=3)
+def start_with_clock_jump(cluster, tmp_path, jump_ms):
+    """Returns the sequencer. A node's clocks jump once tmp_path has a file of its name."""
     for node in cluster.nodes:
         library_path = tmp_path / f"{node.name}.so"
-        compile_library(CLOCK_LIBRARY_SOURCE, library_path, TRIGGER_PATH=tmp_path / node.name)
+        compile_library(
+            CLOCK_LIBRARY_SOURCE, library_path, TRIGGER_PATH=tmp_path / node.name, JUMP_MS=jump_ms
+        )
         node.environment = {
             "LD_PRELOAD": str(library_path),
             "ASAN_OPTIONS": "verify_asan_link_order=0",
         }
-    sequencer = cluster.initialize_cluster().find_sequencer()
+    return cluster.initialize_cluster().find_sequencer()
+
+
+@pytest.mark.parametrize("is_node_down", [False, True], ids=["three_clocks", "two_clocks"])
+def test_jump_of_the_sequencer_expires_no_row(create_cluster, tmp_path, is_node_down):
+    cluster = create_cluster(node_count=3)
+    sequencer = start_with_clock_jump(cluster, tmp_path, jump_ms=7_200_000)
     reader, third_node = (node for node in cluster.nodes if node is not sequencer)
     reader.execute_sql("CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '1 hour')")
     reader.execute_sql("INSERT INTO leases VALUES (1)")
@@ -60,3 +74,22 @@ def test_jump_of_the_sequencer_expires_no_row(create_cluster, tmp_path, is_node_
                 lambda insert=insert: try_execute(connection, insert).sqlstate == SUCCESS, insert
             )
     assert reader.execute_sql("SELECT count(*) FROM leases") == [(11,)]
+
+
+@pytest.mark.known_bug("a short jump cannot be told from a pause of the process", strict=False)
+def test_short_jump_of_the_sequencer_expires_no_row_early(create_cluster, tmp_path):
+    """The clocks of the sequencer jump by 0.4 s while rows expire every millisecond."""
+    cluster = create_cluster(node_count=3)
+    sequencer = start_with_clock_jump(cluster, tmp_path, jump_ms=400)
+    reader = next(node for node in cluster.nodes if node is not sequencer)
+    reader.execute_sql("CREATE TABLE t (at timestamptz) WITH (ttl = '1 s', ttl_column = 'at')")
+    reader.execute_sql("CREATE TABLE writes (id int)")
+    reader.execute_sql(
+        "INSERT INTO t SELECT now() + g * interval '1 ms' FROM generate_series(-1000, 20000) g"
+    )
+    query = "SELECT extract(epoch FROM min(at) + '1 s' - clock_timestamp()) FROM t"
+    with reader.open_connection() as connection:
+        (tmp_path / sequencer.name).touch()
+        for _ in range(10):
+            connection.execute("INSERT INTO writes VALUES (1)")
+            assert connection.execute(query).fetchone()[0] < 0.1
