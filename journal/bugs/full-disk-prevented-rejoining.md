@@ -12,6 +12,10 @@ In three cases, freeing space waited for something that needed the space.
 
 **The last copy.** Beside the donor's, the log of a node without storage can be the only copy of a commit. So it evicts only entries that a quorum holds without it, or that every node holds which could continue from its log. While a third node is down, what that node lacks stays.
 
+**Eviction alone was slow.** The fetch still filled the disk faster than eviction freed it, which failed the first transfer. On a busy machine one of 15 runs then exceeded the test's 10 s. So a node that is short of space fetches nothing during a snapshot, unless the quorum needs it.
+
+**A regression.** One of 20 runs failed an assertion: the log's base had passed the last synced entry. The flushed position had implied that bound, but a checkpoint does not, and a write is on the disk before the protocol thread learns of it. Eviction now ends at the last confirmed write.
+
 **Rejected.** Letting a write of metadata pass the suspension: it queues behind the suspended write, and could describe entries that are not on the disk.
 
 **Tests.** `tests/cluster/storage/test_rejoin_with_small_disk.py`, `DiskQueueTest`. The simulator now discards data when a replica asks for that, checks the recorded view at each start, and has planted bugs for the first and the third fix.

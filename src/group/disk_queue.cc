@@ -146,7 +146,9 @@ bool DiskQueue::is_only_appending() const {
 }
 
 SequenceNumber DiskQueue::get_last_evictable_sequence_number() const {
-  return unrecorded_views_.empty() ? stable_sequence_number_ : unrecorded_views_.front() - 1;
+  return std::min(synced_.last_sequence_number, unrecorded_views_.empty()
+                                                    ? stable_sequence_number_
+                                                    : unrecorded_views_.front() - 1);
 }
 
 std::optional<LogWrite> DiskQueue::start_write(bool is_verified, MonotonicTime current_time) {

@@ -73,7 +73,8 @@ class DiskQueue {
   [[nodiscard]] bool is_only_appending() const;
   // The batches that await the end of the outstanding write.
   [[nodiscard]] std::span<const Batch> get_queued_batches() const { return pending_write_.batches; }
-  // No later entry may be evicted: it may be a view that the DurableState lacks.
+  // No later entry may be evicted: its write is unconfirmed, or it may be a view that the
+  // DurableState lacks.
   [[nodiscard]] SequenceNumber get_last_evictable_sequence_number() const;
   // True if the outstanding write has exceeded `timeout`, scaled by its size.
   [[nodiscard]] bool is_stalled(Duration timeout, MonotonicTime current_time) const;

@@ -85,8 +85,11 @@ bool Joiner::can_fetch() const {
   const bool is_storage_behind =
       group.get_stable_sequence_number() - applier_.get_sequence_number() >
       parts_.options.max_unapplied_entry_count;
+  // Entries that the snapshot will supersede must not take its space.
+  const bool is_space_needed =
+      snapshots_.is_receiving() && group.get_service_status().load.disk_pressure_percent > 0;
   return group.is_verified() && group.has_write_capacity() && !progress_.is_rate_limited() &&
-         (!is_storage_behind || progress_.is_needed_for_quorum());
+         ((!is_storage_behind && !is_space_needed) || progress_.is_needed_for_quorum());
 }
 
 bool Joiner::is_sent_live(SequenceNumber sequence_number) const {

@@ -45,6 +45,14 @@ TEST_F(DiskQueueTest, EvictionEndsBeforeTheFirstUnrecordedView) {
   EXPECT_EQ(get_last_evictable_value(), 22U);
 }
 
+TEST_F(DiskQueueTest, EvictionEndsAtTheLastConfirmedWrite) {
+  queue.append_batch(Batch({.epoch = epoch, .first_sequence_number = {21}}, "entry"));
+  queue.mark_stable({21});
+  EXPECT_EQ(get_last_evictable_value(), 20U);
+  complete_write();
+  EXPECT_EQ(get_last_evictable_value(), 21U);
+}
+
 TEST_F(DiskQueueTest, EvictionKeepsUnstableEntriesUntilASnapshotsViewIsRecorded) {
   queue.mark_stable({15});
   queue.reset_log({epoch, {40}}, make_view(18));
