@@ -15,6 +15,8 @@ namespace quorate {
 
 // Beyond this difference, the log's timestamp and the clocks count as disagreeing.
 inline constexpr Duration max_clock_disagreement = std::chrono::seconds(1);
+// Beyond this one, the log records the later time too. Less is the noise of reading two clocks.
+inline constexpr Duration max_unrecorded_clock_difference = std::chrono::milliseconds(1);
 
 enum class EntryKind : std::uint8_t {
   commit,     // `detail` is a forwarded request's result

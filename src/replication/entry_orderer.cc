@@ -56,7 +56,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
     if (release_key_.empty()) {
       timestamp_ = std::max(timestamp_, time.earliest);
     }
-    const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
+    const bool is_uncertain = time.latest - timestamp_ > max_unrecorded_clock_difference;
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
   };
   std::size_t byte_count = 0;
