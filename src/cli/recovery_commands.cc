@@ -25,6 +25,9 @@
 namespace quorate {
 namespace {
 
+// In the directory of a salvage's report, until the recovery record names that report.
+constexpr const char* unconfirmed_marker_name = "unconfirmed";
+
 struct ReplayLimit {
   SequenceNumber sequence_number;
   WallTime time = WallTime::max();
@@ -164,7 +167,25 @@ void require_no_primary_component(Configuration configuration, const View& old_v
   require_no_primary_component(configuration, old_view.cluster_id);
 }
 
-// A repetition keeps the report of the interrupted command, and writes its own inside it.
+// The salvage that wrote such a report has changed nothing.
+void remove_unconfirmed_report(FileSystem& files) {
+  std::vector<DirectoryEntry> entries = require_value(files.list_files());
+  const auto is_marker = [](const auto& entry) { return entry.name == unconfirmed_marker_name; };
+  const auto is_of_report = [](const auto& entry) {
+    return entry.name.starts_with("summary.txt") || entry.name.ends_with("-lost-keys.csv") ||
+           entry.name.ends_with("-outdated-rows.csv");
+  };
+  if (std::erase_if(entries, is_marker) == 0 || !std::ranges::all_of(entries, is_of_report)) {
+    return;
+  }
+  for (const DirectoryEntry& entry : entries) {
+    require_ok(files.remove_file(entry.name));
+  }
+  require_ok(files.sync_directory());
+  require_ok(files.remove_file(unconfirmed_marker_name));
+}
+
+// A repetition keeps the report of a confirmed command, and writes its own inside it.
 std::unique_ptr<FileSystem> open_report_directory(std::filesystem::path directory,
                                                   const RecoveryRecord& record) {
   if (std::filesystem::weakly_canonical(directory) == record.report_directory) {
@@ -173,9 +194,12 @@ std::unique_ptr<FileSystem> open_report_directory(std::filesystem::path director
     }
   }
   auto files = require_value(open_posix_file_system(directory));
+  remove_unconfirmed_report(*files);
   if (!std::filesystem::is_empty(directory)) {
     throw OperationError("--salvage={} is not empty", directory.string());
   }
+  require_ok(files->open_file(unconfirmed_marker_name, OpenMode::create_if_missing).status());
+  require_ok(files->sync_directory());
   return files;
 }
 
@@ -350,6 +374,9 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   }
   data_directory.set_recovery_record(encode(record));
   if (report_files) {
+    data_directory.set_flag(DirectoryFlag::recovery_incomplete);
+    require_ok(report_files->remove_file(unconfirmed_marker_name));
+    require_ok(report_files->sync_directory());
     data_directory.finish_salvage(resources, state);
   } else {
     data_directory.replay_stores(resources, state);

@@ -10,6 +10,7 @@
 #include "common/assert.h"
 #include "common/removed_files.h"
 #include "common/status_macros.h"
+#include "log/continuation.h"
 #include "log/manifest.h"
 #include "log/recovery.h"
 #include "log/segment_reader.h"
@@ -33,6 +34,14 @@ class Log::Implementation {
       : file_system_(file_system), options_(options), spare_(file_system, options.segment_size) {}
 
   absl::Status recover() {
+    if (const std::optional<LogPosition> position = options_.continued_position) {
+      QUORATE_ASSERT(options_.access_mode == AccessMode::read_only, "a continuation is read-only");
+      QUORATE_DECLARE_OR_RETURN(extents, log_format::find_continuation(file_system_, *position));
+      extents_ = std::move(extents);
+      recovery_ = {LogCondition::damaged,
+                   fmt::format("the entries through position {} are not all readable", *position)};
+      return absl::OkStatus();
+    }
     QUORATE_DECLARE_OR_RETURN(recovered, recover_log(file_system_, manifest_store_, options_));
     const auto& active = recovered.active_segment;
     manifest_ = std::move(recovered.manifest);
@@ -233,6 +242,7 @@ class Log::Implementation {
     std::unique_lock lock(state_mutex_);
     QUORATE_RETURN_IF_ERROR(check_readable(request.first_sequence_number));
     const log_format::ReadRange range = extents_.find_read_range(request.first_sequence_number);
+    request.allows_damaged_header = options_.continued_position.has_value();
     request.keeps_cache =
         range.segment_id + cached_segment_count > extents_.get_last_extent().segment_id;
     lock.unlock();

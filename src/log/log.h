@@ -36,6 +36,9 @@ struct LogOptions {
   bool keeps_entries_before_gap = false;
   // With read_only, open() repairs nothing on disk, and only the const methods may be called.
   AccessMode access_mode = AccessMode::read_write;
+  // Only with read_only, for a damaged log. It then starts at this stable entry, and has the
+  // readable ones that continue it, whatever the state of earlier ones. It has no metadata.
+  std::optional<LogPosition> continued_position;
   // Optional. Invoked before a repair, to preserve the files. An error prevents the repair.
   std::function<absl::Status(const LogRepair&)> prepare_repair;
 };

@@ -92,6 +92,30 @@ absl::StatusOr<std::string> read_payload(File& file, std::uint64_t segment_id,
   return std::move(bytes);
 }
 
+absl::StatusOr<std::optional<std::uint64_t>> find_frame_start(File& file, std::uint64_t segment_id,
+                                                              std::uint64_t offset) {
+  QUORATE_DECLARE_OR_RETURN(file_size, file.get_size());
+  for (offset = round_up(offset, sector_size); offset < file_size;) {
+    const absl::StatusOr<std::string> chunk = read_sectors(file, offset, scan_chunk_size);
+    if (absl::IsDataLoss(chunk.status())) {
+      offset += sector_size;
+      continue;
+    }
+    QUORATE_RETURN_IF_ERROR(chunk.status());
+    if (chunk->size() < sector_size) {
+      break;
+    }
+    for (std::string_view bytes = *chunk; bytes.size() >= sector_size;
+         bytes.remove_prefix(sector_size), offset += sector_size) {
+      if (const auto trailer = read_sector_trailer(bytes, offset);
+          trailer && is_of_segment(trailer, segment_id) && trailer->frame_offset == offset) {
+        return offset;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 absl::StatusOr<SegmentTail> find_segment_tail(File& file, std::uint64_t segment_id,
                                               std::string_view path) {
   SegmentTail tail;

@@ -51,6 +51,10 @@ std::optional<SectorTrailer> read_sector_trailer(std::string_view bytes, std::ui
 absl::StatusOr<std::string> read_payload(File& file, std::uint64_t segment_id,
                                          std::uint64_t payload_offset, std::size_t max_size);
 
+// The first sector from `offset` on that is valid and begins a frame of this segment.
+absl::StatusOr<std::optional<std::uint64_t>> find_frame_start(File& file, std::uint64_t segment_id,
+                                                              std::uint64_t offset);
+
 // Where a segment's contents end, as file offsets.
 struct SegmentTail {
   // The bytes before it are known to be durable.

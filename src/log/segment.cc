@@ -122,6 +122,16 @@ absl::StatusOr<Segment> open_segment(FileSystem& file_system, std::uint64_t id) 
   return Segment{*file, std::move(header)};
 }
 
+absl::StatusOr<Segment> open_damaged_segment(FileSystem& file_system, std::uint64_t id) {
+  absl::StatusOr<Segment> segment = open_segment(file_system, id);
+  if (!absl::IsDataLoss(segment.status())) {
+    return segment;
+  }
+  QUORATE_DECLARE_OR_RETURN(file,
+                            file_system.open_file(format_segment_name(id), OpenMode::existing));
+  return Segment{std::move(file), {.id = id}};
+}
+
 RecordScanner::RecordScanner(const Segment& segment, std::uint64_t offset, std::uint64_t end_offset)
     : segment_(segment),
       offset_(segment.header.is_framed ? to_payload_offset(offset) : offset),

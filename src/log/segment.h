@@ -78,6 +78,9 @@ struct Segment {
 
 // Returns DataLoss if the file is missing, or its header is corrupt or names another segment.
 absl::StatusOr<Segment> open_segment(FileSystem& file_system, std::uint64_t id);
+// The same, but a corrupt header becomes a framed one that has only its id. Every sector of a frame
+// names its segment too.
+absl::StatusOr<Segment> open_damaged_segment(FileSystem& file_system, std::uint64_t id);
 
 // Iterates over the checksum-verified records between two file offsets.
 class RecordScanner {

@@ -9,7 +9,9 @@ namespace quorate::log_format {
 
 absl::StatusOr<ReadResult> read_batches(FileSystem& file_system, const ReadRange& range,
                                         const ReadRequest& request) {
-  QUORATE_DECLARE_OR_RETURN(segment, open_segment(file_system, range.segment_id));
+  QUORATE_DECLARE_OR_RETURN(segment, request.allows_damaged_header
+                                         ? open_damaged_segment(file_system, range.segment_id)
+                                         : open_segment(file_system, range.segment_id));
   RecordScanner scanner(segment, range.first_batch.offset, range.end_offset);
   SparseIndex::Entry next = range.first_batch;
   ReadResult result;

@@ -15,6 +15,7 @@ struct ReadRequest {
   bool allows_earlier_start = false;
   // False drops the bytes that were read from the page cache.
   bool keeps_cache = true;
+  bool allows_damaged_header = false;
 };
 
 struct ReadResult {

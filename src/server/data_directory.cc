@@ -166,7 +166,19 @@ RecoverableState DataDirectory::inspect_stores(const NodeResources& resources) {
       applied->position.sequence_number < log_->get_base_position().sequence_number) {
     open_log({.keeps_entries_before_gap = true, .access_mode = AccessMode::read_only});
   }
-  const absl::StatusOr<RecoverableState> state = find_recoverable_state(*log_, *applied);
+  absl::StatusOr<RecoverableState> state = find_recoverable_state(*log_, *applied);
+  // The damage may affect only entries that the storage has.
+  if (is_log_damaged || (state.ok() && !state->damage.empty())) {
+    std::unique_ptr<Log> continuation =
+        require_value(Log::open(*log_files_, {.access_mode = AccessMode::read_only,
+                                              .continued_position = applied->position}));
+    if (RecoverableState later = require_value(find_recoverable_state(*continuation, *applied));
+        later.position > (state.ok() ? state->position : applied->position)) {
+      later.damage = state.ok() ? state->damage : log_->get_recovery().description;
+      state = std::move(later);
+      log_ = std::move(continuation);
+    }
+  }
   if (absl::IsNotFound(state.status())) {
     require_ok(make_refusal(fmt::format("the storage ends at position {}, before the log's base {}",
                                         applied->position, log_->get_base_position())));
@@ -235,7 +247,6 @@ void DataDirectory::finish_salvage(const NodeResources& resources, const Recover
   storage_.reset();
   const std::filesystem::path copy_path = std::exchange(storage_path_, path_ / "storage");
   quarantine_database_files(find_current_database(storage_path_));
-  set_flag(DirectoryFlag::recovery_incomplete);
   if (renameat2(AT_FDCWD, copy_path.c_str(), AT_FDCWD, storage_path_.c_str(), RENAME_EXCHANGE) !=
       0) {
     require_ok(make_file_error(errno, "replace", storage_path_));

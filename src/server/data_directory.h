@@ -69,6 +69,7 @@ class DataDirectory {
   // copies the readable rows. The second applies the log to that copy, and may add to the ranges.
   // Only the third, which replaces replay_stores(), changes the node's stores; it keeps the damaged
   // files in quarantine.
+  // Set recovery_incomplete before the third.
   std::vector<LostRange> begin_salvage();
   Storage& replay_salvaged_storage(const NodeResources& resources, const RecoverableState& state,
                                    std::vector<LostRange>& lost_ranges);
@@ -100,7 +101,7 @@ class DataDirectory {
 
   // The contents of the flag recovery_incomplete, or empty.
   [[nodiscard]] std::string read_recovery_record() const;
-  // Sets the contents that replay_stores() and finish_salvage() give that flag.
+  // Sets the contents that the flag gets from now on.
   void set_recovery_record(std::string record) { recovery_record_ = std::move(record); }
 
  private:

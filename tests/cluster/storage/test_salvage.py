@@ -113,7 +113,9 @@ def test_lost_updates_revive_no_old_version_and_cost_no_neighbor(cluster):
     preview = run_salvage(cluster, "preview", confirmation="no")
     assert "nothing was changed" in preview.stderr and "rows are removed" in preview.stdout
     assert path.read_bytes() == damaged_bytes
+    (cluster.directory / "preview/notes.txt").touch()
     assert "is not empty" in run_salvage(cluster, "preview").stderr
+    assert (cluster.directory / "preview/summary.txt").exists()
     missing_ids = check_salvaged_rows(cluster, expected_rows, run_salvage(cluster).stdout)
 
     # The file's filter passes one in 1,024 of the other keys.
