@@ -80,12 +80,13 @@ def test_many_references_wait_for_parent_whose_primary_key_is_reused(connections
 
 def test_statement_that_leaves_read_committed_keeps_many_references(connections):
     remover, writer = connections
-    writer.execute("CREATE INDEX ON children (timezone(payload, to_timestamp(length(payload))))")
+    writer.execute("""CREATE OR REPLACE FUNCTION change_schema() RETURNS text LANGUAGE plpgsql
+        AS 'BEGIN CREATE TABLE markers (); RETURN NULL; END'""")
     remover.execute(f"{BEGIN}; DELETE FROM parents WHERE id = 555")
-    # The last row stores the rules of its time zone, and so continues as REPEATABLE READ.
+    # The last row changes the schema, and so continues as REPEATABLE READ.
     writer.execute(f"""{BEGIN};
         INSERT INTO children (parent_name, payload)
-        SELECT name, CASE id WHEN 2000 THEN 'Europe/Oslo' END FROM parents ORDER BY id""")
+        SELECT name, CASE id WHEN 2000 THEN change_schema() END FROM parents ORDER BY id""")
 
     assert commit_both(remover, writer) == "40001"
 
