@@ -30,6 +30,9 @@ constexpr std::size_t max_build_step_row_count = 4096;
 constexpr std::size_t max_validation_step_row_count = 65536;
 // A table up to this size is reclustered within the transaction that adds its primary key.
 constexpr std::size_t max_rewritten_table_size = std::size_t{64} << 20U;
+// A failed change restricts writers until its removal, so that waits only this long for them.
+constexpr Duration max_removal_wait = std::chrono::seconds(5);
+constexpr Duration max_interrupted_removal_wait = std::chrono::seconds(1);
 
 bool is_pending(const Relation& table, Oid oid) {
   return std::ranges::count(table.list_pending_oids(), oid) != 0;
@@ -202,9 +205,20 @@ class OnlineChange {
 
   // Throws CommitOutcomeUnknownError if the change may still be pending.
   void remove_change() {
+    const bool is_interrupted = client_ != nullptr && client_->is_interrupted();
+    const Duration max_wait = is_interrupted ? max_interrupted_removal_wait : max_removal_wait;
+    StepClient wait_client(
+        is_interrupted ? nullptr : client_, {},
+        lock_timeout_ > Duration::zero() ? std::min(lock_timeout_, max_wait) : max_wait);
+    std::optional<Transaction> lock_holder;
     const auto remove_from = [&](const Relation& table) {
-      CatalogEditor editor(context_);
       const Constraint* constraint = table.find_constraint(pending_oid_);
+      if (!lock_holder) {
+        lock_holder =
+            session_.get_service().get_transaction_manager().begin({.client = &wait_client});
+        try_exclude_writers(*lock_holder, constraint);
+      }
+      CatalogEditor editor(context_);
       if (pending_oid_ == table_oid_ || table.column_rewrite) {
         editor.edit_relation(table_oid_, [](Relation& edited) {
           edited.column_rewrite.reset();
@@ -238,6 +252,20 @@ class OnlineChange {
 
  private:
   enum class State : std::uint8_t { pending, complete, removed, unknown };
+
+  // `constraint` is the pending one, or null. If the wait fails, the removal aborts the writers.
+  void try_exclude_writers(Transaction& lock_holder, const Constraint* constraint) const {
+    std::vector<Oid> table_oids{table_oid_};
+    if (constraint != nullptr && constraint->kind == ConstraintKind::foreign_key) {
+      table_oids.push_back(constraint->referenced_table_oid);
+    }
+    try {
+      wait_for_table_writers(lock_holder, table_oids, WriterExclusionMode::online);
+    } catch (const std::exception& error) {
+      spdlog::info("removing an online schema change beside writers table_oid={} error={:?}",
+                   table_oid_, std::string_view(error.what()));
+    }
+  }
 
   [[nodiscard]] State get_state(const Relation* table) const {
     if (table == nullptr) {

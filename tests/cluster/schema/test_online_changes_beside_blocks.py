@@ -38,7 +38,6 @@ def test_online_change_ends_beside_overlapping_blocks(start_cluster):
     assert outcome.sqlstate == SUCCESS, outcome
 
 
-@pytest.mark.known_bug("the removal of a failed change aborts the open writers", strict=False)
 def test_failed_online_change_aborts_no_writer(start_cluster):
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
