@@ -113,10 +113,25 @@ void SchemaSession::run_deferred_checks(Oid table_oid) {
 
 // The checks are kept: a rollback to a savepoint can undo the writes that satisfied them.
 void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredCheck&)> is_selected) {
-  // NOLINTNEXTLINE(modernize-loop-convert): a trigger may append checks.
-  for (std::size_t index = 0; index < deferred_checks_.size(); ++index) {
+  const int depth = ++selection_depth_;
+  const absl::Cleanup end_selection = [&] {
+    --selection_depth_;
+    for (DeferredCheck& check : deferred_checks_) {
+      check.selection_depth = check.selection_depth == depth ? 0 : check.selection_depth;
+    }
+  };
+  // A trigger may append checks, which form the next round. As in PostgreSQL, its SET CONSTRAINTS
+  // does not run those of the current round.
+  for (std::size_t index = 0, round_end = 0; index < deferred_checks_.size(); ++index) {
+    for (const bool is_new_round = index == round_end;
+         is_new_round && round_end < deferred_checks_.size(); ++round_end) {
+      if (DeferredCheck& check = deferred_checks_[round_end];
+          check.selection_depth == 0 && is_selected(check)) {
+        check.selection_depth = depth;
+      }
+    }
     DeferredCheck& check = deferred_checks_[index];
-    if (!check.is_pending() || !is_selected(check)) {
+    if (!check.is_pending() || check.selection_depth != depth) {
       continue;
     }
     if (!check.is_trigger) {

@@ -45,6 +45,8 @@ struct DeferredCheck {
   bool is_trigger = false;
   // SchemaSession::fired_trigger_count as of the trigger's firing, or zero before that.
   std::uint64_t firing_number = 0;
+  // The nesting depth of the call of run_selected_checks() that has selected it, or zero.
+  int selection_depth = 0;
 
   [[nodiscard]] bool is_pending() const { return !completion_position && firing_number == 0; }
 };
@@ -165,6 +167,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // The next OID before the transaction's first schema change.
   std::optional<Oid> first_uncommitted_oid_;
   std::vector<DeferredCheck> deferred_checks_;
+  // The running calls of run_selected_checks().
+  int selection_depth_ = 0;
   TaskList post_commit_tasks_;
   // Null until it is needed.
   mutable std::unique_ptr<RoutineRunner> routine_runner_;
