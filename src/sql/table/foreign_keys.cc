@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
@@ -81,11 +82,21 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   return true;
 }
 
+// A row of a unique index loses its entry to another one that now has the same key.
+bool may_lack_rows(const IndexEntryEncoder& encoder, const Catalog& catalog) {
+  const Index& index = encoder.get_index();
+  return encoder.calls_routine() ? index.is_unique || catalog.is_index_unverified(index.oid)
+                                 : encoder.may_have_wrong_entries();
+}
+
 // Finds the rows that reference a key, through the index with the longest usable prefix.
 class ChildFinder {
  public:
-  explicit ChildFinder(const ForeignKey& foreign_key)
-      : foreign_key_(foreign_key), index_(choose_index()), layout_(*foreign_key.child, index_) {}
+  ChildFinder(const ForeignKey& foreign_key, StatementContext& context)
+      : foreign_key_(foreign_key),
+        index_(choose_index(context)),
+        layout_(*foreign_key.child, index_, list_all_columns(*foreign_key.child),
+                entry_encoder_.has_value()) {}
 
   // Stops when `visit` returns false. `visit` may change or delete the row that it receives.
   void visit_children(const Row& key, StatementContext& context,
@@ -106,8 +117,12 @@ class ChildFinder {
     cursor.seek(*context.transaction, {.equal_prefix = prefix}, ScanDirection::forward,
                 constraint_read_mode);
     Row row(foreign_key_.child->columns.size());
-    while (cursor.next(row)) {
+    std::set<std::string> row_keys;
+    while (entry_encoder_ ? cursor.read_next_entry(row) : cursor.next(row)) {
       context.check_interrupts();
+      if (entry_encoder_ && !try_fetch_new_row(cursor, row, row_keys, context)) {
+        continue;
+      }
       const bool is_child = std::ranges::equal(foreign_key_.constraint->columns, key,
                                                [&](ColumnIndex column, const Value& value) {
                                                  return are_values_equal(row[column], value);
@@ -126,7 +141,18 @@ class ChildFinder {
   }
 
  private:
-  const Index& choose_index() {
+  // An entry over a routine may be stale, or one of several for its row.
+  bool try_fetch_new_row(IndexCursor& cursor, Row& row, std::set<std::string>& row_keys,
+                         StatementContext& context) const {
+    if (!cursor.try_fetch_matching_row(row, *entry_encoder_, *context.evaluation)) {
+      return false;
+    }
+    std::string row_key;
+    encode_row_key(row_key, *foreign_key_.child, row);
+    return row_keys.insert(std::move(row_key)).second;
+  }
+
+  const Index& choose_index(StatementContext& context) {
     const std::vector<ColumnIndex>& columns = foreign_key_.constraint->columns;
     const Index* best_index = &foreign_key_.child->get_clustered_index();
     for (const Index& index : foreign_key_.child->indexes) {
@@ -138,10 +164,22 @@ class ChildFinder {
         }
         order.push_back(static_cast<std::size_t>(found - columns.begin()));
       }
-      if (index.is_ready && index.predicate.empty() && order.size() > prefix_order_.size()) {
-        prefix_order_ = std::move(order);
-        best_index = &index;
+      if (!index.is_ready || !index.predicate.empty() || order.size() <= prefix_order_.size()) {
+        continue;
       }
+      std::optional<IndexEntryEncoder> encoder;
+      if (index.has_expressions() &&
+          may_lack_rows(encoder.emplace(*foreign_key_.child, index, context), *context.catalog)) {
+        continue;
+      }
+      prefix_order_ = std::move(order);
+      best_index = &index;
+      entry_encoder_ = encoder && encoder->calls_routine() ? std::move(encoder) : std::nullopt;
+    }
+    for (std::size_t position = 0; entry_encoder_ && position < best_index->keys.size();
+         ++position) {
+      entry_encoder_->omitted_key_mask |= std::uint64_t{!best_index->keys[position].column}
+                                          << position;
     }
     return *best_index;
   }
@@ -149,6 +187,8 @@ class ChildFinder {
   const ForeignKey& foreign_key_;
   // Per leading key of the chosen index, the index into the constraint's columns.
   std::vector<std::size_t> prefix_order_;
+  // Set if that index calls a routine. It computes only the keys that are columns.
+  std::optional<IndexEntryEncoder> entry_encoder_;
   const Index& index_;
   ScanLayout layout_;
 };
@@ -184,7 +224,7 @@ std::optional<Row> find_orphan(const ForeignKeyEvent& event, StatementContext& c
              !contains_parent(
                  foreign_key, [&](std::size_t index) { return event.key[index]; }, transaction,
                  ReadIntent::existence)) {
-    ChildFinder(foreign_key).visit_children(event.key, context, [&](const Row& row) {
+    ChildFinder(foreign_key, context).visit_children(event.key, context, [&](const Row& row) {
       orphan = row;
       return false;
     });
@@ -262,7 +302,7 @@ class ActionRunner {
                StatementModifications& statement, StatementContext& context)
       : action_(action),
         context_(context),
-        finder_(foreign_key),
+        finder_(foreign_key, context),
         child_plan_(
             create_write_plan(*foreign_key.child, ModificationCause::referential_action, context)),
         pipeline_(*child_plan_, statement, context),

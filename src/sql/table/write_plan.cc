@@ -59,7 +59,8 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
   if (changes_rows) {
     plan.triggers = create_trigger_plan(table, context);
   }
-  if (changes_rows) {
+  // Listing a foreign key makes the writer depend on its other table.
+  if (changes_rows && !(table.ignores_foreign_keys && table.enforced_foreign_key_oids.empty())) {
     plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
     plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
     const auto is_disabled = [&](const ForeignKey& foreign_key) {

@@ -1,7 +1,7 @@
 """pg_restore --jobs loads every table."""
 
 import pytest
-from outcomes import fetch_value
+from outcomes import SUCCESS, fetch_value, try_execute
 from sql_workloads import dump_and_restore
 
 
@@ -16,3 +16,18 @@ def test_parallel_restore_loads_every_table(start_cluster, tmp_path, job_count):
     restore = dump_and_restore(cluster, tmp_path / "dump", f"--jobs={job_count}")
     row_counts = [fetch_value(connection, f"SELECT count(*) FROM {table}") for table in tables]
     assert row_counts == [20000] * 6, restore.stderr
+
+
+@pytest.mark.parametrize(("loaded", "other"), [("routes", "parcels"), ("parcels", "routes")])
+def test_load_with_disabled_triggers_depends_on_no_other_table(sessions, loaded, other):
+    """The workers of pg_restore --disable-triggers send these statements."""
+    sessions.create_schema(
+        f"""CREATE TABLE routes (id int PRIMARY KEY);
+        CREATE TABLE parcels (id int REFERENCES routes);
+        ALTER TABLE {loaded} DISABLE TRIGGER ALL"""
+    )
+    loader = sessions.open_connection(0, "BEGIN")
+    with loader.cursor().copy(f"COPY {loaded} FROM STDIN") as copy:
+        copy.write_row([1])
+    sessions.open_connection(0, f"ALTER TABLE {other} DISABLE TRIGGER ALL")
+    assert try_execute(loader, "COMMIT").sqlstate == SUCCESS
