@@ -7,6 +7,6 @@
 - **Cost:** an error where PostgreSQL answers. An array whose elements are arrays needs a new stored format, and a type that names both levels. `ARRAY[x::int[]]` gives the former result, and stored definitions keep theirs.
 - **Wrong guess:** that an error needs no version. A routine's body is analyzed again, so independent testing (a model) found an indexed table that refused all writes after the upgrade. The error now starts with version 5.
 - **Failed attempt:** exempting only the routines that a stored expression calls. It missed a cast of the constructor, so a unique index admitted a duplicate, and it gave one function a result that depended on its caller.
-- **Routines:** the rule belongs to the routine, so its result is the same for every caller. One that is defined under the rules of version 5 records that, and gets the error; no stored row can depend on its former result. So do `DO` blocks, and the views and indexes that any routine creates. See `test_check_gets_no_stacked_array_of_domain`.
-- **Still open:** an earlier routine keeps the two-dimensional result until its body changes, because both an error and another result would break the indexes that call it.
+- **Failed attempt:** the error only in routines that are defined from version 5 on, by a flag in their descriptors. A dump cannot carry that flag, so independent testing of upgrades (a model) found that a table whose check calls an earlier routine restored empty. Any error has that effect: the same text must run after a restore. Only the correct result can replace this one.
+- **Still open:** every routine keeps the two-dimensional result, because an error there can leave rows undeletable. See `test_check_gets_no_stacked_array_of_domain`.
 - **Test:** `test_array_of_domain_over_array_is_unsupported`, `test_domain_rules_start_with_version_5` and `scripts/user_types.sql`.

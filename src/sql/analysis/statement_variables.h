@@ -33,8 +33,6 @@ struct StatementVariables {
   std::map<std::string, ResolvedFunction, std::less<>> tables;
   // Set for a RETURN or BEGIN ATOMIC body.
   std::shared_ptr<const BoundNames> bound_names;
-  // See Routine.
-  bool stacks_domain_arrays = false;
 };
 
 }  // namespace quorate::sql

@@ -69,8 +69,6 @@ struct Routine {
   // That body qualifies its names. Release 0.4.0 put the search_path of its creation in `settings`.
   bool has_qualified_body = false;
   StoredDefinition body_references;
-  // It was defined under Catalog::has_version_5_rules().
-  bool is_defined_in_version_5 = false;
   Volatility volatility = Volatility::volatile_call;
   bool is_strict = false;
   bool is_security_definer = false;
@@ -91,9 +89,6 @@ struct Routine {
   [[nodiscard]] std::vector<Oid> list_input_type_oids() const;
   // The output parameters, if they form a record.
   [[nodiscard]] std::vector<RecordField> list_result_fields() const;
-  // Whether ARRAY[x] of a domain over an array gains a dimension, on which the indexes and checks
-  // that call an earlier routine may depend.
-  [[nodiscard]] bool stacks_domain_arrays() const { return oid != 0 && !is_defined_in_version_5; }
   [[nodiscard]] std::string_view get_kind_name() const {
     return is_procedure ? "procedure" : "function";
   }
@@ -108,8 +103,7 @@ struct Routine {
     archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
-    serialize_tagged_fields(archive, tag_field<1>(has_qualified_body),
-                            tag_field<2>(is_defined_in_version_5));
+    serialize_tagged_fields(archive, tag_field<1>(has_qualified_body));
   }
 };
 

@@ -280,8 +280,7 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
   Routine routine{.schema_oid = schema.oid,
                   .name = std::string(name.name),
                   .is_procedure = statement.is_procedure != 0,
-                  .has_standard_body = is_present(statement.sql_body),
-                  .is_defined_in_version_5 = ddl.context.catalog->has_version_5_rules()};
+                  .has_standard_body = is_present(statement.sql_body)};
   for (const Node* node : QUORATE_NODES(statement, parameters)) {
     add_parameter(ddl, routine, *node->function_parameter);
   }
@@ -314,9 +313,6 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
     require_compatible_replacement(*old_routine, routine);
     routine.access = old_routine->access;
     routine.comment = old_routine->comment;
-    // An index may depend on the results of an unchanged body.
-    routine.is_defined_in_version_5 &=
-        old_routine->is_defined_in_version_5 || old_routine->body != routine.body;
   }
   // The body may call the routine itself.
   ddl.editor.put_descriptor(routine);

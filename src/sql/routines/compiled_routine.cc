@@ -214,8 +214,7 @@ const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex inde
                                                               StatementContext& context) {
   auto prepared = boost::make_local_shared<PreparedFragment>(
       program.fragments[index],
-      VariableSet{variable_types, values, program.name_conflict, &transition_tables,
-                  routine.stacks_domain_arrays(), bound_names},
+      VariableSet{variable_types, values, program.name_conflict, &transition_tables, bound_names},
       allows_expression, context);
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));

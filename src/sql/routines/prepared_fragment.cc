@@ -78,8 +78,7 @@ PreparedFragment::PreparedFragment(const SqlFragment& fragment, const VariableSe
 void PreparedFragment::bind_variables(const SqlFragment& fragment, const VariableSet& variable_set,
                                       bool passes_all_variables, StatementContext& context) {
   StatementVariables bound{.name_conflict = variable_set.name_conflict,
-                           .bound_names = variable_set.bound_names,
-                           .stacks_domain_arrays = variable_set.stacks_domain_arrays};
+                           .bound_names = variable_set.bound_names};
   if (variable_set.tables != nullptr) {
     bound.tables = *variable_set.tables;
   }

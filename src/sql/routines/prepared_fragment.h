@@ -20,8 +20,6 @@ struct VariableSet {
   NameConflict name_conflict = NameConflict::error;
   // May be null.
   const decltype(StatementVariables::tables)* tables = nullptr;
-  // See Routine.
-  bool stacks_domain_arrays = false;
   std::shared_ptr<const BoundNames> bound_names;
 };
 

@@ -65,8 +65,7 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
     visit_fragment(fragment, values, [&] {
       auto prepared = boost::make_local_shared<PreparedFragment>(
           fragment,
-          VariableSet{types, values, NameConflict::use_column, &routine_->transition_tables,
-                      routine_->routine.stacks_domain_arrays()},
+          VariableSet{types, values, NameConflict::use_column, &routine_->transition_tables},
           /*allows_expression=*/false, *context_);
       // The caller's classification assumes that this text of a STABLE function only reads.
       if (!is_volatile_ && !context_->is_read_only && prepared->plan != nullptr &&
