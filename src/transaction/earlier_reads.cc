@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "certification/key_interval_set.h"
 #include "transaction/commit/snapshot_comparison.h"
 #include "transaction/errors.h"
 
@@ -29,6 +30,16 @@ void EarlierReads::validate_reads(const Snapshot& later) const {
       throw ConflictError({}, reads.get_latest_version(), snapshot->get_sequence_number());
     }
   }
+}
+
+bool EarlierReads::contains_key(std::string_view key) const {
+  const KeyIntervalSet keys({{std::string(key), std::string(key) + '\0'}});
+  bool is_found = false;
+  for (const auto& [snapshot, reads] : snapshots_) {
+    reads.visit_recorded_reads(
+        [&](const CertifiedRead& read) { is_found |= keys.intersects(read); });
+  }
+  return is_found;
 }
 
 void EarlierReads::copy_reads(ReadSet& target) const {

@@ -19,6 +19,7 @@ class EarlierReads {
   // Throws ConflictError if a row differs in `later`.
   void validate_reads(const Snapshot& later) const;
   void copy_reads(ReadSet& target) const;
+  [[nodiscard]] bool contains_key(std::string_view key) const;
 
  private:
   struct SnapshotReads {

@@ -252,8 +252,24 @@ void Transaction::keep_snapshot() {
   state_->keep_snapshot();
 }
 
-void Transaction::forget_schema_reads(const Savepoint& start) {
+void Transaction::forget_schema_reads(const Savepoint& start,
+                                      absl::FunctionRef<bool(std::string_view key)> locates_rows) {
+  state_->reads.visit_recorded_reads(
+      [&](const CertifiedRead& read) {
+        if (read.kind == ReadKind::key && locates_rows(read.key)) {
+          state_->query_reads.add(read);
+        }
+      },
+      start.reads);
   state_->reads.discard_after(start.reads);
+}
+
+void Transaction::certify_queries() {
+  state_->certifies_queries = true;
+}
+
+bool Transaction::has_earlier_read(std::string_view key) const {
+  return state_->read_committed && state_->read_committed->earlier_reads.contains_key(key);
 }
 
 bool Transaction::is_read_committed() const {

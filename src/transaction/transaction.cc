@@ -394,11 +394,12 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
   // A serializable transaction has such reads from its cursors.
-  if (state.writes.has_catalog_writes() ||
+  const bool is_migration = state.writes.has_catalog_writes() || state.certifies_queries;
+  if (is_migration ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);
   }
-  if (state.read_committed && state.writes.has_catalog_writes()) {
+  if (state.read_committed && is_migration) {
     state.read_committed->earlier_reads.validate_reads(*state.snapshot);
     state.read_committed->earlier_reads.copy_reads(state.reads);
   }

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "common/cluster_version.h"
 #include "common/effect_set.h"
 #include "common/identifiers.h"
@@ -202,8 +204,14 @@ class Transaction {
   // Unless `is_enabled`, the first write calls keep_snapshot().
   void enable_write_locks(bool is_enabled);
   [[nodiscard]] bool are_write_locks_enabled() const;
-  // At READ COMMITTED, call after a statement that has neither written nor locked.
-  void forget_schema_reads(const Savepoint& start);
+  // At READ COMMITTED, call after a statement that has neither written nor locked. The keys for
+  // which `locates_rows` is true are validated whenever the rows of its queries are.
+  void forget_schema_reads(const Savepoint& start,
+                           absl::FunctionRef<bool(std::string_view key)> locates_rows);
+  // Makes the commit certify the reads of queries at every level, as a schema change does.
+  void certify_queries();
+  // Whether a READ COMMITTED query has read `key` in a snapshot that the transaction has left.
+  [[nodiscard]] bool has_earlier_read(std::string_view key) const;
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
   // written and referenced, and retries it if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);

@@ -209,6 +209,8 @@ struct Transaction::State final : RunningTransaction {
   std::uint32_t full_validation_count = 0;
   // The last charge of `writes` to write_memory, or their spill, has failed.
   bool has_uncharged_writes = false;
+  // See Transaction::certify_queries().
+  bool certifies_queries = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
   // A view has been created on `snapshot` while that lacked a grant.

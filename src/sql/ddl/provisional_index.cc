@@ -92,9 +92,12 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   // An expression could name a type that only this block has.
   // A rollback to a savepoint would restore a catalog that lacks the provisional index.
   // After a load, the committed catalog is one that only this block may change.
+  // The separate commit would invalidate an earlier query's read of the table's descriptor.
   // A pinned snapshot would never show the index's entries.
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
-         !transaction.is_snapshot_pinned() && !has_attached_load(transaction) &&
+         !transaction.is_snapshot_pinned() &&
+         !transaction.has_earlier_read(make_descriptor_key(table.oid)) &&
+         !has_attached_load(transaction) &&
          (!index.has_expressions() || transaction.get_catalog_version()) &&
          table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
          measure_table(ddl.context, table, min_table_size) > min_table_size;

@@ -60,3 +60,77 @@ def test_migration_certifies_read_of_row_that_it_later_writes(sessions):
     sessions.open_connection(0, "UPDATE old_scans SET n = 5 WHERE id = 1")
     migration.execute("DELETE FROM old_scans WHERE id = 1")
     assert try_execute(migration, "ALTER TABLE new_scans ADD note text; END").sqlstate == "40001"
+
+
+SWAP = """ALTER TABLE probes RENAME TO old_probes; CREATE TABLE probes (id int);
+          INSERT INTO probes VALUES (2)"""
+RELOAD = "TRUNCATE probes; INSERT INTO probes VALUES (2)"
+REPLACEMENTS = pytest.mark.parametrize(
+    "change",
+    [SWAP, RELOAD, "TRUNCATE new_scans; CREATE TABLE other ()"],
+    ids=["swap", "reload", "control"],
+)
+
+
+@REPLACEMENTS
+@pytest.mark.parametrize(
+    "query",
+    [
+        "TABLE probes",
+        "SELECT count_probes()",
+        "DECLARE c CURSOR FOR TABLE probes; FETCH c; CLOSE c",
+    ],
+    ids=["query", "function", "cursor"],
+)
+def test_migration_certifies_storage_of_queried_table(sessions, query, change):
+    sessions.create_schema(
+        f"""{SCHEMA} CREATE FUNCTION count_probes() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count(*) FROM probes); END'"""
+    )
+    migration = sessions.begin_block(0, query)
+    sessions.open_connection(0, change)
+
+    outcome = try_execute(migration, "DROP TABLE probes; COMMIT")
+
+    assert outcome.sqlstate == ("40001" if "probes" in change else SUCCESS)
+
+
+@REPLACEMENTS
+def test_block_without_schema_change_ignores_replaced_table(sessions, change):
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, "TABLE probes")
+    sessions.open_connection(0, change)
+    assert try_execute(block, "INSERT INTO old_scans VALUES (2); COMMIT").sqlstate == SUCCESS
+
+
+@REPLACEMENTS
+def test_lost_lock_certifies_storage_of_queried_table(sessions, change):
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, "SELECT FROM old_scans FOR UPDATE; TABLE probes")
+    sessions.end_row_locks()
+    sessions.begin_block(0, "SELECT FROM old_scans FOR UPDATE; COMMIT")
+    sessions.open_connection(0, change)
+
+    outcome = try_execute(block, "INSERT INTO old_scans VALUES (2); COMMIT")
+
+    assert outcome.sqlstate == ("40001" if "probes" in change else SUCCESS)
+
+
+def test_migration_indexes_table_that_it_has_queried(sessions):
+    """The table is large enough for an online build."""
+    sessions.create_schema(f"{SCHEMA} INSERT INTO old_scans SELECT generate_series(2, 50000), 0")
+    migration = sessions.begin_block(0, "SELECT FROM old_scans WHERE id = 0")
+    sessions.open_connection(0, "INSERT INTO probes VALUES (1)")
+    assert try_execute(migration, "CREATE INDEX ON old_scans (n); COMMIT").sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_truncation_of_empty_table_certifies_queries(sessions, level, is_changed):
+    sessions.create_schema(SCHEMA)
+    block = sessions.open_connection(0, f"BEGIN ISOLATION LEVEL {level}; TABLE old_scans")
+    sessions.open_connection(0, f"INSERT INTO old_scans SELECT 2 WHERE {is_changed}")
+
+    outcome = try_execute(block, "TRUNCATE new_scans; INSERT INTO new_scans VALUES (0); COMMIT")
+
+    assert outcome.sqlstate == ("40001" if is_changed else SUCCESS)
