@@ -92,6 +92,9 @@ absl::StatusOr<std::shared_ptr<const ExpiryHistory>> ExpiryHistory::load(const S
         history->pause_time_ = decode<WallTime>(row->value);
         continue;
       }
+      if (row->key.size() < change_key_prefix.size() + change_key_suffix_size) {
+        throw DecodeError(fmt::format("a key has only {} bytes", row->key.size()));
+      }
       CommittedChange committed{.sequence_number = row->version.sequence_number};
       Decoder(row->value)(committed.change, committed.expiry_time);
       std::string_view row_prefix = row->key.substr(change_key_prefix.size());

@@ -48,6 +48,14 @@ TEST(ExpiryHistoryTest, DeadlineWithoutRecordedRoundingIsNeverConvertedTooEarly)
   EXPECT_EQ(change.convert_deadline(rounded_deadline), start_time + 9s);
 }
 
+TEST(ExpiryHistoryTest, ChangeWithTruncatedKeyIsDataLoss) {
+  std::string mutations;
+  append_mutation(mutations, {MutationKind::put, "\xFD", encode(TtlChange{}, WallTime{})});
+  const StorageState state{.position = {Epoch{1}, SequenceNumber{1}}};
+  EXPECT_TRUE(absl::IsDataLoss(
+      make_memory_storage()->apply({{{SequenceNumber{1}, mutations, state.timestamp}}}, state)));
+}
+
 // The model converts every live row at the moment of each change, and so needs no history.
 class TtlChangeTest : public testing::Test {
  protected:
