@@ -381,6 +381,10 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_join(const PgQuery__JoinExpr&
   }
   RangeEntry joined{.range = names_.allocate_range(),
                     .columns = merge_join_columns(join, left, right, source)};
+  for (ScopeColumn& column : joined.columns) {
+    column.is_unbound =
+        keeps_unbound_columns_ && !options_.bound_names->contains_column(column.attribute);
+  }
   std::vector<RangeEntry> entries = std::move(left.entries);
   if (join.alias == nullptr || join.quals != nullptr) {
     names_.append_entries(entries, std::move(right.entries));

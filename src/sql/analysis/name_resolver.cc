@@ -188,6 +188,13 @@ NamedValue NameResolver::resolve_column(const PgQuery__ColumnRef& reference) {
   const NodeList parts = QUORATE_NODES(reference, fields);
   const std::string_view name = get_string(*parts.back());
   const auto select_column = [&](const ScopeColumn& column) {
+    if (column.is_unbound) {
+      throw SqlError(SqlState::invalid_function_definition,
+                     fmt::format("a column that a join has gained since the routine's creation has "
+                                 "taken the name \"{}\"",
+                                 name))
+          .with_hint("Create the routine again.");
+    }
     if (name_record_ != nullptr) {
       name_record_->add_column(column.attribute);
     }
@@ -243,6 +250,16 @@ const ScopeColumn* NameResolver::find_unbound_column(NodeList parts) const {
 void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
                                bool is_select_list) const {
   const auto append_entry = [&](const RangeEntry& entry) {
+    // Release 0.4.0 recorded only the selected field of (ROW(t.*)).f2. Those before it are older.
+    if (!is_select_list && bound_names_ != nullptr && !bound_names_->has_discarded_names &&
+        entry.relation != nullptr && !entry.columns.empty() && !entry.row_columns.empty()) {
+      for (const ScopeColumn& column : entry.row_columns) {
+        if (column.index <= entry.columns.back().index) {
+          columns.push_back(column.make_named_reference());
+        }
+      }
+      return;
+    }
     const bool has_hidden_columns =
         is_select_list && entry.row_columns.size() > entry.columns.size();
     const bool is_result_row =

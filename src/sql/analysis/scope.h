@@ -24,6 +24,8 @@ struct ScopeColumn {
   ResolvedPtr merged_value;
   // Set if the item is that relation, or a function that returns its row type.
   ColumnOrigin attribute;
+  // A standard body did not read it at its creation, but an alias list may count it.
+  bool is_unbound = false;
 
   [[nodiscard]] ResolvedPtr make_reference() const;
   [[nodiscard]] NamedValue make_named_reference() const { return {name, make_reference(), origin}; }

@@ -4,6 +4,7 @@
 
 #include "sql/analysis/coercer.h"
 #include "sql/analysis/tree_codec.h"
+#include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/drop.h"
@@ -104,6 +105,46 @@ ResolvedPtr convert_default(ResolvedPtr value, Type type, StatementContext& cont
   }
   const AnalysisOptions options = make_definition_options(context, {});
   return Coercer(context, options).coerce_argument(value, type, "DEFAULT");
+}
+
+// `adapted` is `original` after a change of a column's type that keeps its values.
+bool may_change_result(const ResolvedExpression& original, const ResolvedExpression& adapted) {
+  // These have one result at every width at which they do not fail.
+  constexpr std::array arithmetic_names = {"+", "-", "*", "/", "%", "abs"};
+  return contains_node(adapted, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
+    if (node.call == nullptr) {
+      return false;
+    }
+    const FunctionDefinition& overload = node.get_overload();
+    if (overload.routine_oid != 0) {
+      return true;
+    }
+    const auto is_same_call = [&](const ResolvedExpression& other, std::size_t /*depth*/) {
+      return other.call != nullptr && &other.get_overload() == &overload;
+    };
+    return !overload.comparison && std::ranges::count(arithmetic_names, overload.name) == 0 &&
+           (std::ranges::count(overload.parameter_types, TypeCategory::pseudo, get_type_category) >
+                0 ||
+            !contains_node(original, is_same_call));
+  });
+}
+
+// For a change of types without a rewrite.
+void revalidate_checks(DdlContext& ddl, const Relation& old_table,
+                       std::span<const ColumnIndex> indexes) {
+  const Relation& table = ddl.catalog.get_relation(old_table.oid);
+  for (const Constraint& check : table.constraints) {
+    if (check.kind != ConstraintKind::check || !have_common_column(check.columns, indexes) ||
+        (!check.is_validated && check.pending_validation == PendingValidation::none)) {
+      continue;
+    }
+    const StoredDefinition& original = old_table.find_constraint(check.oid)->check_expression;
+    if (may_change_result(
+            *load_expression(original, old_table, types::boolean, ddl.context),
+            *load_expression(check.check_expression, table, types::boolean, ddl.context))) {
+      std::ignore = process_existing_rows(ddl.context, table, check.oid, {});
+    }
+  }
 }
 
 // Resolves the expressions that involve the retyped `columns` of `table` again. Returns whether an
@@ -325,6 +366,7 @@ void alter_column_types(DdlContext& ddl, const Relation& original_table,
                   convert_row);
   } else {
     ddl.editor.put_descriptor(std::move(new_table));
+    revalidate_checks(ddl, table, indexes);
   }
   recheck_foreign_keys(ddl, table, indexes, needs_rewrite);
 }

@@ -153,6 +153,12 @@ void Activation::execute(const instructions::ReturnQuery& instruction) {
                        result_set_ == nullptr ? 1 : UINT64_MAX);
     while (is_running_ && query.advance()) {
       const RowView row = query.get_row();
+      // The row of a table may have lost or gained a field since the function's creation.
+      if (!returns_row && result_type.is(types::record) && routine.result_shape != nullptr &&
+          row.values[0].get_kind() == ValueKind::record &&
+          row.values[0].get_record_shape()->size() != routine.result_shape->size()) {
+        require_same_types(routine, row.values[0].get_record_shape(), "returned row", evaluation);
+      }
       add_result(
           returns_row ? convert_to_result(row)
           : is_row_type(result_type) && row.values[0].get_kind() == ValueKind::record

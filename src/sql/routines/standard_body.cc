@@ -265,6 +265,20 @@ void add_copied_columns(BoundNames& names, const Node& statement, const Catalog&
   visit_nodes(statement, add_target);
 }
 
+// The fields of a whole row become the output parameters by position.
+void record_returned_fields(AnalyzedBody& body, const Routine& routine, const Catalog& catalog) {
+  if (body.statements.empty() || body.statements.back()->column_count != 1 ||
+      !routine.result_type.is(types::record) || routine.list_result_fields().size() < 2) {
+    return;
+  }
+  if (const Type type = body.statements.back()->targets[0].value->type; is_composite_type(type)) {
+    const RecordShape shape = catalog.get_relation(type.oid).make_row_shape();
+    for (const RecordField& field : *shape) {
+      body.names.add_column({field.relation_oid, field.column_index});
+    }
+  }
+}
+
 StoredDefinition store_body_references(const AnalyzedBody& body) {
   ArbiterCollector arbiters;
   for (const QueryPtr& statement : body.statements) {
@@ -300,7 +314,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
       schema_names.push_back(schema->name);
     }
   }
-  const AnalyzedBody body = [&] {
+  AnalyzedBody body = [&] {
     const ScopedAssignment search_path(context.search_path, schema_names);
     return analyze_body(routine, context);
   }();
@@ -308,6 +322,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
       edit_body(routine.body, body.names,
                 {.qualifies_names = true, .literals = format_literals(body.names, context)},
                 *context.catalog);
+  record_returned_fields(body, routine, *context.catalog);
   routine.body_references = store_body_references(body);
   routine.has_qualified_body = true;
   if (body.statements.empty() || (body.statements.back()->modification != nullptr &&

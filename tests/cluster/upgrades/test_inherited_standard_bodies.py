@@ -1,7 +1,7 @@
 """A RETURN or BEGIN ATOMIC body that release 0.4.0 stored names what it named at its creation."""
 
 import pytest
-from outcomes import fetch_value
+from outcomes import fetch_value, try_execute
 from release_upgrades import (
     start_release,
     upgrade_nodes,
@@ -248,3 +248,21 @@ def test_subquery_of_inherited_body_sees_columns_after_change_of_search_path(sta
     upgrade_with_full_stop(cluster)
     connection = cluster.execute_setup("CALL purge()")
     assert fetch_value(connection, "SELECT sum(id) FROM parcels") == 14
+
+
+def test_inherited_body_reads_no_other_column_by_position(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 id, 2 weight, 3 fee",
+        "CREATE TABLE depots AS SELECT 4 code",
+        """CREATE FUNCTION get_weight() RETURNS int
+           RETURN (SELECT (ROW(p.*)).f2 FROM parcels p WHERE fee > 0)""",
+        """CREATE FUNCTION get_code() RETURNS int
+           RETURN (SELECT d FROM (parcels CROSS JOIN depots) j (a, b, c, d))""",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.execute_setup("ALTER TABLE depots ADD size int DEFAULT 5")
+    assert fetch_value(connection, "SELECT ARRAY[get_weight(), get_code()]") == [2, 4]
+    connection.execute("ALTER TABLE parcels ADD size int DEFAULT 6")
+    assert fetch_value(connection, "SELECT get_weight()") == 2
+    assert try_execute(connection, "SELECT get_code()").sqlstate == "42P13"
