@@ -5,6 +5,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include "sql/catalog/extensions.h"
@@ -13,6 +14,7 @@
 #include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/copy.h"
 #include "sql/ddl/definition_changes.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
@@ -164,31 +166,56 @@ std::optional<std::string> try_run_extension_statement(const Node& node) {
   return std::nullopt;
 }
 
-// The writers of these tables have read the domain.
-void add_tables_of_domain(std::set<Oid>& oids, DdlContext& ddl, Oid domain_oid) {
+// Adds the objects that may read a domain of `oids`, directly or through types and routines.
+void add_domain_users(std::set<Oid>& oids, DdlContext& ddl) {
   const Catalog& catalog = ddl.editor.get_old_catalog();
-  for (const auto& [oid, table] : catalog.get_relations()) {
-    if (std::ranges::any_of(table->columns, [&](const Column& column) {
-          return contains_type(catalog, column.type, domain_oid);
-        })) {
-      oids.insert(oid);
+  std::vector<Oid> users;
+  std::ranges::copy_if(oids, std::back_inserter(users),
+                       [&](Oid oid) { return catalog.find_domain(oid) != nullptr; });
+  if (users.empty()) {
+    return;
+  }
+  // These have no recorded dependencies.
+  std::vector<std::pair<const Routine*, std::string>> quoted_bodies;
+  for (const auto& [oid, routine] : catalog.get_routines()) {
+    if (!routine->has_standard_body) {
+      quoted_bodies.emplace_back(routine.get(), absl::AsciiStrToLower(routine->body));
     }
   }
-  for (const DefinitionSite& site :
-       ddl.editor.get_dependency_graph().find_dependents({domain_oid})) {
-    oids.insert(site.relation_oid);
+  std::set<Oid> visited_oids(users.begin(), users.end());
+  const auto add_user = [&](Oid oid) {
+    if (visited_oids.insert(oid).second) {
+      users.push_back(oid);
+    }
+  };
+  // NOLINTNEXTLINE(modernize-loop-convert): the loop appends the indirect users.
+  for (std::size_t index = 0; index < users.size(); ++index) {
+    const Oid oid = users[index];
+    const Relation* relation = catalog.find_relation(oid);
+    for (const DefinitionSite& site : ddl.editor.get_dependency_graph().find_dependents({oid})) {
+      add_user(site.relation_oid);
+    }
+    if (relation != nullptr && relation->kind == RelationKind::table) {
+      continue;
+    }
+    const std::string_view name = catalog.list_names(oid).at(0).name;
+    const std::string lower_case_name = absl::AsciiStrToLower(std::string(name));
+    for (const auto& [routine, lower_case_body] : quoted_bodies) {
+      ddl.context.check_interrupts();
+      if (!visited_oids.contains(routine->oid) &&
+          absl::StrContains(lower_case_body, lower_case_name) &&
+          mentions_name(routine->body, name)) {
+        add_user(routine->oid);
+      }
+    }
   }
+  oids.merge(visited_oids);
 }
 
 // Without those that the transaction has created.
 std::vector<Oid> list_changed_tables(DdlContext& ddl) {
-  std::set<Oid> affected_oids;
-  for (const Oid oid : ddl.editor.get_changed_oids()) {
-    affected_oids.insert(oid);
-    if (ddl.editor.get_old_catalog().find_domain(oid) != nullptr) {
-      add_tables_of_domain(affected_oids, ddl, oid);
-    }
-  }
+  std::set<Oid> affected_oids = ddl.editor.get_changed_oids();
+  add_domain_users(affected_oids, ddl);
   std::vector<Oid> oids;
   for (const Oid oid : affected_oids) {
     const Relation* table = ddl.editor.get_old_catalog().find_relation(oid);

@@ -196,7 +196,14 @@ def test_parallel_restore_loads_tables_that_use_other_objects(start_cluster, tmp
 
 
 @pytest.mark.parametrize(
-    "column", ["code code", "code code[]", "code text CHECK (code::code IS NOT NULL)"]
+    "column",
+    [
+        "code code",
+        "code code[]",
+        "code text CHECK (code::code IS NOT NULL)",
+        "code text CHECK (is_valid(code))",
+        "code label",
+    ],
 )
 @pytest.mark.parametrize(
     "change",
@@ -210,6 +217,9 @@ def test_change_of_domain_waits_for_restoring_load(sessions, column, change):
     """A worker of pg_restore sends these statements."""
     sessions.create_schema(
         f"""CREATE DOMAIN code AS text CONSTRAINT short CHECK (length(VALUE) < 9);
+        CREATE FUNCTION get_code(text) RETURNS text LANGUAGE sql AS 'SELECT $1::code';
+        CREATE FUNCTION is_valid(text) RETURNS bool RETURN get_code($1) <> '';
+        CREATE DOMAIN label AS text CHECK (is_valid(VALUE));
         CREATE TABLE t ({column})"""
     )
     loader = sessions.open_connection(0, "BEGIN")
