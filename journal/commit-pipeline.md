@@ -117,5 +117,5 @@ the client, which takes 40 to 57.
 
 ## Against 0.2.0
 
-[The alternating runs](../docs/performance.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
+[The alternating runs](measurements-of-earlier-releases.md#040-against-earlier-releases) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
 116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.
