@@ -272,6 +272,9 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   const bool needs_request = !acquisition.request.intervals.empty();
   const bool has_grant = std::exchange(has_due_grant_, false) || needs_request;
   write_request_count_ += has_grant ? 1 : 0;
+  if (has_grant || due_request_count_ == max_due_request_count) {
+    write_lock_position_ = transaction_.services.lock_client.reserve_number();
+  }
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     const bool removes_parent = statement.locks_existing_keys && !statement.searches.is_empty() &&

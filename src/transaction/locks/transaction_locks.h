@@ -109,7 +109,8 @@ class TransactionLocks {
   // is that of the statement's actions.
   void lock_due_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
-  // its WriteDependencies with one request.
+  // its WriteDependencies with one request. Increases get_position() if one of their locks may
+  // follow a savepoint that the write precedes. A rollback must then keep the locks so far.
   [[nodiscard]] WriteLockResult lock_statement_writes();
   // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
   // added.
@@ -123,8 +124,8 @@ class TransactionLocks {
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
-    return std::max(
-        {held_locks_.get_position(), reference_locks_.get_position(), table_key_position_});
+    return std::max({held_locks_.get_position(), reference_locks_.get_position(),
+                     table_key_position_, write_lock_position_});
   }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
@@ -241,7 +242,9 @@ class TransactionLocks {
   // Of lock_due_writes(), in this run, and the position of the last one.
   int due_request_count_ = 0;
   std::uint64_t due_lock_position_ = 0;
-  // There has been one since lock_statement_writes().
+  // Of the last lock_statement_writes() whose writes may precede their locks.
+  std::uint64_t write_lock_position_ = 0;
+  // lock_due_writes() has had a grant since lock_statement_writes().
   bool has_due_grant_ = false;
   // For wait_before_retry().
   std::optional<std::string> removed_key_;

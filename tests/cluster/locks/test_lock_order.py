@@ -42,6 +42,23 @@ def test_trigger_locks_after_its_row(sessions, timing, lock):
     assert run_in_both_blocks(sessions, holder, update) == (SUCCESS, SUCCESS)
 
 
+def test_handler_keeps_lock_of_earlier_write_after_new_snapshot(sessions):
+    """The loop takes new snapshots, before which the UPDATE is validated for the last time."""
+    sessions.create_schema(
+        f"""{COUNTERS}
+        CREATE FUNCTION update_counter() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE counters SET n = 1 WHERE id = 1;
+          BEGIN
+            PERFORM FROM counters WHERE id = 2 FOR UPDATE;
+            WHILE clock_timestamp() < now() + '0.5 s' LOOP PERFORM FROM counters; END LOOP;
+            RAISE 'rejected';
+          EXCEPTION WHEN raise_exception THEN NULL; END;
+        END $$"""
+    )
+    sessions.begin_block(1, "SELECT update_counter()")
+    assert not is_row_free(sessions.open_connection(), 1)
+
+
 @pytest.mark.parametrize("is_retried", [False, True], ids=["first_run", "retry"])
 def test_handler_keeps_locks_of_earlier_writes(sessions, is_retried):
     """The block with the handler takes the locks of the INSERT, and its rollback releases them."""
