@@ -28,8 +28,8 @@ void remove_stale_entry(Transaction& transaction, InheritedIndex& rows, const In
                         const Cursor& entry) {
   const std::string_view clustered_key =
       get_clustered_key(index, entry.get_key(), entry.get_value());
-  if (!rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::uncertified) &&
-      !rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::certified)) {
+  // Whoever makes the entry valid writes it, so the row needs no certification.
+  if (!rows.is_entry_of_row(entry.get_key(), clustered_key, ReadIntent::uncertified)) {
     transaction.remove(entry.get_key());
   }
 }
@@ -43,7 +43,9 @@ bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cur
   }
   const std::string_view clustered_key = strip_storage_prefix(row.get_key());
   const std::string_view value = get_entry_value(kind, clustered_key);
-  if (std::string stored_value; transaction.get(entry_key, stored_value, step_read_mode)) {
+  std::string stored_value;
+  const bool exists = transaction.get(entry_key, stored_value, step_read_mode);
+  if (exists) {
     if (stored_value == value) {
       return true;
     }
@@ -52,7 +54,10 @@ bool add_missing_entry(Transaction& transaction, InheritedIndex& rows, const Cur
       return false;
     }
   }
-  std::ignore = transaction.contains(row.get_key(), {ReadIntent::certified});
+  // Otherwise a write that outdates the entry removes it, and so conflicts as with an online build.
+  if (exists || row.get_expiry() != no_expiry) {
+    std::ignore = transaction.contains(row.get_key(), {ReadIntent::certified});
+  }
   transaction.put(entry_key, value, row.get_expiry());
   return true;
 }

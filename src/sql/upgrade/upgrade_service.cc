@@ -169,7 +169,9 @@ bool UpgradeService::run_catalog_step(CatalogJob& job, const std::stop_token& st
 
 bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_t failure_count,
                                               const std::stop_token& stop_token) {
-  Transaction transaction = schema_service_.get_transaction_manager().begin();
+  // A step must lose to the removal of an entry that it has not yet written.
+  Transaction transaction =
+      schema_service_.get_transaction_manager().begin({.allows_revalidation = false});
   const std::vector<std::string> keys = list_unverified_keys(transaction);
   if (keys.empty()) {
     return false;

@@ -118,3 +118,17 @@ def test_index_is_withdrawn_only_if_results_may_change(start_cluster, expression
     connection.execute("DELETE FROM delays")
     wait_for_version_5_rules(cluster)
     assert uses_index(cluster)
+
+
+def test_verification_ends_beside_updates_of_one_row(start_cluster):
+    cluster = start_with_outdated_entries(start_cluster, new_factor=10)
+    cluster.execute_setup("ALTER TABLE parcels ADD scan_count int DEFAULT 0")
+    upgrade_nodes(cluster, [0, 1])
+    update = "UPDATE parcels SET scan_count = scan_count + 1 WHERE id = 7"
+
+    with cluster.run_loops(lambda connection: try_execute(connection, update), [0, 0, 1, 1]):
+        upgrade_nodes(cluster, [2])
+        wait_for_version_5_rules(cluster)
+
+    assert cluster.try_execute(0, LOOKUP).rows == [(7,)]
+    run_command(cluster, "verify")
