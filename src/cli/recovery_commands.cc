@@ -63,6 +63,49 @@ WallTime parse_time(const std::string& text) {
   return WallTime(Duration(absl::ToUnixMicros(time)));
 }
 
+// The timestamps of entries that precede the target can exceed it, if most clocks were ahead. Only
+// a later entry shows that, so this reads the whole archive.
+void require_no_timestamp_lead(const BackupDirectory& backup, const ReplayLimit& limit,
+                               std::string_view target_text) {
+  std::optional<WallTime> first_excluded_time;
+  SequenceNumber last_earlier_entry =
+      backup.get_description().manifest.state.position.sequence_number;
+  bool has_reached_target = false;
+  bool is_ahead = false;
+  const auto check_batches = [&](const std::vector<Batch>& batches) {
+    for (const Batch& batch : batches) {
+      if (!first_excluded_time && limit.excludes_batch(batch)) {
+        first_excluded_time = batch.get_header().timestamp;
+      }
+      has_reached_target |= batch.get_header().timestamp >= limit.time;
+      // A view repeats an earlier timestamp.
+      if (batch.get_header().kind == BatchKind::view) {
+        continue;
+      }
+      const WallTime latest_time = read_latest_time(batch);
+      is_ahead |= first_excluded_time && latest_time < *first_excluded_time;
+      if (latest_time <= limit.time) {
+        last_earlier_entry = batch.get_last_position().sequence_number;
+      }
+    }
+    return true;
+  };
+  try {
+    backup.read_archive(limit.sequence_number, check_batches);
+  } catch (const OperationError&) {
+    // Damage after the target does not prevent the restore.
+    if (!has_reached_target) {
+      throw;
+    }
+  }
+  if (is_ahead) {
+    throw OperationError(
+        "--time={}: the log's timestamp was ahead of the nodes' clocks; --sequence-number={} "
+        "restores all entries that are known to be earlier",
+        target_text, last_earlier_entry);
+  }
+}
+
 // Fails unless the backup can reach the target, so that a bad target changes nothing.
 ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
   const StorageState& base = backup.get_description().manifest.state;
@@ -108,6 +151,7 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
       throw OperationError("--time={}: the backup covers {} to {}", *target.time,
                            format_time(base.timestamp), format_time(reached_time));
     }
+    require_no_timestamp_lead(backup, limit, *target.time);
   }
   return limit;
 }

@@ -51,8 +51,9 @@ inline Entry read_entry(Decoder& decoder) {
   return entry;
 }
 
-// The latest time at which `batch` may have been ordered. While the clocks disagree, a batch starts
-// with a barrier whose `detail` is that time. Throws DecodeError.
+// The latest time at which `batch` may have been ordered. While the clocks disagree, or the
+// timestamp is ahead of them, a batch starts with a barrier whose `detail` is that time. Throws
+// DecodeError.
 inline WallTime read_latest_time(const Batch& batch) {
   if (batch.get_header().kind == BatchKind::data) {
     Decoder decoder(batch.get_payload());

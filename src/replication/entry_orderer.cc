@@ -56,7 +56,9 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
     if (release_key_.empty()) {
       timestamp_ = std::max(timestamp_, time.earliest);
     }
-    const bool is_uncertain = time.latest - timestamp_ > max_unrecorded_clock_difference;
+    const bool is_uncertain =
+        time.latest - timestamp_ > max_unrecorded_clock_difference ||
+        (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
   };
   std::size_t byte_count = 0;
