@@ -77,7 +77,8 @@ class DataDirectory {
   [[nodiscard]] Log& get_log() const { return *log_; }
   [[nodiscard]] Storage& get_storage() const { return *storage_; }
   // For a process that is about to exit: its memory may hold the last copy of the entries in
-  // deleted log files. Gives up after a timeout, and logs a failure instead of throwing.
+  // log files that are deleted or on a failed disk. Gives up after a timeout, and logs a failure
+  // instead of throwing.
   void flush_after_log_loss();
 
   // Whether opening the stores will convert them from the format of an earlier release.

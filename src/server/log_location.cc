@@ -6,6 +6,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "log/log.h"
 #include "server/errors.h"
 #include "server/log_move.h"
 #include "server/small_files.h"
@@ -30,6 +31,13 @@ bool has_damaged_log_id(const fs::path& directory) {
   absl::Time time;
   return fs::exists(directory / id_file_name) &&
          !absl::ParseTime(id_format, read_log_id(directory), &time, nullptr);
+}
+
+LogPosition read_last_position(const fs::path& directory) {
+  const auto files = require_value(open_posix_file_system(directory, AccessMode::read_only));
+  return require_value(Log::open(*files, {.access_mode = AccessMode::read_only}))
+      ->get_state()
+      .last_position;
 }
 
 }  // namespace
@@ -70,7 +78,8 @@ void LogLocation::move_log() {
   LogMove move(data_files_, path_);
   if (!move.resume_move()) {
     const std::optional<fs::path> source = find_misplaced_log();
-    if (!source) {
+    // check_pairing() reports two logs.
+    if (!source || has_log()) {
       return;
     }
     if (const std::optional<Pairing> pairing = read_pairing(pairing_file_name);
@@ -90,6 +99,15 @@ void LogLocation::check_pairing(std::string_view move_command) const {
                          move_command);
   }
   if (const std::optional<fs::path> path = find_misplaced_log()) {
+    // The data directory may be the outdated one, so its record does not decide.
+    if (has_log()) {
+      throw OperationError(
+          "both {} and {} hold a log, through positions {} and {}. If both are this node's, move "
+          "the one that ends earlier away, or for equal positions the second. Then move the log: "
+          "{}",
+          path->string(), path_.string(), read_last_position(*path), read_last_position(path_),
+          move_command);
+    }
     throw OperationError(
         "log_directory has changed, but the log is still in {}. Undo the change, or move the log: "
         "{}",

@@ -28,6 +28,12 @@ fs::path get_invalidated_path(fs::path source) {
   return source += ".moved";
 }
 
+void sync_parent_if_present(const fs::path& path) {
+  if (fs::exists(path.parent_path())) {
+    require_ok(sync_path(path.parent_path()));
+  }
+}
+
 // std::filesystem::copy_file() reports a full disk as an I/O error.
 void copy_file_durably(File& original, File& copy) {
   constexpr std::uint64_t chunk_size = std::uint64_t{4} << 20U;
@@ -69,9 +75,7 @@ bool LogMove::resume_move() {
     throw OperationError("cannot complete the move of the log from {} to {}; mount both disks",
                          source_.string(), destination_.string());
   }
-  if (fs::exists(source_.parent_path())) {
-    require_ok(sync_path(source_.parent_path()));
-  }
+  sync_parent_if_present(source_);
   if (!is_complete) {
     fs::rename(incoming_path, destination_);
   }
@@ -82,10 +86,6 @@ bool LogMove::resume_move() {
 void LogMove::start_move(const fs::path& source) {
   source_ = fs::canonical(source);
   destination_ = configured_destination_;
-  if (has_files(destination_)) {
-    throw OperationError("both {} and {} hold a log; the node last used the first",
-                         source_.string(), destination_.string());
-  }
   if (struct stat attributes{};
       stat(source_.c_str(), &attributes) == 0 && attributes.st_uid != geteuid()) {
     throw OperationError("{} belongs to uid={}; run the command as that user", source_.string(),
@@ -130,6 +130,7 @@ void LogMove::copy_log(FileSystem& original) const {
 
 void LogMove::finish_move() {
   require_ok(remove_tree(get_invalidated_path(source_)));
+  sync_parent_if_present(source_);
   remove_record();
 }
 

@@ -18,6 +18,7 @@ class LogMove {
   // After either of these two, the log is at the destination. The first returns false if no move
   // was interrupted, or if it has cancelled one whose original is still valid.
   bool resume_move();
+  // Precondition: the destination has no files.
   void start_move(const std::filesystem::path& source);
   // Deletes what remains of the original, and the record.
   void finish_move();

@@ -127,7 +127,7 @@ void Node::handle_fatal_error(const absl::Status& status) {
       spdlog::critical("cannot mark the storage for quarantine: error={:?}",
                        std::string_view(error.what()));
     }
-  } else if (absl::IsDataLoss(status) || absl::IsFailedPrecondition(status)) {
+  } else {
     data_directory_.flush_after_log_loss();
   }
   std::_Exit(EXIT_FAILURE);

@@ -1,6 +1,7 @@
 """A log moves to another disk without costing its node the vote."""
 
 import itertools
+import re
 import shutil
 import signal
 
@@ -119,6 +120,28 @@ def test_move_is_refused_for_a_running_node_and_onto_another_log(start_cluster):
     assert "hold a log" in move_log(cluster).stderr
 
     assert len(list_log_paths(cluster)) == 2
+
+
+def test_error_for_two_logs_shows_which_one_ends_later(start_cluster, tmp_path):
+    """The data directory returns to its state before the move."""
+    cluster = start_cluster(node_count=1)
+    stop_before_move(cluster)
+    data_directory = get_data_directory(cluster, 0)
+    shutil.copytree(data_directory, tmp_path / "snapshot")
+    run_suggested_move(cluster, 0)
+    restart_with_data(cluster)
+    cluster.execute_setup("INSERT INTO t VALUES (2)")
+    signal_until_exit(cluster, 0)
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "snapshot", data_directory)
+
+    for error in (read_start_error(cluster, 0), move_log(cluster).stderr):
+        first, second = (int(number) for number in re.findall(r"\(\d+, (\d+)\)", error))
+        assert f"both {data_directory}/log and" in error and first < second
+
+    shutil.rmtree(data_directory / "log")
+    cluster.run_dev("up")
+    assert select_ids(cluster, 0) == [1, 2]
 
 
 @pytest.mark.parametrize("is_other_disk", [False, True], ids=["same_disk", "other_disk"])
