@@ -12,16 +12,19 @@ std::vector<const Index*> select_arbiters(const ConflictTarget& target,
   const auto is_known = [](const Expression& part) {
     return part.is_foldable && part.is_invariant;
   };
+  const auto find_value = [&](const ExpressionPtr& part) -> ExpressionPtr {
+    if (is_known(*part)) {
+      return make_constant(evaluate_expression(*part, frame), part->type);
+    }
+    // An argument that these never reach must raise no error.
+    const bool is_conditional =
+        part->kind == ExpressionKind::case_when || part->kind == ExpressionKind::coalesce;
+    return is_conditional ? part : nullptr;
+  };
   ExpressionList conditions;
   for (const ExpressionPtr& condition : target.conditions) {
-    conditions.push_back(parameters.empty()
-                             ? condition
-                             : rewrite_expression(condition, [&](const ExpressionPtr& part) {
-                                 return is_known(*part)
-                                            ? make_constant(evaluate_expression(*part, frame),
-                                                            part->type)
-                                            : nullptr;
-                               }));
+    conditions.push_back(parameters.empty() ? condition
+                                            : rewrite_expression(condition, find_value));
   }
   std::vector<const Index*> arbiters;
   for (const BoundIndex& index : target.candidates) {

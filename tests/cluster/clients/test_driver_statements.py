@@ -7,6 +7,7 @@ import pytest
 import sqlalchemy
 from cluster import ADMIN_PASSWORD
 from outcomes import try_execute
+from psycopg import pq
 from sqlalchemy.dialects import postgresql
 from sqlalchemy.ext.asyncio import create_async_engine
 from test_clients import run_client
@@ -155,6 +156,23 @@ def test_conflict_predicate_compares_boolean_column_of_partial_index(node, predi
         for expected_rows in ([(1,)], []):
             assert connection.execute(statement, {"flag": flag}).fetchall() == expected_rows
         assert try_execute(connection, statement, {"flag": not flag}).sqlstate == "42P10"
+
+
+def test_conflict_predicate_evaluates_no_unreached_cast(node):
+    statement = """INSERT INTO orders VALUES (1, 'active', 2) ON CONFLICT (customer)
+        WHERE status = 'active' AND quantity > CASE WHEN %s THEN %s::text::int ELSE customer END
+        DO NOTHING"""
+    with node.open_connection() as connection:
+        assert connection.execute(statement, [False, "abc"]).rowcount == 0
+
+
+@pytest.mark.known_bug("the plan has the base type of a declared domain")
+def test_parameter_of_declared_domain_is_checked(node):
+    with node.open_connection() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE DOMAIN digit AS int CHECK (VALUE < 10)")
+        (oid,) = connection.execute("SELECT 'digit'::regtype::oid").fetchone()
+        result = connection.pgconn.exec_params(b"SELECT $1", [b"10"], [oid])
+        assert result.error_field(pq.DiagnosticField.SQLSTATE) == b"23514"
 
 
 def test_sqlalchemy_upserts_on_partial_index(node):
