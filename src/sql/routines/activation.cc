@@ -10,6 +10,7 @@
 #include "sql/routines/condition_names.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/errors.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -216,7 +217,12 @@ void Activation::run_instructions() {
 void Activation::refresh_snapshot(bool is_wait_boundary) {
   if (context_->can_refresh_snapshot && is_volatile_) [[unlikely]] {
     runtime_->host->refresh_snapshot(wait_behavior_, is_wait_boundary);
-  } else if (has_looped_ && is_volatile_) {
+    return;
+  }
+  if (is_wait_boundary && routine_->sets_lock_timeout) {
+    context_->transaction->get_locks().lock_due_writes();
+  }
+  if (has_looped_ && is_volatile_) {
     runtime_->host->retry_if_polling();
   }
 }

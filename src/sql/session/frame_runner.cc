@@ -176,6 +176,7 @@ class FrameRunner final : public RetryController {
       handle_error(error);
       throw;
     }
+    session_.routine_snapshots.throw_if_refresh_failed();
     validate_routine_reads();
     if (const EffectSet effects = frame.get_effects();
         effects.contains(Effect::routine_call) &&

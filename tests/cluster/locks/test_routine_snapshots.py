@@ -129,16 +129,30 @@ def test_batch_is_locked_before_sleep_and_under_lock_timeout(sessions):
     assert try_execute(sessions.begin_block(0), "SELECT run_body()").sqlstate == "55P03"
 
 
-def test_handler_keeps_locks_of_earlier_writes(sessions):
-    """sleep_briefly() locks the write from before the block with the handler."""
+@pytest.mark.parametrize("lock", ["NULL", "PERFORM FROM counters WHERE id = 2 FOR UPDATE"])
+def test_handler_keeps_locks_of_earlier_writes(sessions, lock):
+    """`lock` or sleep_briefly() locks the write from before the block with the handler."""
     body = f"""{INCREMENT.format(1)};
-               BEGIN PERFORM sleep_briefly(); RAISE 'undo';
+               BEGIN {lock}; PERFORM sleep_briefly(); RAISE 'undo';
                EXCEPTION WHEN raise_exception THEN END"""
     sessions.create_schema(SCHEMA + define_function(body))
     caller = sessions.begin_block(0, "SELECT run_body()")
     update = sessions.start_blocked_statement(sessions.begin_block(1), INCREMENT.format(1), caller)
     caller.execute("COMMIT")
     assert update.result().sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize(
+    "refresh",
+    ["PERFORM sleep_briefly()", "EXECUTE 'SELECT pg_sleep(0.2)'; PERFORM FROM jobs"],
+    ids=["callee", "elapsed_time"],
+)
+def test_handler_does_not_catch_lock_timeout_of_earlier_write(sessions, refresh):
+    body = f"{INCREMENT.format(1)}; BEGIN {refresh}; EXCEPTION WHEN OTHERS THEN END"
+    sessions.create_schema(SCHEMA + define_function(body))
+    sessions.begin_block(1, INCREMENT.format(1))
+    caller = sessions.begin_block(0, "SET lock_timeout = '100ms'")
+    assert try_execute(caller, "SELECT run_body()").sqlstate == "55P03"
 
 
 def test_loop_that_began_under_lock_sees_previous_holder(sessions):

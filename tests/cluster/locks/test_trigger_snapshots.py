@@ -45,7 +45,6 @@ def test_trigger_waits_after_notices(sessions, notice_count):
     assert call.result().sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("a trigger's writes are locked after its SET clause has ended")
 def test_lock_timeout_of_trigger_ends_wait_of_its_write(sessions):
     create_trigger(sessions, UPDATE, "SET lock_timeout = '100ms'")
     sessions.begin_block(1, UPDATE)

@@ -4,6 +4,8 @@
 #include <optional>
 #include <tuple>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/types/scoped_assignment.h"
@@ -98,7 +100,9 @@ class NestedWriteRunner final : public RetryController {
 }  // namespace
 
 void RoutineSnapshots::begin_run(bool began_at_read_committed) {
-  run_ = {.began_at_read_committed = began_at_read_committed};
+  run_ = {
+      .began_at_read_committed = began_at_read_committed,
+      .locked_write_count = session_.transaction.find_attempt()->get_write_position().write_count};
   if (session_.statement_retry_count == 0) {
     polling_retry_count_ = 0;
   }
@@ -204,7 +208,20 @@ void RoutineSnapshots::retry_if_polling() {
   }
 }
 
-void RoutineSnapshots::move_to_latest_snapshot() {
+void RoutineSnapshots::throw_if_refresh_failed() const {
+  if (run_.refresh_error) [[unlikely]] {
+    std::rethrow_exception(run_.refresh_error);
+  }
+}
+
+// The earlier writes are left unlocked, and may precede the block of any handler.
+void RoutineSnapshots::fail_statement(SqlError error) {
+  error.bypasses_handlers = true;
+  run_.refresh_error = std::make_exception_ptr(error);
+  throw SqlError(std::move(error));
+}
+
+void RoutineSnapshots::move_to_latest_snapshot() try {
   StatementContext& context = session_.environment.get_context();
   Transaction& transaction = *context.transaction;
   // Waits for a barrier if necessary, and throws if the node's state refuses a new snapshot.
@@ -215,14 +232,24 @@ void RoutineSnapshots::move_to_latest_snapshot() {
   locks.throw_if_lock_lost();
   const bool may_lag =
       !context.is_snapshot_current && transaction.get_statement_effects().contains(Effect::write);
+  const std::uint64_t write_count = transaction.get_write_position().write_count;
+  const bool has_shared_writes =
+      std::exchange(run_.locked_write_count, write_count) != write_count ||
+      locks.has_due_write_locks();
   const std::uint64_t lock_position = locks.get_position();
   transaction.refresh_within_statement(may_lag ? StatementValidation::always
                                                : StatementValidation::none);
   context.is_snapshot_current |= may_lag;
-  if (locks.get_position() != lock_position) {
+  if (has_shared_writes || locks.get_position() != lock_position) {
     run_.shared_lock_position = locks.get_position();
   }
   session_.environment.attach_transaction(transaction);
+} catch (const SqlError& error) {
+  fail_statement(error);
+} catch (const LockError&) {
+  fail_statement(convert_current_exception(session_.environment.get_catalog()));
+} catch (const TransactionLimitError&) {
+  fail_statement(convert_current_exception(session_.environment.get_catalog()));
 }
 
 void RoutineSnapshots::run_write(absl::FunctionRef<void()> action) {
@@ -230,6 +257,10 @@ void RoutineSnapshots::run_write(absl::FunctionRef<void()> action) {
       context.can_refresh_snapshot && std::exchange(run_.has_statement_snapshot, false) &&
       context.transaction->is_read_committed()) {
     ++run_.separate_write_count;
+    // After an error, a handler or the client undoes the writes.
+    const absl::Cleanup record_position = [&] {
+      run_.locked_write_count = context.transaction->get_write_position().write_count;
+    };
     NestedWriteRunner(session_).run_action(action);
   } else {
     action();

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 
 #include <absl/functional/function_ref.h>
 
@@ -33,6 +34,8 @@ class RoutineSnapshots {
   void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary);
   void retry_if_polling();
   void run_write(absl::FunctionRef<void()> action);
+  // Call before the run succeeds. Rethrows the error of a refresh, in case a caller has caught it.
+  void throw_if_refresh_failed() const;
   // The locks up to this position may cover writes that precede an open block with handlers.
   [[nodiscard]] std::uint64_t get_shared_lock_position() const { return run_.shared_lock_position; }
 
@@ -47,6 +50,9 @@ class RoutineSnapshots {
     int separate_write_count = 0;
     std::size_t notice_byte_count = 0;
     std::uint64_t shared_lock_position = 0;
+    // The writes before it have been locked or undone.
+    std::uint64_t locked_write_count = 0;
+    std::exception_ptr refresh_error;
     // The transaction's at the latest statement of a routine.
     std::uint64_t write_count = 0;
     // When the next refresh is due without further writes, and in any case. Zero at first.
@@ -61,6 +67,7 @@ class RoutineSnapshots {
   [[nodiscard]] bool is_refresh_due();
   void schedule_refresh(MonotonicTime start_time);
   void move_to_latest_snapshot();
+  [[noreturn]] void fail_statement(SqlError error);
 
   Session::State& session_;
   RunState run_;
