@@ -13,6 +13,8 @@
   - An implicit transaction that has already written without locks runs its statement again with them.
 - **Failed attempt:** Every write of a routine that names `pg_sleep` locked by itself. 20,000 inserts then took 38 s instead of 0.1 s, on three local nodes of a busy host. Now the first 32 after each sleep do.
 - **Missed at first:** Independent testing (a model) lost an update: a handler caught the lock timeout of a write from before its block, which then committed without a lock. No handler catches an error of a refresh now.
+  It also got shifted fields after another session's `DROP COLUMN`, because running plans met the new catalog. A changed row type that the statement has used now makes it run again, or gives 40001.
+  `FETCH INTO` converts a row with the catalog of the cursor's plan.
 - **Rejected, without code:**
   - A request for every nested write: a loop of 100,000 inserts would take 100,000 round trips.
   - Only refreshes by time: a batch job on a busy table would start again from its beginning at each conflict, and a first validation after a sleep would repeat the sleep.

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "transaction/schema_keys.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -19,6 +20,15 @@ void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> l
         stale_views.push_back(view);
       }
     }
+  }
+  // Running plans still depend on the schema objects that leave_snapshot() may forget.
+  DetachedReadSet schema_reads;
+  if (latest->get_catalog_version() != snapshot->get_catalog_version()) {
+    reads.visit_recorded_reads([&](const CertifiedRead& read) {
+      if (is_schema_key(read.key)) {
+        schema_reads.reads.add(read);
+      }
+    });
   }
   if (stale_views.empty()) {
     leave_snapshot(*latest);
@@ -37,6 +47,9 @@ void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> l
     for (ReadView* view : stale_views) {
       view->earlier_reads_ = &entry.reads;
     }
+  }
+  if (reads.is_empty()) {
+    reads.add_all(schema_reads.reads);
   }
   replace_snapshot(std::move(latest));
 }
@@ -116,6 +129,15 @@ void Transaction::refresh_for_nested_retry(RetryReason reason) {
     wait_for_barrier();
   }
   refresh_within_statement(StatementValidation::none);
+}
+
+bool Transaction::is_key_certified(std::string_view key) const {
+  bool is_certified = false;
+  state_->reads.visit_recorded_reads([&](const CertifiedRead& read) {
+    is_certified |= read.kind == ReadKind::range ? KeyRange{read.key, read.range_end}.contains(key)
+                                                 : read.key == key;
+  });
+  return is_certified;
 }
 
 bool Transaction::has_stale_reads() {

@@ -120,6 +120,8 @@ class Transaction {
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
+  // Searches all the certified reads.
+  [[nodiscard]] bool is_key_certified(std::string_view key) const;
   // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
   void uncertify_key(std::string_view key);
   // The caller has committed `entry` separately. The single keys that it has put do not conflict

@@ -271,7 +271,8 @@ std::uint64_t Activation::fetch_rows(const std::string& name, FetchDirection dir
         last_row.assign(row.begin(), row.end());
       });
   if (!targets.empty()) {
-    assign_row(targets, {last_row, make_result_shape(*plan)});
+    assign_loop_row({.catalog = plan->body->catalog}, targets,
+                    {last_row, make_result_shape(*plan)});
   }
   return row_count;
 }

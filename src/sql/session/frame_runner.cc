@@ -196,7 +196,8 @@ class FrameRunner final : public RetryController {
     if (portal_->statement->calls_writing_routine && !session_.transaction.is_read_only()) {
       // The fetch cannot run again, so only the statements of its routines can.
       session_.routine_snapshots.require_statement_snapshots();
-      refresh_snapshot(RetryReason::conflict);
+      get_attempt().wait_for_barrier();
+      session_.environment.get_context().is_snapshot_current = true;
     }
   }
 

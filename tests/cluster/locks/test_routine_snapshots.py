@@ -232,6 +232,49 @@ def test_polling_routine_sees_new_table(sessions):
     assert call.result().rows == [(5,)], call.result()
 
 
+PARCELS = """
+    CREATE TABLE parcels (id int PRIMARY KEY, obsolete int, weight int, price int);
+    INSERT INTO parcels VALUES (1, -1, 40, 4000);"""
+DROP_COLUMN = "ALTER TABLE parcels DROP obsolete"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"OPEN found_rows FOR SELECT * FROM parcels; {WAIT_FOR_JOB}; FETCH found_rows INTO parcel",
+        "SELECT * INTO parcel FROM parcels WHERE wait_for_job()",
+        "parcel.weight := (format('(1,%s,40,4000)', wait_for_job()::int)::parcels).weight",
+    ],
+    ids=["fetch", "select_into", "expression"],
+)
+def test_row_keeps_its_fields_after_concurrent_column_change(sessions, query):
+    """In the last case, the second field of the text is the weight after the change."""
+    body = f"""DECLARE found_rows refcursor; parcel parcels;
+               BEGIN {query}; number := parcel.weight; END"""
+    sessions.create_schema(
+        f"""{SCHEMA} {PARCELS} {define_function(body)}
+        CREATE FUNCTION wait_for_job() RETURNS bool LANGUAGE plpgsql
+          AS $$ BEGIN {WAIT_FOR_JOB}; RETURN true; END $$"""
+    )
+    call = sessions.submit_call(try_execute, sessions.begin_block(0), "SELECT run_body()")
+    migrator = sessions.open_connection(0)
+    wait_for_blocked_statement(migrator)
+    migrator.execute("CREATE INDEX ON parcels (price)")
+    migrator.execute(
+        f"{DROP_COLUMN}; ALTER TABLE parcels ADD note int; INSERT INTO jobs VALUES (7)"
+    )
+    assert call.result().rows == [(1 if "format" in query else 40,)], call.result()
+
+
+def test_routine_fetches_from_cursor_that_precedes_column_change(sessions):
+    body = """DECLARE found_rows refcursor := 'listed'; parcel parcels;
+              BEGIN FETCH found_rows INTO parcel; number := parcel.weight; END"""
+    sessions.create_schema(SCHEMA + PARCELS + define_function(body))
+    reader = sessions.begin_block(0, "DECLARE listed CURSOR FOR SELECT * FROM parcels")
+    sessions.open_connection(0, DROP_COLUMN)
+    assert fetch_value(reader, "SELECT run_body()") == 40
+
+
 def test_transient_key_excludes_optimistic_holder_in_third_run(sessions):
     """The first two runs wait for a row. The third uses the key 1 of jobs as its mutex."""
     critical_section = """INSERT INTO jobs VALUES (1);

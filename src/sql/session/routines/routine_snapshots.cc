@@ -6,6 +6,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/catalog/catalog_keys.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/types/scoped_assignment.h"
@@ -23,6 +25,41 @@ constexpr int max_shared_retry_count = 8;
 // A batch job that sleeps between its batches must not pay a round trip for each row.
 constexpr int max_separate_write_count = 32;
 constexpr std::size_t max_held_output_size = std::size_t{4} << 20U;
+
+bool have_same_columns(const Relation& earlier, const Relation* later) {
+  return later == &earlier ||
+         (later != nullptr && later->columns.size() == earlier.columns.size() &&
+          *later->make_row_shape() == *earlier.make_row_shape());
+}
+
+// Loads the catalog after a refresh. Running plans and expressions select fields by their index, so
+// the statement runs again if a row type that it has used has changed.
+void attach_refreshed_transaction(SessionState& session) {
+  Transaction& transaction = *session.environment.get_context().transaction;
+  const SchemaSession& schema = session.environment.get_schema();
+  const std::shared_ptr<const Catalog> earlier = schema.get_uncertified_catalog();
+  session.environment.attach_transaction(transaction);
+  const std::shared_ptr<const Catalog> later = schema.get_uncertified_catalog();
+  if (later == earlier) [[likely]] {
+    return;
+  }
+  for (const auto& [oid, relation] : earlier->get_relations()) {
+    if (have_same_columns(*relation, later->find_relation(oid))) {
+      continue;
+    }
+    const std::string key = make_descriptor_key(oid);
+    bool is_used = transaction.is_key_certified(key);
+    // An earlier statement may have planned the running portal.
+    session.portals.visit_portals([&](const Portal& portal) {
+      is_used |= portal.has_failed && portal.execution &&
+                 std::ranges::count(portal.statement->plan->body->catalog_reads, key) != 0;
+    });
+    if (is_used) {
+      transaction.request_retry(RetryReason::changed_rows);
+      throw ConflictError(key, {}, transaction.get_snapshot_sequence_number());
+    }
+  }
+}
 
 // Runs a routine's writing plan as FrameRunner runs a client's.
 class NestedWriteRunner final : public RetryController {
@@ -50,7 +87,7 @@ class NestedWriteRunner final : public RetryController {
       context_.evaluation->variables = variables_;
       session_.channel.retract_output(output_position_);
       transaction_.refresh_for_nested_retry(*reason);
-      session_.environment.attach_transaction(transaction_);
+      attach_refreshed_transaction(session_);
       context_.is_snapshot_current = true;
     }
   }
@@ -243,7 +280,7 @@ void RoutineSnapshots::move_to_latest_snapshot() try {
   if (has_shared_writes || locks.get_position() != lock_position) {
     run_.shared_lock_position = locks.get_position();
   }
-  session_.environment.attach_transaction(transaction);
+  attach_refreshed_transaction(session_);
 } catch (const SqlError& error) {
   fail_statement(error);
 } catch (const LockError&) {
