@@ -77,14 +77,19 @@ def test_skip_locked_does_not_return_completed_job(start_cluster, has_conflict):
 
 @pytest.mark.parametrize("consistency", ["prefix", "linearizable"])
 @pytest.mark.parametrize("has_older_job", [True, False], ids=["older_job", "empty_queue"])
-def test_autocommit_function_sees_job_of_lock_holder(sessions, consistency, has_older_job):
+@pytest.mark.parametrize(
+    "lock",
+    ["PERFORM FROM depots FOR UPDATE", "UPDATE depots SET is_closed = false"],
+    ids=["lock", "write"],
+)
+def test_autocommit_function_sees_job_of_lock_holder(sessions, consistency, has_older_job, lock):
     sessions.create_schema(
         f"""CREATE TABLE depots (id int PRIMARY KEY, is_closed bool);
         INSERT INTO depots VALUES (1, false);
         CREATE TABLE jobs (priority int PRIMARY KEY);
         INSERT INTO jobs SELECT 9 WHERE {has_older_job};
         CREATE FUNCTION take_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
-          PERFORM FROM depots FOR UPDATE;
+          {lock};
           SELECT priority INTO job FROM jobs ORDER BY priority LIMIT 1 FOR UPDATE SKIP LOCKED;
           DELETE FROM jobs WHERE priority = job;
           UPDATE depots SET is_closed = true WHERE job IS NULL;
