@@ -28,6 +28,9 @@ namespace {
 // In the directory of a salvage's report, until the recovery record names that report.
 constexpr const char* unconfirmed_marker_name = "unconfirmed";
 
+// Between clocks that differ by no more, as synchronized ones do, a restore follows the faster.
+constexpr Duration max_ordinary_clock_difference = std::chrono::milliseconds(100);
+
 struct ReplayLimit {
   SequenceNumber sequence_number;
   WallTime time = WallTime::max();
@@ -133,9 +136,16 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   if (target.time) {
     limit.time = parse_time(*target.time);
     WallTime reached_time = base.timestamp;
+    std::optional<SequenceNumber> first_uncertain_entry;
     backup.read_archive(last, [&](const std::vector<Batch>& batches) {
       for (const Batch& batch : batches) {
-        if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
+        if (first_uncertain_entry || limit.excludes_batch(batch) ||
+            read_latest_time(batch) <= limit.time) {
+          continue;
+        }
+        first_uncertain_entry = batch.get_header().first_sequence_number;
+        if (read_latest_time(batch) - batch.get_header().timestamp >
+            max_ordinary_clock_difference) {
           throw OperationError(
               "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
               "--sequence-number={} restores all entries before it",
@@ -152,6 +162,12 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
                            format_time(base.timestamp), format_time(reached_time));
     }
     require_no_timestamp_lead(backup, limit, *target.time);
+    if (first_uncertain_entry) {
+      limit.sequence_number = *first_uncertain_entry - 1;
+      fmt::print(
+          "The restore ends before entry {}, which the faster of two clocks dates after {}.\n",
+          *first_uncertain_entry, *target.time);
+    }
   }
   return limit;
 }

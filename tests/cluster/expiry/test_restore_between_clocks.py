@@ -1,4 +1,4 @@
-"""`restore --time` fails, and names a sequence number, if the clocks cannot place its target."""
+"""`restore --time` includes no later commit, and omits no earlier one silently."""
 
 import re
 import shutil
@@ -12,21 +12,25 @@ from test_clock_source_jump import CLOCK_LIBRARY_SOURCE
 from test_wrong_clocks import offset_wall_clock, set_clock_offset
 
 
-def test_target_between_two_clocks_names_a_sequence_number(create_cluster, tmp_path):
-    """One clock is 0.9 s ahead of the other, and is the one by which the target is chosen."""
+def restore_between_clocks(create_cluster, tmp_path, lead_ms):
+    """Node 0 has the faster of two clocks, which dates the target between rows 1 and 2.
+
+    Returns the cluster, the arguments of `restore` without a target, and the result with one.
+    """
     cluster = create_cluster(node_count=2)
     node, backup_directory = cluster.nodes[0], tmp_path / "backup"
-    compile_library(CLOCK_LIBRARY_SOURCE, tmp_path / "clock.so", TRIGGER_PATH=tmp_path, JUMP_MS=900)
-    node.environment = {
-        "LD_PRELOAD": str(tmp_path / "clock.so"),
-        "ASAN_OPTIONS": "verify_asan_link_order=0",
-    }
+    library_path = tmp_path / "clock.so"
+    compile_library(CLOCK_LIBRARY_SOURCE, library_path, TRIGGER_PATH=tmp_path, JUMP_MS=lead_ms)
+    node.environment = {"LD_PRELOAD": str(library_path), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     cluster.initialize_cluster()
-    node.execute_sql("CREATE TABLE t AS SELECT 1 AS id")
+    node.execute_sql("CREATE TABLE t (id int)")
     cluster.run_command("backup", "--directory", backup_directory)
     with node.open_connection() as connection:
-        (target_time,) = connection.execute("SELECT clock_timestamp()").fetchone()
-        connection.execute("DELETE FROM t")
+        connection.execute("INSERT INTO t VALUES (1)")
+        # The sequencer's estimate of this clock may be ahead by half a round trip.
+        connection.execute("SELECT pg_sleep(0.05)")
+        results = connection.execute("SELECT clock_timestamp(); INSERT INTO t VALUES (2)")
+        (target_time,) = results.fetchone()
     wait_until(lambda: datetime.now(UTC) > target_time, "the slower clock passes the target")
     node.execute_sql("CREATE TABLE later (id int)")
     cluster.run_command("archive", "--once", "--directory", backup_directory)
@@ -34,13 +38,25 @@ def test_target_between_two_clocks_names_a_sequence_number(create_cluster, tmp_p
         each.kill_process()
         shutil.rmtree(each.data_directory)
     arguments = ["restore", "--node", node.name, "--directory", backup_directory]
-
     result = cluster.run_command(*arguments, "--time", target_time.isoformat(), check=False)
+    return cluster, arguments, result
+
+
+def test_target_between_distant_clocks_names_a_sequence_number(create_cluster, tmp_path):
+    cluster, arguments, result = restore_between_clocks(create_cluster, tmp_path, lead_ms=900)
 
     assert "clocks disagreed" in result.stderr
     cluster.run_command(*arguments, re.search(r"--sequence-number=\d+", result.stderr)[0])
     cluster.start_nodes()
-    assert node.execute_sql("TABLE t") == [(1,)]
+    assert cluster.nodes[0].execute_sql("TABLE t") == [(1,)]
+
+
+def test_target_between_close_clocks_follows_the_faster(create_cluster, tmp_path):
+    cluster, _, result = restore_between_clocks(create_cluster, tmp_path, lead_ms=60)
+
+    assert result.returncode == 0, result.stderr
+    cluster.start_nodes()
+    assert cluster.nodes[0].execute_sql("TABLE t") == [(1,)]
 
 
 def test_target_behind_the_timestamp_of_the_log_names_a_sequence_number(start_cluster, tmp_path):
