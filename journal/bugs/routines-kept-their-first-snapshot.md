@@ -8,13 +8,13 @@
   `RoutineSnapshots` calls it before each statement of a routine that can observe the difference, and by time in any other.
   In the first case, `NestedWriteRunner` also locks and retries each writing plan by itself. What keeps the earlier invariants:
   - A view that lacks a lock holder's commit, or one from before the statement, records its further reads apart. The end of the statement compares them between its snapshot and the first one that has those commits.
-  - A request that covers writes from before a handler's block survives that block's rollback.
+  - A block with handlers that follows unlocked writes pins the snapshot, and so does a change of a schema object, sequence or deadline that the statement has used.
   - A plan that writes pins the snapshot, because its keys are validated from the snapshot that it reads.
   - An implicit transaction that has already written without locks runs its statement again with them.
 - **Failed attempt:** Every write of a routine that names `pg_sleep` locked by itself. 20,000 inserts then took 38 s instead of 0.1 s, on three local nodes of a busy host. Now the first 32 after each sleep do.
-- **Missed at first:** Independent testing (a model) lost an update: a handler caught the lock timeout of a write from before its block, which then committed without a lock. No handler catches an error of a refresh now.
-  It also got shifted fields after another session's `DROP COLUMN`, because running plans met the new catalog. A changed row type that the statement has used now makes it run again, or gives 40001.
-  `FETCH INTO` converts a row with the catalog of the cursor's plan.
+- **Failed attempt:** The first version refreshed in those two states too. Independent testing (a model) lost data in four ways: a handler caught the lock timeout of an earlier write,
+  a rollback released such a write's lock, running plans met another session's `DROP COLUMN`, and a migration forgot the table that it had read.
+  Two rounds of patches were replaced by the pins. `FETCH INTO` also converts a row with the catalog of the cursor's plan.
 - **Rejected, without code:**
   - A request for every nested write: a loop of 100,000 inserts would take 100,000 round trips.
   - Only refreshes by time: a batch job on a busy table would start again from its beginning at each conflict, and a first validation after a sleep would repeat the sleep.

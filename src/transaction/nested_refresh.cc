@@ -1,14 +1,33 @@
 // How a READ COMMITTED transaction moves to a later snapshot between the statements of a routine.
 // See journal/bugs/routines-kept-their-first-snapshot.md.
 
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "transaction/schema_keys.h"
+#include <absl/cleanup/cleanup.h>
+
 #include "transaction/transaction_state.h"
 
 namespace quorate {
+namespace {
+
+// Throws ConflictError if a schema object, sequence or deadline that the transaction has used
+// differs in `latest`.
+void validate_lasting_reads(const Transaction::State& state, const Snapshot& latest) {
+  const ReadCommittedState& read_committed = *state.read_committed;
+  state.validate_certified_reads(latest);
+  if (latest.get_timestamp() >= std::min(read_committed.write_reads.get_earliest_expiry(),
+                                         read_committed.locked_reads.get_earliest_expiry())) {
+    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
+  }
+  std::string encoded_reads;
+  read_committed.write_reads.append_untraced_reads(encoded_reads);
+  SnapshotComparison(state, latest).validate_reads(encoded_reads);
+}
+
+}  // namespace
 
 void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> latest,
                                                bool may_lag) {
@@ -21,15 +40,10 @@ void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> l
       }
     }
   }
-  // Running plans still depend on the schema objects that leave_snapshot() may forget.
-  DetachedReadSet schema_reads;
-  if (latest->get_catalog_version() != snapshot->get_catalog_version()) {
-    reads.visit_recorded_reads([&](const CertifiedRead& read) {
-      if (is_schema_key(read.key)) {
-        schema_reads.reads.add(read);
-      }
-    });
-  }
+  // Otherwise leave_snapshot() could forget the schema objects that running plans depend on.
+  const absl::Cleanup restore_flag = [this, flag = std::exchange(requires_certification, true)] {
+    requires_certification = flag;
+  };
   if (stale_views.empty()) {
     leave_snapshot(*latest);
   } else {
@@ -47,9 +61,6 @@ void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> l
     for (ReadView* view : stale_views) {
       view->earlier_reads_ = &entry.reads;
     }
-  }
-  if (reads.is_empty()) {
-    reads.add_all(schema_reads.reads);
   }
   replace_snapshot(std::move(latest));
 }
@@ -86,7 +97,7 @@ void Transaction::validate_earlier_views() {
   }
 }
 
-void Transaction::refresh_within_statement(StatementValidation validation) {
+bool Transaction::refresh_within_statement(StatementValidation validation) {
   State& state = *state_;
   ReadCommittedState& read_committed = *state.read_committed;
   const bool may_lag = validation != StatementValidation::none;
@@ -110,14 +121,21 @@ void Transaction::refresh_within_statement(StatementValidation validation) {
     state.retry_if_changed({state, *latest}, encoded_reads);
   }
   try {
-    state.move_within_statement(std::move(latest), may_lag);
+    if (latest->get_sequence_number() != state.snapshot->get_sequence_number()) {
+      validate_lasting_reads(state, *latest);
+    }
   } catch (const ConflictError&) {
-    // The next run may be the first use of the schema object that has changed.
+    if (!state.requires_certification && state.writes.is_empty()) {
+      return false;
+    }
+    // The next run may be the first use of the object that has changed.
     state.request_retry(RetryReason::changed_rows);
     throw;
   }
+  state.move_within_statement(std::move(latest), may_lag);
   state.release_position = release_position;
   read_committed.locked_position = state.writes.get_position();
+  return true;
 }
 
 void Transaction::refresh_for_nested_retry(RetryReason reason) {
@@ -128,22 +146,16 @@ void Transaction::refresh_for_nested_retry(RetryReason reason) {
   if (reason != RetryReason::changed_rows) {
     wait_for_barrier();
   }
-  refresh_within_statement(StatementValidation::none);
-}
-
-bool Transaction::is_key_certified(std::string_view key) const {
-  bool is_certified = false;
-  state_->reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    is_certified |= read.kind == ReadKind::range ? KeyRange{read.key, read.range_end}.contains(key)
-                                                 : read.key == key;
-  });
-  return is_certified;
+  if (!refresh_within_statement(StatementValidation::none)) {
+    require_retry(RetryReason::changed_rows);
+  }
 }
 
 bool Transaction::has_stale_reads() {
   try {
     const std::shared_ptr<const Snapshot> latest = state_->get_latest_snapshot();
     if (is_read_committed()) {
+      validate_lasting_reads(*state_, *latest);
       std::string encoded_reads;
       state_->read_committed->write_reads.append_recorded_reads(encoded_reads);
       SnapshotComparison(*state_, *latest).validate_reads(encoded_reads);

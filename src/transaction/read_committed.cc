@@ -63,23 +63,22 @@ bool may_follow_unlocked_holder(const Transaction::State& state) {
   return false;
 }
 
+}  // namespace
+
 // These are few: schema objects, sequences and deadlines.
-void validate_certified_reads(Transaction::State& state, const Snapshot& latest) {
-  if (latest.get_timestamp() >= state.reads.get_earliest_expiry()) {
-    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
+void Transaction::State::validate_certified_reads(const Snapshot& latest) const {
+  if (latest.get_timestamp() >= reads.get_earliest_expiry()) {
+    throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
-  const bool has_same_catalog =
-      latest.get_catalog_version() == state.snapshot->get_catalog_version();
-  std::string reads;
-  state.reads.visit_recorded_reads([&](const CertifiedRead& read) {
+  const bool has_same_catalog = latest.get_catalog_version() == snapshot->get_catalog_version();
+  std::string encoded_reads;
+  reads.visit_recorded_reads([&](const CertifiedRead& read) {
     if (!has_same_catalog || !is_schema_key(read.key)) {
-      append_read(reads, read);
+      append_read(encoded_reads, read);
     }
   });
-  SnapshotComparison(state, latest).validate_reads(reads);
+  SnapshotComparison(*this, latest).validate_reads(encoded_reads);
 }
-
-}  // namespace
 
 void Transaction::State::set_isolation_level(IsolationLevel level) {
   // An earlier release's sequencer cannot lock a statement's writes.
@@ -199,7 +198,7 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
     return;
   }
   try {
-    validate_certified_reads(*this, latest);
+    validate_certified_reads(latest);
   } catch (const ConflictError& conflict) {
     if (requires_certification || !writes.is_empty()) {
       record_conflict(conflict);

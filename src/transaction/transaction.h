@@ -120,8 +120,6 @@ class Transaction {
   // Certifies `key` at every level without reading it. Cheap to repeat for the same key.
   void certify_key(std::string_view key);
   void certify_range(KeyRange range);
-  // Searches all the certified reads.
-  [[nodiscard]] bool is_key_certified(std::string_view key) const;
   // Forgets the reads of `key`, before the caller changes it in a transaction of its own.
   void uncertify_key(std::string_view key);
   // The caller has committed `entry` separately. The single keys that it has put do not conflict
@@ -219,8 +217,10 @@ class Transaction {
   void lock_statement_writes(StatementValidation validation);
   // At READ COMMITTED, call between two statements of a routine, unless a running plan writes. Does
   // the work of lock_statement_writes() for the outermost statement so far, and moves to this
-  // node's latest snapshot. Existing views keep theirs. Waits.
-  void refresh_within_statement(StatementValidation validation);
+  // node's latest snapshot. Existing views keep theirs. Waits. The snapshot stays if a schema
+  // object that running plans may use has changed: it then returns false, or with writes retries.
+  // Precondition: no savepoint of a routine follows an unlocked write.
+  [[nodiscard]] bool refresh_within_statement(StatementValidation validation);
   // Call after the writes of a nested frame have been undone for its retry. Waits.
   void refresh_for_nested_retry(RetryReason reason);
   // At every level, call before the result or error of the outermost statement is reported. Retries

@@ -143,6 +143,7 @@ struct Transaction::State final : RunningTransaction {
   void finish_locked_reads();
   // Empties write_reads. Only sequences and deadlines stay certified.
   void finish_write_reads(bool is_discarded);
+  void validate_certified_reads(const Snapshot& latest) const;
   // Takes the place of compare_with_snapshot() at READ COMMITTED.
   void leave_snapshot(const Snapshot& latest);
   void keep_snapshot();

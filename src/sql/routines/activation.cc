@@ -215,8 +215,8 @@ void Activation::run_instructions() {
 }
 
 void Activation::refresh_snapshot(bool is_wait_boundary) {
-  if (context_->can_refresh_snapshot && is_volatile_) [[unlikely]] {
-    runtime_->host->refresh_snapshot(wait_behavior_, is_wait_boundary);
+  if (context_->can_refresh_snapshot && is_volatile_ &&
+      runtime_->host->refresh_snapshot(wait_behavior_, is_wait_boundary)) [[unlikely]] {
     return;
   }
   if (is_wait_boundary && routine_->sets_lock_timeout) {
@@ -309,6 +309,8 @@ void Activation::execute(const instructions::JumpUnless& jump) {
 }
 
 void Activation::execute(const instructions::EnterBlock& block) {
+  // Writes that are still unlocked would keep the snapshot from moving within the block.
+  refresh_snapshot();
   scopes_.push_back({ProtectedBlock{&block, runtime_->host->create_savepoint()}});
 }
 

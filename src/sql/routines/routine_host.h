@@ -62,7 +62,8 @@ class RoutineHost {
   // Call before a volatile routine plans a statement, if context.can_refresh_snapshot. Moves the
   // transaction to a new snapshot if that is due.
   // With `is_wait_boundary`, it is: the statement sleeps, or lock_timeout is about to change.
-  virtual void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) = 0;
+  // Returns false if the snapshot cannot move now.
+  virtual bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) = 0;
   // Takes its place in a loop if the snapshot cannot move. Retries the calling statement if the
   // loop seems to wait for a commit that has happened.
   virtual void retry_if_polling() = 0;

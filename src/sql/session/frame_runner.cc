@@ -9,6 +9,7 @@
 #include "common/assert.h"
 #include "sql/catalog/catalog_keys.h"
 #include "sql/parser/nodes.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/types/scoped_assignment.h"
@@ -176,7 +177,6 @@ class FrameRunner final : public RetryController {
       handle_error(error);
       throw;
     }
-    session_.routine_snapshots.throw_if_refresh_failed();
     validate_routine_reads();
     if (const EffectSet effects = frame.get_effects();
         effects.contains(Effect::routine_call) &&
@@ -192,6 +192,12 @@ class FrameRunner final : public RetryController {
 
   // The portal's view is older than the command, unlike those of its volatile routines.
   void prepare_fetch() {
+    const std::shared_ptr<const Plan>& plan = portal_->statement->plan;
+    if (plan == nullptr || !plan->body->calls_routine) {
+      return;
+    }
+    // A refresh must not change what the running plan uses.
+    session_.environment.get_context().catalog->repeat_reads(plan->body->catalog_reads);
     session_.routine_snapshots.request_refresh();
     if (portal_->statement->calls_writing_routine && !session_.transaction.is_read_only()) {
       // The fetch cannot run again, so only the statements of its routines can.

@@ -45,6 +45,8 @@ POLLING_LOOPS = {
     "without_sleep": "WHILE NOT has_job() LOOP END LOOP",
     "skip_locked": "LOOP PERFORM FROM jobs FOR UPDATE SKIP LOCKED; EXIT WHEN FOUND; END LOOP",
     "delete": f"LOOP DELETE FROM jobs; EXIT WHEN FOUND; {SLEEP}; END LOOP",
+    "within_handler_block": """BEGIN WHILE NOT has_job() LOOP PERFORM sleep_briefly(); END LOOP;
+                               EXCEPTION WHEN raise_exception THEN END""",
     "within_query_loop": f"FOR item IN SELECT * FROM counters LOOP {WAIT_FOR_JOB}; END LOOP",
 }
 
@@ -131,7 +133,6 @@ def test_batch_is_locked_before_sleep_and_under_lock_timeout(sessions):
 
 @pytest.mark.parametrize("lock", ["NULL", "PERFORM FROM counters WHERE id = 2 FOR UPDATE"])
 def test_handler_keeps_locks_of_earlier_writes(sessions, lock):
-    """`lock` or sleep_briefly() locks the write from before the block with the handler."""
     body = f"""{INCREMENT.format(1)};
                BEGIN {lock}; PERFORM sleep_briefly(); RAISE 'undo';
                EXCEPTION WHEN raise_exception THEN END"""
@@ -273,6 +274,30 @@ def test_routine_fetches_from_cursor_that_precedes_column_change(sessions):
     reader = sessions.begin_block(0, "DECLARE listed CURSOR FOR SELECT * FROM parcels")
     sessions.open_connection(0, DROP_COLUMN)
     assert fetch_value(reader, "SELECT run_body()") == 40
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "TRUNCATE jobs; INSERT INTO jobs VALUES (7)",
+        "ALTER TABLE jobs RENAME TO old_jobs; CREATE TABLE jobs AS SELECT 7 AS id",
+    ],
+    ids=["truncate", "swap"],
+)
+def test_migration_keeps_rows_that_it_has_not_seen(sessions, change):
+    sessions.create_schema(SCHEMA)
+    migration = f"""DO $$ BEGIN
+        IF NOT has_job() THEN
+          WHILE (SELECT sum(n) FROM counters) = 0 LOOP {SLEEP}; END LOOP;
+          DROP TABLE jobs;
+        END IF; END $$"""
+    caller = sessions.begin_block(0)
+    call = sessions.submit_call(try_execute, caller, migration)
+    wait_for_blocked_statement(sessions.open_connection(0))
+    sessions.open_connection(0, change).execute(INCREMENT.format(1))
+    assert call.result().sqlstate in (SUCCESS, "40001")
+    try_execute(caller, "COMMIT")
+    assert sessions.fetch_rows("SELECT id FROM jobs") == [(7,)]
 
 
 def test_transient_key_excludes_optimistic_holder_in_third_run(sessions):

@@ -64,7 +64,9 @@ class MaintenanceHost final : public SettingsHost {
     }
   }
 
-  void refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {}
+  bool refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {
+    return false;
+  }
   void retry_if_polling() override {}
   void run_write(absl::FunctionRef<void()> action) override { action(); }
 

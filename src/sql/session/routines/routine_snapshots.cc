@@ -6,8 +6,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "sql/catalog/catalog_keys.h"
-#include "sql/planner/plan_body.h"
+#include "common/assert.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/session_state.h"
 #include "sql/types/scoped_assignment.h"
@@ -25,41 +24,6 @@ constexpr int max_shared_retry_count = 8;
 // A batch job that sleeps between its batches must not pay a round trip for each row.
 constexpr int max_separate_write_count = 32;
 constexpr std::size_t max_held_output_size = std::size_t{4} << 20U;
-
-bool have_same_columns(const Relation& earlier, const Relation* later) {
-  return later == &earlier ||
-         (later != nullptr && later->columns.size() == earlier.columns.size() &&
-          *later->make_row_shape() == *earlier.make_row_shape());
-}
-
-// Loads the catalog after a refresh. Running plans and expressions select fields by their index, so
-// the statement runs again if a row type that it has used has changed.
-void attach_refreshed_transaction(SessionState& session) {
-  Transaction& transaction = *session.environment.get_context().transaction;
-  const SchemaSession& schema = session.environment.get_schema();
-  const std::shared_ptr<const Catalog> earlier = schema.get_uncertified_catalog();
-  session.environment.attach_transaction(transaction);
-  const std::shared_ptr<const Catalog> later = schema.get_uncertified_catalog();
-  if (later == earlier) [[likely]] {
-    return;
-  }
-  for (const auto& [oid, relation] : earlier->get_relations()) {
-    if (have_same_columns(*relation, later->find_relation(oid))) {
-      continue;
-    }
-    const std::string key = make_descriptor_key(oid);
-    bool is_used = transaction.is_key_certified(key);
-    // An earlier statement may have planned the running portal.
-    session.portals.visit_portals([&](const Portal& portal) {
-      is_used |= portal.has_failed && portal.execution &&
-                 std::ranges::count(portal.statement->plan->body->catalog_reads, key) != 0;
-    });
-    if (is_used) {
-      transaction.request_retry(RetryReason::changed_rows);
-      throw ConflictError(key, {}, transaction.get_snapshot_sequence_number());
-    }
-  }
-}
 
 // Runs a routine's writing plan as FrameRunner runs a client's.
 class NestedWriteRunner final : public RetryController {
@@ -87,7 +51,7 @@ class NestedWriteRunner final : public RetryController {
       context_.evaluation->variables = variables_;
       session_.channel.retract_output(output_position_);
       transaction_.refresh_for_nested_retry(*reason);
-      attach_refreshed_transaction(session_);
+      session_.environment.attach_transaction(transaction_);
       context_.is_snapshot_current = true;
     }
   }
@@ -186,7 +150,7 @@ void RoutineSnapshots::schedule_refresh(MonotonicTime start_time) {
   run_.write_deadline = now + run_.write_interval;
 }
 
-void RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) {
+bool RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) {
   if (is_wait_boundary) {
     run_.separate_write_count = 0;
   }
@@ -197,8 +161,11 @@ void RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boun
        session_.environment.get_settings().lock_timeout > Duration::zero()) ||
       run_.requires_statement_snapshots || session_.statement_retry_count >= max_shared_retry_count;
   run_.has_statement_snapshot = false;
+  if (!run_.pinning_block.expired() || run_.has_outdated_catalog) {
+    return false;
+  }
   if (!is_required && !is_refresh_due()) {
-    return;
+    return true;
   }
   const MonotonicTime start_time = SystemClock().get_monotonic_time();
   const StatementContext& context = session_.environment.get_context();
@@ -206,13 +173,16 @@ void RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boun
     if (is_required) {
       transaction.enable_write_locks(true);
     }
-    move_to_latest_snapshot();
+    if (!move_to_latest_snapshot()) {
+      return false;
+    }
     run_.has_statement_snapshot = is_required;
   } else if (!transaction.are_write_locks_enabled() && transaction.get_catalog_version() &&
              (is_required || context.has_empty_skipping_search || transaction.has_stale_reads())) {
     transaction.request_retry(RetryReason::unlocked_writes);
   }
   schedule_refresh(start_time);
+  return true;
 }
 
 void RoutineSnapshots::retry_if_polling() {
@@ -245,48 +215,45 @@ void RoutineSnapshots::retry_if_polling() {
   }
 }
 
-void RoutineSnapshots::throw_if_refresh_failed() const {
-  if (run_.refresh_error) [[unlikely]] {
-    std::rethrow_exception(run_.refresh_error);
+bool RoutineSnapshots::has_unlocked_writes() const {
+  Transaction& transaction = *session_.environment.get_context().transaction;
+  return transaction.get_write_position().write_count != run_.locked_write_count ||
+         transaction.get_locks().has_due_write_locks();
+}
+
+std::shared_ptr<const void> RoutineSnapshots::enter_protected_block() {
+  if (!run_.began_at_read_committed || !run_.pinning_block.expired() ||
+      !session_.environment.get_context().transaction->is_read_committed() ||
+      !has_unlocked_writes()) {
+    return nullptr;
   }
+  std::shared_ptr<const void> token = std::make_shared<bool>();
+  run_.pinning_block = token;
+  return token;
 }
 
-// The earlier writes are left unlocked, and may precede the block of any handler.
-void RoutineSnapshots::fail_statement(SqlError error) {
-  error.bypasses_handlers = true;
-  run_.refresh_error = std::make_exception_ptr(error);
-  throw SqlError(std::move(error));
-}
-
-void RoutineSnapshots::move_to_latest_snapshot() try {
+bool RoutineSnapshots::move_to_latest_snapshot() {
+  QUORATE_ASSERT(run_.pinning_block.expired(), "a handler could undo the locks of earlier writes");
   StatementContext& context = session_.environment.get_context();
   Transaction& transaction = *context.transaction;
   // Waits for a barrier if necessary, and throws if the node's state refuses a new snapshot.
   std::ignore = session_.transaction.take_snapshot(
       {.is_for_write = context.requires_primary,
        .is_linearizable = session_.environment.get_settings().is_linearizable});
-  TransactionLocks& locks = transaction.get_locks();
-  locks.throw_if_lock_lost();
+  transaction.get_locks().throw_if_lock_lost();
   const bool may_lag =
       !context.is_snapshot_current && transaction.get_statement_effects().contains(Effect::write);
-  const std::uint64_t write_count = transaction.get_write_position().write_count;
-  const bool has_shared_writes =
-      std::exchange(run_.locked_write_count, write_count) != write_count ||
-      locks.has_due_write_locks();
-  const std::uint64_t lock_position = locks.get_position();
-  transaction.refresh_within_statement(may_lag ? StatementValidation::always
-                                               : StatementValidation::none);
-  context.is_snapshot_current |= may_lag;
-  if (has_shared_writes || locks.get_position() != lock_position) {
-    run_.shared_lock_position = locks.get_position();
+  if (!transaction.refresh_within_statement(may_lag ? StatementValidation::always
+                                                    : StatementValidation::none)) {
+    // The end of a statement that writes then finds the change, and runs it again.
+    context.is_snapshot_current = false;
+    run_.has_outdated_catalog = true;
+    return false;
   }
-  attach_refreshed_transaction(session_);
-} catch (const SqlError& error) {
-  fail_statement(error);
-} catch (const LockError&) {
-  fail_statement(convert_current_exception(session_.environment.get_catalog()));
-} catch (const TransactionLimitError&) {
-  fail_statement(convert_current_exception(session_.environment.get_catalog()));
+  context.is_snapshot_current |= may_lag;
+  run_.locked_write_count = transaction.get_write_position().write_count;
+  session_.environment.attach_transaction(transaction);
+  return true;
 }
 
 void RoutineSnapshots::run_write(absl::FunctionRef<void()> action) {

@@ -2,7 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <exception>
+#include <memory>
 
 #include <absl/functional/function_ref.h>
 
@@ -31,13 +31,13 @@ class RoutineSnapshots {
   void record_notice(std::size_t byte_count);
 
   // See RoutineHost for these three.
-  void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary);
+  bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary);
   void retry_if_polling();
   void run_write(absl::FunctionRef<void()> action);
-  // Call before the run succeeds. Rethrows the error of a refresh, in case a caller has caught it.
-  void throw_if_refresh_failed() const;
-  // The locks up to this position may cover writes that precede an open block with handlers.
-  [[nodiscard]] std::uint64_t get_shared_lock_position() const { return run_.shared_lock_position; }
+  // Call before the savepoint of a block with handlers. If that follows unlocked writes, its
+  // rollback would release their locks and hide their errors, so no refresh happens while the
+  // result exists.
+  [[nodiscard]] std::shared_ptr<const void> enter_protected_block();
 
  private:
   struct RunState {
@@ -49,10 +49,11 @@ class RoutineSnapshots {
     // Statements that have locked their own writes since the latest wait boundary.
     int separate_write_count = 0;
     std::size_t notice_byte_count = 0;
-    std::uint64_t shared_lock_position = 0;
     // The writes before it have been locked or undone.
     std::uint64_t locked_write_count = 0;
-    std::exception_ptr refresh_error;
+    std::weak_ptr<const void> pinning_block;
+    // An object that the statement has used has changed, so the snapshot stays.
+    bool has_outdated_catalog = false;
     // The transaction's at the latest statement of a routine.
     std::uint64_t write_count = 0;
     // When the next refresh is due without further writes, and in any case. Zero at first.
@@ -66,8 +67,8 @@ class RoutineSnapshots {
 
   [[nodiscard]] bool is_refresh_due();
   void schedule_refresh(MonotonicTime start_time);
-  void move_to_latest_snapshot();
-  [[noreturn]] void fail_statement(SqlError error);
+  [[nodiscard]] bool has_unlocked_writes() const;
+  [[nodiscard]] bool move_to_latest_snapshot();
 
   Session::State& session_;
   RunState run_;

@@ -96,8 +96,8 @@ class SessionHost final : public SettingsHost {
     }
   }
 
-  void refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) override {
-    session_.routine_snapshots.refresh_snapshot(behavior, is_wait_boundary);
+  bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) override {
+    return session_.routine_snapshots.refresh_snapshot(behavior, is_wait_boundary);
   }
 
   void retry_if_polling() override { session_.routine_snapshots.retry_if_polling(); }
@@ -107,8 +107,9 @@ class SessionHost final : public SettingsHost {
   }
 
   [[nodiscard]] std::function<void()> create_savepoint() override {
-    return [this, subtransaction = Subtransaction(session_)] {
-      subtransaction.roll_back(session_, session_.routine_snapshots.get_shared_lock_position());
+    return [this, subtransaction = Subtransaction(session_),
+            token = session_.routine_snapshots.enter_protected_block()] {
+      subtransaction.roll_back(session_);
       context_.is_read_only = session_.transaction.is_read_only();
     };
   }
