@@ -12,4 +12,5 @@
 
 - **Rejected, without code:** Releasing such a key at the rollback. A routine with two such handlers on busy rows would need a new grant in every run.
 - **Pitfall:** A write before the handler can be locked within it. So the use by a write is never rolled back, and the statement requests released parents again.
-  That was missed for a routine that takes a new snapshot within the handler, where its writes are validated for the last time. `lock_statement_writes` now advances the position that such a rollback keeps.
+  That was missed for a routine that takes a new snapshot within the handler, where its writes are validated for the last time. Such a rollback now keeps the locks up to that snapshot.
+  It was also missed for a parent whose inherited lock had moved into that request before a wait, so a child could commit without it. Independent testing of the fix (a model) found that.

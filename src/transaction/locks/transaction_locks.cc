@@ -4,6 +4,8 @@
 #include <numeric>
 #include <utility>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -236,6 +238,17 @@ void TransactionLocks::wait_for_removed_key() {
                                .intervals = make_intervals({&key, 1})}});
 }
 
+std::unique_ptr<LockHandle> TransactionLocks::acquire_due_lock(LockAcquisition& acquisition) {
+  const LockRequest& request = acquisition.request;
+  // A handler can catch an error of the wait, or release the grant.
+  const absl::Cleanup record_inherited_keys = [&, due_count = request.intervals.size()] {
+    for (std::size_t index = due_count; index < request.intervals.size(); ++index) {
+      write_dependencies_->add_requested_lock(request.intervals[index], request.get_mode(index));
+    }
+  };
+  return acquire_lock(acquisition);
+}
+
 void TransactionLocks::lock_due_writes() {
   if (find_write_dependencies() != nullptr && has_due_write_locks() &&
       due_request_count_ < max_due_request_count) {
@@ -246,7 +259,7 @@ void TransactionLocks::lock_due_writes() {
       due_request_count_ = is_exact ? due_request_count_ + 1 : max_due_request_count;
       // A rollback after an error in the wait repeats the request too.
       due_lock_position_ = UINT64_MAX;
-      std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
+      std::unique_ptr<LockHandle> handle = acquire_due_lock(acquisition);
       // The searches for the children of a removed row may be yet to come.
       if (write_request_count_ < max_repeated_key_request_count ||
           (write_dependencies_->locks_existing_keys() &&
@@ -272,9 +285,6 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   const bool needs_request = !acquisition.request.intervals.empty();
   const bool has_grant = std::exchange(has_due_grant_, false) || needs_request;
   write_request_count_ += has_grant ? 1 : 0;
-  if (has_grant || due_request_count_ == max_due_request_count) {
-    write_lock_position_ = transaction_.services.lock_client.reserve_number();
-  }
   if (needs_request) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
     const bool removes_parent = statement.locks_existing_keys && !statement.searches.is_empty() &&

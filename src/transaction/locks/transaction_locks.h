@@ -109,8 +109,8 @@ class TransactionLocks {
   // is that of the statement's actions.
   void lock_due_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
-  // its WriteDependencies with one request. Increases get_position() if one of their locks may
-  // follow a savepoint that the write precedes. A rollback must then keep the locks so far.
+  // its WriteDependencies with one request. Within a statement, their locks may follow a
+  // savepoint that the writes precede. A rollback must then keep the locks so far.
   [[nodiscard]] WriteLockResult lock_statement_writes();
   // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
   // added.
@@ -124,8 +124,8 @@ class TransactionLocks {
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
-    return std::max({held_locks_.get_position(), reference_locks_.get_position(),
-                     table_key_position_, write_lock_position_});
+    return std::max(
+        {held_locks_.get_position(), reference_locks_.get_position(), table_key_position_});
   }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
@@ -198,6 +198,8 @@ class TransactionLocks {
   // may be added to `acquisition`.
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition& acquisition,
                                                          bool expects_changes = true);
+  // The same for lock_due_writes(). The end of the statement asks for the added keys again.
+  [[nodiscard]] std::unique_ptr<LockHandle> acquire_due_lock(LockAcquisition& acquisition);
   // Returns a request that is granted or final. See WriterExclusionMode::online.
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
@@ -242,8 +244,6 @@ class TransactionLocks {
   // Of lock_due_writes(), in this run, and the position of the last one.
   int due_request_count_ = 0;
   std::uint64_t due_lock_position_ = 0;
-  // Of the last lock_statement_writes() whose writes may precede their locks.
-  std::uint64_t write_lock_position_ = 0;
   // lock_due_writes() has had a grant since lock_statement_writes().
   bool has_due_grant_ = false;
   // For wait_before_retry().

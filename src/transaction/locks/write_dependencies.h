@@ -86,6 +86,10 @@ class WriteDependencies {
   // take_statement() asks for them again unless they are still held. Returns false if `request` has
   // been widened.
   [[nodiscard]] bool take_due_locks(LockRequest& request);
+  // For a key that was held when it became due, and has since been moved to such a request.
+  void add_requested_lock(const KeyInterval& key, LockMode mode) {
+    requested_locks_[{find_index(key.begin).first, mode}].add_interval(key);
+  }
   // Call when the lock of such a request has been released.
   void repeat_due_locks() { due_position_ = start_; }
   // Whether a request of the running statement includes a key that its snapshot has.
