@@ -46,6 +46,7 @@ void BackupSource::record_complete_backup(std::uint64_t checkpoint_id, const Sto
   log_pins_.set_pin(checkpoint_id & checkpoint_id_mask, state.position.sequence_number + 1,
                     /*has_archiver=*/false);
   update_log_pin();
+  log_pins_.wait_until_stored();
   backup_time_ = latest_start_.first == checkpoint_id ? latest_start_.second : state.timestamp;
 }
 

@@ -1,6 +1,7 @@
 #include "server/log_pins.h"
 
 #include <algorithm>
+#include <future>
 #include <sstream>
 
 #include <spdlog/spdlog.h>
@@ -33,6 +34,18 @@ LogPins::LogPins(FileSystem& files, const Clock& clock) : files_(files), clock_(
         clock_.get_monotonic_time() + std::min(std::chrono::minutes(minute_count), pin_timeout);
     pins_[id] = pin;
   }
+}
+
+LogPins::~LogPins() {
+  store_pins();
+  wait_until_stored();
+}
+
+void LogPins::wait_until_stored() {
+  std::promise<void> stored;
+  std::future<void> result = stored.get_future();
+  thread_.post([stored = std::move(stored)]() mutable { stored.set_value(); });
+  result.wait();
 }
 
 void LogPins::set_pin(std::uint64_t id, SequenceNumber first_sequence_number, bool has_archiver) {
@@ -71,6 +84,10 @@ void LogPins::store_pins() {
     text += fmt::format("{} {} {:d} {}\n", id, pin.first_sequence_number.value, pin.has_archiver,
                         std::chrono::ceil<std::chrono::minutes>(remaining_time).count());
   }
+  thread_.post([this, text = std::move(text)]() mutable { write_file(std::move(text)); });
+}
+
+void LogPins::write_file(std::string text) {
   if (text == stored_text_) {
     return;
   }
