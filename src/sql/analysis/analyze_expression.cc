@@ -296,10 +296,15 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                        std::move(elements));
 }
 
-ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row) {
+ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row, StarPosition position) {
+  check_stack_space();
   std::vector<NamedValue> columns;
   for (const Node* node : QUORATE_NODES(row, args)) {
-    append_expanded_columns(columns, *node);
+    if (node->node_case == PG_QUERY__NODE__NODE_ROW_EXPR) {
+      columns.push_back({.value = analyze_row(*node->row_expr, position)});
+    } else {
+      append_expanded_columns(columns, *node, position);
+    }
   }
   ResolvedExpression result{.kind = ResolvedKind::row_constructor, .type = types::record};
   std::ranges::transform(columns, std::back_inserter(result.arguments), &NamedValue::value);
@@ -311,7 +316,10 @@ ResolvedPtr ExpressionAnalyzer::analyze_indirection(const Node& base, NodeList s
   const RangeEntry* entry = steps.empty() ? nullptr : names_.find_record_entry(base);
   const ScopeColumn* column =
       entry != nullptr ? find_named_column(entry->columns, get_string(*steps[0])) : nullptr;
-  ResolvedPtr result = column != nullptr ? column->make_reference() : analyze_expression(base);
+  ResolvedPtr result = column != nullptr ? column->make_reference()
+                       : base.node_case == PG_QUERY__NODE__NODE_ROW_EXPR && !steps.empty()
+                           ? analyze_row(*base.row_expr, StarPosition::selected_row)
+                           : analyze_expression(base);
   steps = steps.subspan(column != nullptr ? 1 : 0);
   while (!steps.empty()) {
     const NodeList subscripts(steps.begin(), std::ranges::find_if(steps, [](const Node* node) {
@@ -437,7 +445,7 @@ void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const N
 }
 
 void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& columns, const Node& node,
-                                                 bool is_select_list) {
+                                                 StarPosition position) {
   if (node.node_case == PG_QUERY__NODE__NODE_COLUMN_REF) {
     const NodeList parts = QUORATE_NODES(*node.column_ref, fields);
     try {
@@ -445,7 +453,7 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
               ends_with_star(parts) ? names_.try_resolve_variable(*node.column_ref) : nullptr) {
         names_.expand_record(columns, variable);
       } else if (ends_with_star(parts)) {
-        names_.expand_star(columns, parts.first(parts.size() - 1), is_select_list);
+        names_.expand_star(columns, parts.first(parts.size() - 1), position);
       } else {
         columns.push_back(analyze_column_or_call(*node.column_ref));
         columns.back().name = get_string(*parts.back());

@@ -207,7 +207,7 @@ void QueryAnalyzer::analyze_targets(NodeList targets, Clause clause) {
   columns.reserve(targets.size());
   for (const Node* node : targets) {
     const std::size_t previous_count = columns.size();
-    append_expanded_columns(columns, *node->res_target->val, /*is_select_list=*/true);
+    append_expanded_columns(columns, *node->res_target->val, StarPosition::select_list);
     if (*node->res_target->name != '\0' && columns.size() == previous_count + 1) {
       columns.back().name = node->res_target->name;
     }

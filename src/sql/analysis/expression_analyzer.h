@@ -36,7 +36,7 @@ class ExpressionAnalyzer {
   ResolvedPtr analyze_array_position(const Node& node);
   // Appends one column, or all those of `*`, `alias.*` or `(record).*`.
   void append_expanded_columns(std::vector<NamedValue>& columns, const Node& node,
-                               bool is_select_list = false);
+                               StarPosition position = StarPosition::value_list);
 
   // analyze_call.cc
   // The last part of a function's or an operator's name. Throws unless the schema has it.
@@ -84,7 +84,8 @@ class ExpressionAnalyzer {
   ResolvedPtr analyze_case(const PgQuery__CaseExpr& expression);
   ResolvedPtr analyze_choice(ResolvedKind kind, NodeList nodes, std::string_view construct);
   ResolvedPtr analyze_array(const PgQuery__AArrayExpr& array, std::optional<Type> element_type);
-  ResolvedPtr analyze_row(const PgQuery__RowExpr& row);
+  ResolvedPtr analyze_row(const PgQuery__RowExpr& row,
+                          StarPosition position = StarPosition::value_list);
   ResolvedPtr analyze_indirection(const Node& base, NodeList steps);
   ResolvedPtr analyze_subscript(const ResolvedPtr& container, const PgQuery__AIndices& indices);
   // `steps` has the subscript or the slice of each dimension.

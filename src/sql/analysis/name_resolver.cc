@@ -248,20 +248,17 @@ const ScopeColumn* NameResolver::find_unbound_column(NodeList parts) const {
 }
 
 void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
-                               bool is_select_list) const {
+                               StarPosition position) const {
   const auto append_entry = [&](const RangeEntry& entry) {
-    // Release 0.4.0 recorded only the selected field of (ROW(t.*)).f2. Those before it are older.
-    if (!is_select_list && bound_names_ != nullptr && !bound_names_->has_discarded_names &&
-        entry.relation != nullptr && !entry.columns.empty() && !entry.row_columns.empty()) {
-      for (const ScopeColumn& column : entry.row_columns) {
-        if (column.index <= entry.columns.back().index) {
-          columns.push_back(column.make_named_reference());
-        }
-      }
+    // Release 0.4.0 recorded only the selected field of (ROW(t.*, 1)).f2, and counted every column.
+    if (position == StarPosition::selected_row && !entry.row_columns.empty() &&
+        !bound_names_->has_discarded_names) {
+      std::ranges::transform(entry.row_columns, std::back_inserter(columns),
+                             &ScopeColumn::make_named_reference);
       return;
     }
     const bool has_hidden_columns =
-        is_select_list && entry.row_columns.size() > entry.columns.size();
+        position == StarPosition::select_list && entry.row_columns.size() > entry.columns.size();
     const bool is_result_row =
         has_hidden_columns && scope_->parent == nullptr &&
         entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;

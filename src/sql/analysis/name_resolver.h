@@ -10,6 +10,9 @@
 namespace quorate::sql {
 
 // Keeps the scopes of one statement, and finds the columns and FROM items that names mean.
+// Where a `*` stands, which decides the columns that it has in a standard body.
+enum class StarPosition : std::uint8_t { value_list, select_list, selected_row };
+
 class NameResolver {
  public:
   NameResolver(const StatementContext& context, const AnalysisOptions& options);
@@ -34,7 +37,7 @@ class NameResolver {
   NamedValue resolve_column(const PgQuery__ColumnRef& reference);
   // Appends the columns of `*` or `alias.*`.
   void expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
-                   bool is_select_list) const;
+                   StarPosition position) const;
   // For `alias.name`, if the bound names hide that column. Otherwise null.
   [[nodiscard]] const ScopeColumn* find_unbound_column(NodeList parts) const;
   // The item for which `(record).name` means `record.name`, or null.

@@ -117,18 +117,29 @@ class ChildFinder {
     cursor.seek(*context.transaction, {.equal_prefix = prefix}, ScanDirection::forward,
                 constraint_read_mode);
     Row row(foreign_key_.child->columns.size());
-    std::set<std::string> row_keys;
+    const auto references_key = [&] {
+      return std::ranges::equal(foreign_key_.constraint->columns, key,
+                                [&](ColumnIndex column, const Value& value) {
+                                  return are_values_equal(row[column], value);
+                                });
+    };
+    // An entry over a routine may be stale, or one of several for its row.
+    const auto try_fetch_row = [&] {
+      return cursor.try_fetch_matching_row(row, *entry_encoder_, *context.evaluation);
+    };
+    // Of the rare children that `visit` has left as children.
+    std::set<std::string, std::less<>> visited_keys;
     while (entry_encoder_ ? cursor.read_next_entry(row) : cursor.next(row)) {
       context.check_interrupts();
-      if (entry_encoder_ && !try_fetch_new_row(cursor, row, row_keys, context)) {
+      if (entry_encoder_ && (visited_keys.contains(cursor.get_row_key()) || !try_fetch_row())) {
         continue;
       }
-      const bool is_child = std::ranges::equal(foreign_key_.constraint->columns, key,
-                                               [&](ColumnIndex column, const Value& value) {
-                                                 return are_values_equal(row[column], value);
-                                               });
+      const bool is_child = references_key();
       if (is_child && !visit(row)) {
         return;
+      }
+      if (is_child && entry_encoder_ && try_fetch_row() && references_key()) {
+        visited_keys.emplace(cursor.get_row_key());
       }
       // The index lacks a column of the key, so the row can become a child with the same entry.
       if (!is_child && dependencies != nullptr &&
@@ -141,17 +152,6 @@ class ChildFinder {
   }
 
  private:
-  // An entry over a routine may be stale, or one of several for its row.
-  bool try_fetch_new_row(IndexCursor& cursor, Row& row, std::set<std::string>& row_keys,
-                         StatementContext& context) const {
-    if (!cursor.try_fetch_matching_row(row, *entry_encoder_, *context.evaluation)) {
-      return false;
-    }
-    std::string row_key;
-    encode_row_key(row_key, *foreign_key_.child, row);
-    return row_keys.insert(std::move(row_key)).second;
-  }
-
   const Index& choose_index(StatementContext& context) {
     const std::vector<ColumnIndex>& columns = foreign_key_.constraint->columns;
     const Index* best_index = &foreign_key_.child->get_clustered_index();

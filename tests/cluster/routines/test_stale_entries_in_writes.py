@@ -77,3 +77,18 @@ def test_referential_action_reads_no_unverified_index(start_cluster):
         assert execute_with_retry(connection, statement).sqlstate == SUCCESS
 
     assert fetch_rows(connection, "SELECT id FROM parcels WHERE id < 5") == [(1,)]
+
+
+def test_child_with_two_entries_fires_its_trigger_once(sessions):
+    sessions.create_schema(
+        f"""{SETUP}; CREATE INDEX ON parcels (route, get_zone(zip)); CREATE TABLE calls (id int);
+        CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO calls VALUES (OLD.id); RETURN NULL; END'"""
+    )
+    connection = sessions.open_connection(0, CHANGES)
+    connection.execute(
+        """BEGIN;
+        CREATE TRIGGER keep BEFORE DELETE ON parcels FOR EACH ROW EXECUTE FUNCTION keep_row();
+        DELETE FROM routes WHERE id = 1"""
+    )
+    assert fetch_rows(connection, "SELECT id FROM calls ORDER BY id") == [(3,), (4,)]

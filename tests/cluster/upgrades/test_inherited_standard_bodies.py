@@ -257,12 +257,14 @@ def test_inherited_body_reads_no_other_column_by_position(start_cluster):
         "CREATE TABLE depots AS SELECT 4 code",
         """CREATE FUNCTION get_weight() RETURNS int
            RETURN (SELECT (ROW(p.*)).f2 FROM parcels p WHERE fee > 0)""",
+        """CREATE FUNCTION get_constant() RETURNS int
+           RETURN (SELECT (ROW(p.*, 100, 200, 300, 400)).f4 FROM parcels p)""",
         """CREATE FUNCTION get_code() RETURNS int
            RETURN (SELECT d FROM (parcels CROSS JOIN depots) j (a, b, c, d))""",
     )
     upgrade_with_full_stop(cluster)
     connection = cluster.execute_setup("ALTER TABLE depots ADD size int DEFAULT 5")
-    assert fetch_value(connection, "SELECT ARRAY[get_weight(), get_code()]") == [2, 4]
+    assert fetch_value(connection, "SELECT get_weight() + get_code() + get_constant()") == 106
     connection.execute("ALTER TABLE parcels ADD size int DEFAULT 6")
     assert fetch_value(connection, "SELECT get_weight()") == 2
     assert try_execute(connection, "SELECT get_code()").sqlstate == "42P13"
