@@ -21,6 +21,6 @@
   - Spilling notices to a file: a loop that never ends would fill the disk.
 - **Still open:** A trigger, or a function that a write calls, keeps that write's snapshot: the write validates its keys from that snapshot, and reads constraints in the transaction's.
   If it loops without writing while its rows change, the statement runs again, after a time that doubles. That ends a polling loop, unless it waits for a value to differ from its first read.
-  Its statement also gets 40001 if it waits after 4 MiB of notices. The expected failures are in `test_trigger_snapshots.py`.
+  Its statement also gets 40001 if it waits after 4 MiB of notices. The two pins above have the same effect. The expected failures are in `test_trigger_snapshots.py` and `test_routine_snapshots.py`.
 - **Cost:** Such a routine pays a round trip for each writing statement, and one barrier. Its reads of earlier snapshots count if the block later changes the schema or loses a lock.
 - **Tests:** `test_routine_snapshots.py` and `test_routines_beside_writers.py` in `tests/cluster/locks`.

@@ -156,6 +156,21 @@ def test_handler_does_not_catch_lock_timeout_of_earlier_write(sessions, refresh)
     assert try_execute(caller, "SELECT run_body()").sqlstate == "55P03"
 
 
+@pytest.mark.known_bug(
+    "a block with handlers after an unlocked write keeps its snapshot", strict=False
+)
+def test_handler_block_after_write_reads_two_versions_of_row(sessions):
+    read = "(SELECT n FROM counters WHERE id = 2)"
+    body = f"""{INCREMENT.format(1)};
+               BEGIN number := {read}; EXECUTE 'SELECT pg_sleep(2)'; number := {read} - number;
+               EXCEPTION WHEN raise_exception THEN END"""
+    sessions.create_schema(SCHEMA + define_function(body))
+    call = sessions.submit_call(try_execute, sessions.begin_block(0), "SELECT run_body()")
+    wait_for_blocked_statement(sessions.open_connection(0))
+    sessions.open_connection(0, INCREMENT.format(2))
+    assert call.result().rows == [(1,)]
+
+
 def test_loop_that_began_under_lock_sees_previous_holder(sessions):
     """The loop reads most of its rows after its statement has taken a later snapshot."""
     body = f"""{INCREMENT.format(1)};
