@@ -268,3 +268,23 @@ def test_inherited_body_reads_no_other_column_by_position(start_cluster):
     connection.execute("ALTER TABLE parcels ADD size int DEFAULT 6")
     assert fetch_value(connection, "SELECT get_weight()") == 2
     assert try_execute(connection, "SELECT get_code()").sqlstate == "42P13"
+
+
+@pytest.mark.known_bug("release 0.4.0 did not store how many columns a body counted")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (ROW(p.*, 3, 4)).f2 FROM parcels p",
+        "SELECT d FROM (parcels JOIN depots ON code > 0 AND size > 0) j (a, b, d)",
+    ],
+)
+def test_later_column_moves_no_counted_field_of_inherited_body(start_cluster, query):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 id; CREATE TABLE depots AS SELECT 2 code, 3 size",
+        f"CREATE FUNCTION get_value() RETURNS int RETURN ({query})",
+    )
+    upgrade_with_full_stop(cluster)
+    connection = cluster.execute_setup("ALTER TABLE parcels ADD fee int DEFAULT 9")
+    outcome = try_execute(connection, "SELECT get_value()")
+    assert outcome.sqlstate == "42P13" or outcome.rows == [(3,)], outcome
