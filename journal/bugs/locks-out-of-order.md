@@ -22,5 +22,7 @@ No message has changed. The sequencer releases only whole requests, so a partly 
   - Keeping a trigger's lock first, and releasing it when the write has to wait. The two locks would take turns being released.
 - **Failed attempts:** A stress run still deadlocked, for three reasons. A request queued briefly behind a waiter that did not wait for its owner. The sequencer ended a
   reference where it could have ended an implicit lock. And a retry released the references that preceded its inherited lock.
+- **Missed at first:** With 32 KiB of written keys for each block, a few hundred open blocks filled the cluster's lock table, and their own locks got 53200. Independent testing of the fix (a model) found that.
+  The allowance is now smaller, and shrinks as the table fills.
 - **Cost:** A statement that writes and then locks takes one more round trip each time, up to 1,024. So does a retry that needs a key for which others queue.
   Above `READ COMMITTED`, a row that a block has written before a lock now makes `FOR UPDATE` wait, as in PostgreSQL.

@@ -3,14 +3,22 @@
 #include <algorithm>
 #include <utility>
 
+#include "locking/lock_service.h"
+
 namespace quorate {
 namespace {
 
 // Beyond these limits, only the commit waits.
 constexpr std::size_t max_request_count = 1024;
 constexpr std::size_t max_request_write_count = 1024;
-// Of all requests together.
-constexpr std::size_t max_written_key_size = std::size_t{32} << 10U;
+
+// Of all requests of a transaction. They must leave room for the locks that statements depend on.
+std::size_t get_max_written_key_size(std::size_t table_size) {
+  if (table_size < max_lock_table_size / 8) {
+    return 4096;
+  }
+  return table_size < max_lock_table_size / 4 ? 128 : 0;
+}
 
 }  // namespace
 
@@ -55,10 +63,14 @@ void ReferenceLocks::add_written_keys(LockRequest& request) {
     }
     new_writes.push_back(write);
   }
+  const std::size_t max_size =
+      new_writes.empty()
+          ? 0
+          : get_max_written_key_size(transaction_.services.lock_client.get_table_size());
   for (const BufferedWrite* write : new_writes) {
     const Mutation& mutation = write->mutation;
     if (write->run_size == 0 && mutation.kind != MutationKind::discard_range &&
-        is_row_key(mutation.key) && progress_.written_key_size < max_written_key_size &&
+        is_row_key(mutation.key) && progress_.written_key_size + mutation.key.size() <= max_size &&
         writes.find(mutation.key, writes.get_position()) == write &&
         !held_locks_.has_confirmed_lock(mutation.key, LockMode::share_row_exclusive)) {
       progress_.written_key_size += mutation.key.size();

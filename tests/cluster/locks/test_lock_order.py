@@ -151,6 +151,21 @@ def test_write_before_lock_does_not_deadlock(sessions, write, lock):
     assert (first_sqlstate, future.result().sqlstate) == (SUCCESS, SUCCESS)
 
 
+def test_written_keys_leave_room_for_explicit_locks(sessions):
+    """The keys of all blocks together exceed the cluster's limit on locks."""
+    sessions.create_schema("CREATE TABLE scans (id text PRIMARY KEY)")
+    for block_index in range(250):
+        sessions.open_connection(
+            block_index % 3,
+            f"""BEGIN;
+            INSERT INTO scans SELECT {block_index} || repeat(md5(id::text), 4)
+            FROM generate_series(1, 300) id;
+            SELECT pg_advisory_xact_lock({block_index})""",
+        )
+    granted_locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND granted"
+    assert sessions.fetch_rows(granted_locks) == [(250,)]
+
+
 def test_migration_sees_writer_for_which_it_waited(sessions):
     sessions.create_schema(COUNTERS)
     writer = sessions.begin_block(1, "INSERT INTO counters VALUES (3, 0)")
