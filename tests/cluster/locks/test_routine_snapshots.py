@@ -171,6 +171,17 @@ def test_handler_block_after_write_reads_two_versions_of_row(sessions):
     assert call.result().rows == [(1,)]
 
 
+def test_bulk_insert_is_validated_after_later_write_is_undone(sessions):
+    """So many new keys take no locks."""
+    body = f"""INSERT INTO jobs SELECT generate_series(1, 20000);
+               BEGIN {INCREMENT.format(1)}; PERFORM sleep_briefly(); RAISE 'undo';
+               EXCEPTION WHEN raise_exception THEN END"""
+    sessions.create_schema(SCHEMA + define_function(body))
+    caller = sessions.begin_block(0, "SELECT run_body()")
+    sessions.open_connection(0, "INSERT INTO jobs VALUES (7)")
+    assert try_execute(caller, "COMMIT").sqlstate == "40001"
+
+
 def test_loop_that_began_under_lock_sees_previous_holder(sessions):
     """The loop reads most of its rows after its statement has taken a later snapshot."""
     body = f"""{INCREMENT.format(1)};
