@@ -67,3 +67,14 @@ def test_dropped_column_shifts_no_returned_field(sessions, body, expected_sqlsta
     assert fetch_value(connection, "SELECT fee FROM list_sacks()") == 3
     statements = ["ALTER TABLE sacks DROP weight", "SELECT * FROM list_sacks()"]
     assert [try_execute(connection, each).sqlstate for each in statements] == expected_sqlstates
+
+
+@pytest.mark.known_bug("a function's anonymous whole row in a view follows its result type")
+def test_row_with_ordinality_in_view_keeps_its_fields(sessions):
+    sessions.create_schema(
+        """CREATE TYPE pair AS (a int, b int);
+        CREATE FUNCTION make_pair() RETURNS pair RETURN ROW(7, 2)::pair;
+        CREATE VIEW pairs AS SELECT x::text FROM make_pair() WITH ORDINALITY x;
+        ALTER TYPE pair ADD ATTRIBUTE c int"""
+    )
+    assert sessions.fetch_rows("TABLE pairs") == [("(7,2,1)",)]
