@@ -8,6 +8,7 @@
 - **Cause:** It changed the table's definition without waiting for them.
 - **Fix:** It waits as the start and the end of a change do, for a foreign key also on the parent. A transaction of its own holds the lock, so that the wait can time out
   while the removal's commit cannot.
+- **Missed at first:** That transaction waited for the locks of the block that had run `CREATE INDEX`. It now has the same owner.
 - **Cost:** The statement's error comes up to 5 s later, or 1 s after a cancellation. A block that is still open then is aborted: until the removal, a failed unique index keeps rejecting rows.
 
 ## Overlapping blocks of over 1 s keep a change waiting (open)

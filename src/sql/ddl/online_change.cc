@@ -155,10 +155,12 @@ std::int64_t get_allocated_size() {
 class OnlineChange {
  public:
   OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid,
-               RequestMemory* memory = nullptr, TransactionClient* client = nullptr)
+               RequestMemory* memory = nullptr, TransactionClient* client = nullptr,
+               SessionLocks* block_locks = nullptr)
       : context_(context),
         memory_(memory),
         client_(client),
+        block_locks_(block_locks),
         session_(SchemaSession::from_context(context)),
         table_oid_(table_oid),
         pending_oid_(pending_oid) {}
@@ -214,8 +216,8 @@ class OnlineChange {
     const auto remove_from = [&](const Relation& table) {
       const Constraint* constraint = table.find_constraint(pending_oid_);
       if (!lock_holder) {
-        lock_holder =
-            session_.get_service().get_transaction_manager().begin({.client = &wait_client});
+        lock_holder = session_.get_service().get_transaction_manager().begin(
+            {.client = &wait_client, .session_locks = block_locks_});
         try_exclude_writers(*lock_holder, constraint);
       }
       CatalogEditor editor(context_);
@@ -446,6 +448,7 @@ class OnlineChange {
   StatementContext& context_;
   RequestMemory* memory_;
   TransactionClient* client_;
+  SessionLocks* block_locks_;
   Duration lock_timeout_ = client_ != nullptr ? client_->get_lock_timeout() : Duration::zero();
   SchemaSession& session_;
   Oid table_oid_;
@@ -610,8 +613,9 @@ void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_
 }
 
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
-                       RequestMemory* memory, TransactionClient* client) {
-  OnlineChange(context, table_oid, pending_oid, memory, client).run_to_completion();
+                       RequestMemory* memory, TransactionClient* client,
+                       SessionLocks* block_locks) {
+  OnlineChange(context, table_oid, pending_oid, memory, client, block_locks).run_to_completion();
   const Relation* table = context.catalog->find_relation(table_oid);
   if (table != nullptr && is_pending(*table, table_oid)) {
     // The statement has succeeded however this ends: a reclustering changes no result.

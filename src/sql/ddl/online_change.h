@@ -39,8 +39,10 @@ void rewrite_rows_online(DdlContext& ddl, const Relation& table);
 // Waits until the change is complete. After an error or an interruption of any kind, removes it and
 // rethrows. It may stay pending only after a TransactionError other than TransactionLimitError.
 // Overwrites context.catalog. Resets `memory`, unless it is null, after each step.
+// `block_locks` are those of the block that waits for the change, if there is one.
 void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid,
-                       RequestMemory* memory = nullptr, TransactionClient* client = nullptr);
+                       RequestMemory* memory = nullptr, TransactionClient* client = nullptr,
+                       SessionLocks* block_locks = nullptr);
 // Does nothing unless the change is pending.
 void remove_online_change(StatementContext& context, Oid table_oid, Oid pending_oid);
 

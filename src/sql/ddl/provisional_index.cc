@@ -125,7 +125,8 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   builder.context.role_oid = ddl.context.role_oid;
   builder.session.inherited_session = session.get_routine_runner().capture_session();
   run_online_change(builder.context, table.oid, index.oid, builder.memory.get(),
-                    ddl.context.transaction->get_client());
+                    ddl.context.transaction->get_client(),
+                    &ddl.context.transaction->get_locks().get_session());
   // The block overwrites that entry's descriptors.
   ddl.context.transaction->ignore_own_commit(entry);
   if (!ddl.context.transaction->refresh_snapshot()) {

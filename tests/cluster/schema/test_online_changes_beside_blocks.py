@@ -50,3 +50,15 @@ def test_failed_online_change_aborts_no_writer(start_cluster):
             outcome = try_execute(connection, "CREATE UNIQUE INDEX CONCURRENTLY ON t (id)")
             assert outcome.sqlstate == "23505", outcome
     assert set(sqlstates) == {SUCCESS}
+
+
+def test_failed_index_does_not_wait_for_its_own_block(start_cluster):
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int)",
+        "INSERT INTO t SELECT generate_series(1, 300000) UNION ALL SELECT 1",
+        f"{BEGIN}; LOCK t",
+    )
+    assert try_execute(connection, "CREATE UNIQUE INDEX ON t (id)").sqlstate == "23505"
+    logs = [path.read_text() for path in (cluster.directory / "logs").glob("*.log")]
+    assert logs and not any("removing an online schema change beside" in log for log in logs)
