@@ -11,6 +11,7 @@
 | A row stayed locked after an exception handler | The lock came from an earlier run, so it preceded the handler's savepoint | The use of an inherited key has a position. The rollback makes the key unused, and the end of the statement or its next wait releases it |
 
 - **Rejected, without code:** Releasing such a key at the rollback. A routine with two such handlers on busy rows would need a new grant in every run.
-- **Pitfall:** A write before the handler can be locked within it. So the use by a write is never rolled back, and the statement requests released parents again.
-  That was missed for a routine that takes a new snapshot within the handler, where its writes are validated for the last time. Such a rollback now keeps the locks up to that snapshot.
-  It was also missed for a parent whose inherited lock had moved into that request before a wait, so a child could commit without it. Independent testing of the fix (a model) found that.
+- **Failed attempt:** A write before a handler's block can be locked within it. At first the rollback released that lock, and the end of the statement requested it again.
+  Independent testing of the fix (models) lost an update that a new snapshot had validated meanwhile, and committed a child whose parent's inherited lock had moved into that request.
+  Nothing is repeated now. If a savepoint follows any unlocked write of the statement, `lock_due_writes` takes a lock that no handler releases, and its error fails the statement even if a handler catches it.
+- **Cost:** Such a lock also stays for the writes that the handler undoes.

@@ -15,6 +15,7 @@ void undo_writes(Transaction::State& state, const Savepoint& savepoint, bool for
 }  // namespace
 
 Savepoint Transaction::create_savepoint() {
+  state_->locks.record_savepoint();
   return {.writes = state_->writes.get_position(),
           .reads = state_->reads.mark_position(),
           .query_reads = state_->query_reads.mark_position(),

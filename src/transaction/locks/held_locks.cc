@@ -156,7 +156,8 @@ bool HeldLocks::use_equal_lock(const LockRequest& request) {
   return false;
 }
 
-void HeldLocks::erase_locks_after(std::uint64_t position) {
+void HeldLocks::erase_locks_after(std::uint64_t position,
+                                  const std::set<std::uint64_t>& kept_positions) {
   for (; !confirmed_intervals_.empty(); confirmed_intervals_.pop_back()) {
     const Location location = confirmed_intervals_.back();
     if (location.lock->use_positions[location.index] <= position) {
@@ -165,8 +166,13 @@ void HeldLocks::erase_locks_after(std::uint64_t position) {
     set_use_position(location, HeldLock::unused);
   }
   last_use_position_ = std::min(last_use_position_, position);
-  for (auto lock = locks_.upper_bound(position); lock != locks_.end(); lock = locks_.erase(lock)) {
-    remove_from_indexes(lock->second);
+  for (auto lock = locks_.upper_bound(position); lock != locks_.end();) {
+    if (kept_positions.contains(lock->first)) {
+      ++lock;
+    } else {
+      remove_from_indexes(lock->second);
+      lock = locks_.erase(lock);
+    }
   }
 }
 

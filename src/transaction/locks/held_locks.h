@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -65,8 +66,10 @@ class HeldLocks {
   [[nodiscard]] std::uint64_t get_position() const {
     return std::max(locks_.empty() ? 0 : locks_.rbegin()->first, last_use_position_);
   }
-  // Also makes the inherited keys unused whose use began after `position`.
-  void erase_locks_after(std::uint64_t position);
+  // Except those at `kept_positions`. Also makes the inherited keys unused whose use began after
+  // `position`.
+  void erase_locks_after(std::uint64_t position,
+                         const std::set<std::uint64_t>& kept_positions = {});
 
   // These are for inherited locks, which all follow `position`.
 

@@ -4,8 +4,6 @@
 #include <numeric>
 #include <utility>
 
-#include <absl/cleanup/cleanup.h>
-
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -238,37 +236,40 @@ void TransactionLocks::wait_for_removed_key() {
                                .intervals = make_intervals({&key, 1})}});
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::acquire_due_lock(LockAcquisition& acquisition) {
-  const LockRequest& request = acquisition.request;
-  // A handler can catch an error of the wait, or release the grant.
-  const absl::Cleanup record_inherited_keys = [&, due_count = request.intervals.size()] {
-    for (std::size_t index = due_count; index < request.intervals.size(); ++index) {
-      write_dependencies_->add_requested_lock(request.intervals[index], request.get_mode(index));
-    }
-  };
-  return acquire_lock(acquisition);
+void TransactionLocks::request_due_locks() {
+  LockAcquisition acquisition;
+  const bool is_exact = write_dependencies_->take_due_locks(acquisition.request);
+  if (acquisition.request.intervals.empty()) {
+    return;
+  }
+  // After a few widened requests, whole tables are locked.
+  due_request_count_ = is_exact ? due_request_count_ + 1 : max_due_request_count;
+  std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);
+  // The searches for the children of a removed row may be yet to come.
+  if (write_request_count_ < max_repeated_key_request_count ||
+      (write_dependencies_->locks_existing_keys() &&
+       acquisition.request.mode == LockMode::exclusive)) {
+    record_earlier_holder();
+  }
+  has_due_grant_ = true;
+  if (has_write_before_savepoint_) {
+    shared_positions_.insert(handle->get_number());
+  }
+  held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
 }
 
 void TransactionLocks::lock_due_writes() {
   if (find_write_dependencies() != nullptr && has_due_write_locks() &&
       due_request_count_ < max_due_request_count) {
-    LockAcquisition acquisition;
-    const bool is_exact = write_dependencies_->take_due_locks(acquisition.request);
-    if (!acquisition.request.intervals.empty()) {
-      // After a few widened requests, whole tables are locked.
-      due_request_count_ = is_exact ? due_request_count_ + 1 : max_due_request_count;
-      // A rollback after an error in the wait repeats the request too.
-      due_lock_position_ = UINT64_MAX;
-      std::unique_ptr<LockHandle> handle = acquire_due_lock(acquisition);
-      // The searches for the children of a removed row may be yet to come.
-      if (write_request_count_ < max_repeated_key_request_count ||
-          (write_dependencies_->locks_existing_keys() &&
-           acquisition.request.mode == LockMode::exclusive)) {
-        record_earlier_holder();
+    try {
+      request_due_locks();
+    } catch (const RetryRequest&) {
+      throw;
+    } catch (...) {
+      if (has_write_before_savepoint_) {
+        shared_error_ = std::current_exception();
       }
-      due_lock_position_ = handle->get_number();
-      has_due_grant_ = true;
-      held_locks_.add_lock({std::move(handle), std::move(acquisition.request)});
+      throw;
     }
   }
   // The writes may precede the innermost savepoint.
@@ -276,6 +277,10 @@ void TransactionLocks::lock_due_writes() {
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
+  if (shared_error_) [[unlikely]] {
+    std::rethrow_exception(shared_error_);
+  }
+  has_write_before_savepoint_ = false;
   WriteDependencies& dependencies = get_write_dependencies();
   LockAcquisition acquisition;
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
@@ -334,11 +339,14 @@ void TransactionLocks::lock_referenced_rows() {
 }
 
 void TransactionLocks::release_locks_after(std::uint64_t position) {
-  roll_back_locks(position);
   // After an exception handler's rollback, the run continues.
-  if (!transaction_.is_in_statement()) {
-    release_unused_locks();
+  if (transaction_.is_in_statement()) {
+    roll_back_locks(position);
+    return;
   }
+  shared_positions_.clear();
+  roll_back_locks(position);
+  release_unused_locks();
 }
 
 void TransactionLocks::roll_back_locks(std::uint64_t position) {
@@ -347,12 +355,8 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   std::erase_if(row_lock_announcements_, is_later);
   if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
-    held_locks_.erase_locks_after(position);
+    held_locks_.erase_locks_after(position, shared_positions_);
     reference_locks_.release_locks_after(position);
-  }
-  if (due_lock_position_ > position) {
-    due_lock_position_ = position;
-    write_dependencies_->repeat_due_locks();
   }
 }
 

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -106,7 +108,8 @@ class TransactionLocks {
   void wait_before_retry();
   // At READ COMMITTED, within a statement: locks what it has written and referenced so far, without
   // validating it. The methods that take another lock call it first, so that the order of the locks
-  // is that of the statement's actions.
+  // is that of the statement's actions. If those writes may precede a handler's savepoint, its
+  // rollback keeps the lock, and lock_statement_writes() repeats an error that it has caught.
   void lock_due_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request. Within a statement, their locks may follow a
@@ -145,16 +148,20 @@ class TransactionLocks {
     session_acquisitions_.clear();
     write_request_count_ = retry_position_ ? write_request_count_ : 0;
     due_request_count_ = 0;
-    has_due_grant_ = false;
+    has_due_grant_ = has_write_before_savepoint_ = false;
+    shared_positions_.clear();
+    shared_error_ = nullptr;
     removed_key_.reset();
   }
+  void record_savepoint() { has_write_before_savepoint_ |= has_due_write_locks(); }
   [[nodiscard]] ReferenceLocks& get_reference_locks() { return reference_locks_; }
   [[nodiscard]] bool has_due_write_locks() const {
     return write_dependencies_ && write_dependencies_->has_table_keys();
   }
   // Whether a release of the locks after `position` ends all that have set lacks_holder_commits.
   [[nodiscard]] bool are_contended_locks_after(std::uint64_t position) const {
-    return position <= contended_position_ && session_acquisitions_.empty();
+    return position <= contended_position_ && session_acquisitions_.empty() &&
+           shared_positions_.upper_bound(position) == shared_positions_.end();
   }
   [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
   [[nodiscard]] std::size_t get_memory_size() {
@@ -198,8 +205,6 @@ class TransactionLocks {
   // may be added to `acquisition`.
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition& acquisition,
                                                          bool expects_changes = true);
-  // The same for lock_due_writes(). The end of the statement asks for the added keys again.
-  [[nodiscard]] std::unique_ptr<LockHandle> acquire_due_lock(LockAcquisition& acquisition);
   // Returns a request that is granted or final. See WriterExclusionMode::online.
   [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
@@ -208,6 +213,7 @@ class TransactionLocks {
   [[nodiscard]] bool may_reuse_locks() const;
   // Call before adding a lock that another transaction may have held since the snapshot.
   void record_earlier_holder();
+  void request_due_locks();
   void roll_back_locks(std::uint64_t position);
   void wait_for_removed_key();
 
@@ -241,9 +247,14 @@ class TransactionLocks {
   std::map<std::pair<std::string, LockMode>, std::size_t> session_acquisitions_;
   // Of lock_statement_writes(), in all runs of the running statement.
   int write_request_count_ = 0;
-  // Of lock_due_writes(), in this run, and the position of the last one.
+  // Of lock_due_writes(), in this run.
   int due_request_count_ = 0;
-  std::uint64_t due_lock_position_ = 0;
+  // A savepoint follows a write that lock_statement_writes() has yet to lock.
+  bool has_write_before_savepoint_ = false;
+  // The requests of lock_due_writes() in that state. No rollback within the run releases them, and
+  // the error of one fails the run.
+  std::set<std::uint64_t> shared_positions_;
+  std::exception_ptr shared_error_;
   // lock_due_writes() has had a grant since lock_statement_writes().
   bool has_due_grant_ = false;
   // For wait_before_retry().

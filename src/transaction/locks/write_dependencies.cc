@@ -196,13 +196,6 @@ bool WriteDependencies::make_request(Statement& statement, LockRequest& request)
 }
 
 bool WriteDependencies::take_due_locks(LockRequest& request) {
-  for (auto& [group, collector] : required_locks_) {
-    for (const KeyIntervalSet keys = collector.take_intervals();
-         const KeyInterval& interval : keys.get_intervals()) {
-      collector.add_interval(interval);
-      requested_locks_[group].add_interval(interval);
-    }
-  }
   for (const auto& [key, mode] : changing_rows_) {
     require_lock(key, mode);
   }
@@ -222,15 +215,6 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
   due_position_ = start_;
   if (has_ranges(statement.existing_keys)) {
     statement.snapshot = transaction_.snapshot;
-  }
-  // An exception handler may have released them.
-  for (auto& [group, collector] : std::exchange(requested_locks_, {})) {
-    for (const KeyIntervalSet keys = collector.take_intervals();
-         const KeyInterval& interval : keys.get_intervals()) {
-      if (!interval.is_single_key() || !held_locks_.use_lock(interval.begin, group.second)) {
-        required_locks_[group].add_interval(interval);
-      }
-    }
   }
   const absl::Cleanup clear_table_keys = [this] { table_keys_.clear(); };
   make_request(statement, request);

@@ -83,15 +83,9 @@ class WriteDependencies {
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
   // Within a statement, assigns to `request` the locks that have become due since the last call.
-  // take_statement() asks for them again unless they are still held. Returns false if `request` has
-  // been widened.
+  // take_statement() asks again only for the written keys, so the others must stay locked while
+  // their writes remain. Returns false if `request` has been widened.
   [[nodiscard]] bool take_due_locks(LockRequest& request);
-  // For a key that was held when it became due, and has since been moved to such a request.
-  void add_requested_lock(const KeyInterval& key, LockMode mode) {
-    requested_locks_[{find_index(key.begin).first, mode}].add_interval(key);
-  }
-  // Call when the lock of such a request has been released.
-  void repeat_due_locks() { due_position_ = start_; }
   // Whether a request of the running statement includes a key that its snapshot has.
   [[nodiscard]] bool locks_existing_keys() const { return locks_existing_keys_; }
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
@@ -154,8 +148,6 @@ class WriteDependencies {
   std::set<std::string> table_keys_;
   bool locks_existing_keys_ = false;
   LockGroups required_locks_;
-  // Those that take_due_locks() has removed from required_locks_.
-  LockGroups requested_locks_;
   std::vector<std::pair<std::string, LockMode>> changing_rows_;
 };
 

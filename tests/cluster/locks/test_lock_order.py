@@ -61,7 +61,7 @@ def test_handler_keeps_lock_of_earlier_write_after_new_snapshot(sessions):
 
 @pytest.mark.parametrize("is_retried", [False, True], ids=["first_run", "retry"])
 def test_handler_keeps_locks_of_earlier_writes(sessions, is_retried):
-    """The block with the handler takes the locks of the INSERT, and its rollback releases them."""
+    """The block with the handler takes the locks of the earlier INSERT."""
     sessions.create_schema(
         f"""{COUNTERS}
         CREATE TABLE parcels (id int PRIMARY KEY, counter int REFERENCES counters);
@@ -81,6 +81,22 @@ def test_handler_keeps_locks_of_earlier_writes(sessions, is_retried):
         ("SET lock_timeout = '50ms'; INSERT INTO parcels VALUES (1)", "55P03"),
     ]:
         assert try_execute(sessions.begin_block(2), statement).sqlstate == expected_sqlstate
+
+
+def test_handler_does_not_hide_timeout_of_earlier_write(sessions):
+    sessions.create_schema(
+        f"""{COUNTERS}
+        CREATE TABLE parcels (id int PRIMARY KEY, counter int REFERENCES counters);
+        CREATE FUNCTION lock_counter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          BEGIN PERFORM FROM counters WHERE id = 2 FOR UPDATE;
+          EXCEPTION WHEN OTHERS THEN NULL; END;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER lock_counter AFTER INSERT ON parcels EXECUTE FUNCTION lock_counter()"""
+    )
+    sessions.begin_block(0, "DELETE FROM counters WHERE id = 1")
+    writer = sessions.begin_block(1, "SET lock_timeout = '100ms'")
+    assert try_execute(writer, "INSERT INTO parcels VALUES (1, 1)").sqlstate == "55P03"
 
 
 @pytest.mark.parametrize("last_action", ["COMMIT", "ROLLBACK"])
