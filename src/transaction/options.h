@@ -73,6 +73,7 @@ struct Savepoint {
   TracePosition trace;
   std::uint64_t lock_position = 0;
   std::uint32_t parent_count = 0;
+  bool certifies_queries = false;
 };
 
 // What Transaction::validate_reads() compares.

@@ -8,6 +8,7 @@ namespace {
 void undo_writes(Transaction::State& state, const Savepoint& savepoint, bool forgets_keys) {
   state.writes.roll_back_to(savepoint.writes, forgets_keys);
   state.record_undone_write();
+  state.certifies_queries = savepoint.certifies_queries;
   state.deadlines.roll_back_to(savepoint.writes);
   state.locks.get_reference_locks().roll_back_parents(savepoint.parent_count);
 }
@@ -21,7 +22,8 @@ Savepoint Transaction::create_savepoint() {
           .query_reads = state_->query_reads.mark_position(),
           .trace = state_->trace.get_position(),
           .lock_position = state_->locks.get_position(),
-          .parent_count = state_->locks.get_reference_locks().get_parent_count()};
+          .parent_count = state_->locks.get_reference_locks().get_parent_count(),
+          .certifies_queries = state_->certifies_queries};
 }
 
 void Transaction::roll_back_to(const Savepoint& savepoint) {

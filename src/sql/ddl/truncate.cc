@@ -2,6 +2,7 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/sequences.h"
@@ -62,7 +63,9 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
     return false;
   }
   transaction.require_certification();
-  transaction.certify_queries();
+  if (!is_temporary_schema(*context.catalog, table.schema_oid)) {
+    transaction.certify_queries();
+  }
   require_assumed_role(context);
   lock_table(transaction, table, LockMode::share_row_exclusive);
   return is_empty_table(transaction, table, ReadIntent::certified);

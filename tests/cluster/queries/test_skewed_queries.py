@@ -44,7 +44,7 @@ JOINS = [
 ]
 
 
-def generate_schema(random: Random) -> str:
+def generate_schema(random: Random) -> list[str]:
     statements = [
         "DROP TABLE IF EXISTS t, s",
         "CREATE TABLE s (id int PRIMARY KEY, k int)",
@@ -69,7 +69,7 @@ def generate_schema(random: Random) -> str:
             ]
         )
         statements.append(f"CREATE INDEX ON t ({keys}) {predicate}")
-    return "; ".join([*statements, "ANALYZE t, s"])
+    return [*statements, "ANALYZE t, s"]
 
 
 def generate_query(random: Random) -> str:
@@ -103,8 +103,9 @@ def compare_seed(
     """Returns the text of Quorate's plans."""
     random = Random(seed)
     schema = generate_schema(random)
-    quorate.execute(schema)
-    postgres.execute(schema)
+    for statement in schema:
+        quorate.execute(statement)
+        postgres.execute(statement)
     plans = []
     for _ in range(60):
         template = generate_query(random)

@@ -1,6 +1,7 @@
 """A READ COMMITTED block that changes the schema certifies all its earlier reads."""
 
 import pytest
+from lock_sessions import BEGIN
 from outcomes import SUCCESS, try_execute
 
 SCHEMA = """
@@ -134,3 +135,17 @@ def test_truncation_of_empty_table_certifies_queries(sessions, level, is_changed
     outcome = try_execute(block, "TRUNCATE new_scans; INSERT INTO new_scans VALUES (0); COMMIT")
 
     assert outcome.sqlstate == ("40001" if is_changed else SUCCESS)
+
+
+@pytest.mark.parametrize(
+    "truncation",
+    ["TRUNCATE scratch", "SAVEPOINT s; TRUNCATE new_scans; ROLLBACK TO s"],
+    ids=["temporary", "rolled_back"],
+)
+def test_private_truncation_certifies_no_query(sessions, truncation):
+    sessions.create_schema(SCHEMA)
+    block = sessions.open_connection(0, "CREATE TEMPORARY TABLE scratch (id int)")
+    block.execute(f"{BEGIN}; TABLE old_scans")
+    sessions.open_connection(0, "INSERT INTO old_scans VALUES (2)")
+    outcome = try_execute(block, f"{truncation}; INSERT INTO probes VALUES (0); COMMIT")
+    assert outcome.sqlstate == SUCCESS
