@@ -328,13 +328,16 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
   EntryKind kind = EntryKind::absent;
   bool has_failed = false;
+  const std::uint32_t write_count = context_->transaction->get_write_position().write_count;
   try {
     kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
   } catch (const SqlError& error) {
-    // A build needs the key itself, to conflict with the step that adds the entry.
+    // A build needs the key itself, to conflict with the step that adds the entry. Nothing would
+    // undo the writes of the failed call, which may violate a constraint.
     has_failed = index.calls_routine() && index.get_index().is_ready &&
                  !context_->catalog->is_index_unverified(index.get_index().oid) &&
-                 is_function_error(error);
+                 is_function_error(error) &&
+                 context_->transaction->get_write_position().write_count == write_count;
     if (!has_failed) {
       throw;
     }

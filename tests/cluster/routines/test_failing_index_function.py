@@ -38,3 +38,26 @@ def test_row_is_deleted_after_index_function_lost_its_table(cluster, index, row_
         assert try_execute(connection, "INSERT INTO items VALUES (0, 0)").sqlstate == "42P01"
         connection.execute("ALTER TABLE hidden RENAME TO offsets")
     cluster.verify_data()
+
+
+@pytest.mark.parametrize("level", ["READ COMMITTED", "SERIALIZABLE"])
+@pytest.mark.parametrize(
+    "write", ["INSERT INTO children VALUES ($1 + 1)", "UPDATE children SET id = $1 + 1"]
+)
+def test_failed_index_function_leaves_no_write(sessions, write, level):
+    sessions.create_schema(
+        f"""CREATE TABLE parents (id int PRIMARY KEY);
+        CREATE TABLE children (id int REFERENCES parents);
+        INSERT INTO parents VALUES (1), (2);
+        CREATE FUNCTION write_child(int) RETURNS void LANGUAGE sql AS '{write}';
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM write_child($1); RETURN $1; END';
+        CREATE TABLE items (id int);
+        CREATE INDEX ON items (make_key(id))"""
+    )
+    connection = sessions.open_connection(0, "INSERT INTO items VALUES (1)")
+    connection.execute("DELETE FROM children; DELETE FROM parents WHERE id = 2")
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}; INSERT INTO children VALUES (1)")
+    assert try_execute(connection, "DELETE FROM items").sqlstate == "23503"
+    connection.execute("COMMIT")
+    assert connection.execute("TABLE children").fetchall() == []

@@ -221,7 +221,7 @@ def test_key_of_old_row_stores_no_unchecked_value(connection):
            DELETE FROM history;
            ALTER DOMAIN code ADD CHECK (length(VALUE) > 2)"""
     )
-    assert try_execute(connection, "DELETE FROM item").sqlstate == "0A000"
+    assert connection.execute("DELETE FROM item").rowcount == 1
     assert fetch_value(connection, "SELECT count(*) FROM history") == 0
 
 
