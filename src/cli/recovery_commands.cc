@@ -66,29 +66,34 @@ WallTime parse_time(const std::string& text) {
   return WallTime(Duration(absl::ToUnixMicros(time)));
 }
 
-// The timestamps of entries that precede the target can exceed it, if most clocks were ahead. Only
-// a later entry shows that, so this reads the whole archive.
+// Fails if the log's timestamp jumps over the target, and the clocks later return into that
+// interval: they were then ahead, or have fallen behind. Reads the rest of the archive for that.
 void require_no_timestamp_lead(const BackupDirectory& backup, const ReplayLimit& limit,
                                std::string_view target_text) {
+  const StorageState& base = backup.get_description().manifest.state;
+  WallTime last_included_time = base.timestamp;
+  SequenceNumber last_included_entry = base.position.sequence_number;
   std::optional<WallTime> first_excluded_time;
-  SequenceNumber last_earlier_entry =
-      backup.get_description().manifest.state.position.sequence_number;
-  bool has_reached_target = false;
-  bool is_ahead = false;
+  // Set by the first reading within the jump.
+  std::optional<SequenceNumber> last_earlier_entry;
   const auto check_batches = [&](const std::vector<Batch>& batches) {
     for (const Batch& batch : batches) {
-      if (!first_excluded_time && limit.excludes_batch(batch)) {
-        first_excluded_time = batch.get_header().timestamp;
-      }
-      has_reached_target |= batch.get_header().timestamp >= limit.time;
-      // A view repeats an earlier timestamp.
-      if (batch.get_header().kind == BatchKind::view) {
+      const WallTime timestamp = batch.get_header().timestamp;
+      const SequenceNumber entry = batch.get_last_position().sequence_number;
+      if (!first_excluded_time && !limit.excludes_batch(batch)) {
+        last_included_time = std::max(last_included_time, timestamp);
+        last_included_entry = entry;
         continue;
       }
-      const WallTime latest_time = read_latest_time(batch);
-      is_ahead |= first_excluded_time && latest_time < *first_excluded_time;
-      if (latest_time <= limit.time) {
-        last_earlier_entry = batch.get_last_position().sequence_number;
+      first_excluded_time = first_excluded_time.value_or(timestamp);
+      // An idle cluster orders an entry every second.
+      if (*first_excluded_time - last_included_time <= 2 * max_clock_disagreement) {
+        return false;
+      }
+      if (const WallTime time = read_latest_time(batch);
+          time > last_included_time && time < *first_excluded_time) {
+        last_earlier_entry =
+            time <= limit.time ? entry : last_earlier_entry.value_or(last_included_entry);
       }
     }
     return true;
@@ -97,15 +102,17 @@ void require_no_timestamp_lead(const BackupDirectory& backup, const ReplayLimit&
     backup.read_archive(limit.sequence_number, check_batches);
   } catch (const OperationError&) {
     // Damage after the target does not prevent the restore.
-    if (!has_reached_target) {
+    if (!first_excluded_time && last_included_time < limit.time) {
       throw;
     }
   }
-  if (is_ahead) {
+  if (last_earlier_entry) {
     throw OperationError(
-        "--time={}: the log's timestamp was ahead of the nodes' clocks; --sequence-number={} "
-        "restores all entries that are known to be earlier",
-        target_text, last_earlier_entry);
+        "--time={}: the log's timestamp jumps from {} to {}, and the clocks later went back. If it "
+        "was ahead, restore with --sequence-number={}; if they fell behind, with "
+        "--sequence-number={}",
+        target_text, format_time(last_included_time), format_time(first_excluded_time.value()),
+        *last_earlier_entry, last_included_entry);
   }
 }
 

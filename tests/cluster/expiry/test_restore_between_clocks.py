@@ -83,3 +83,21 @@ def test_target_behind_the_timestamp_of_the_log_names_a_sequence_number(start_cl
     assert select_ids(cluster, 0) == [1, 2, 3]
     restore_backup(cluster, backup_directory, "--time", correct_time.isoformat())
     assert select_ids(cluster, 0) == [1]
+
+
+def test_clock_that_falls_behind_later_does_not_affect_the_target(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=1)
+    backup_directory = tmp_path / "backup"
+    offset_path = offset_wall_clock(cluster, 0, 0)
+    cluster.execute_setup("CREATE TABLE t AS SELECT 1 AS id")
+    run_command(cluster, "backup", "--directory", backup_directory)
+    target_time = datetime.now(UTC)
+    cluster.execute_setup("DELETE FROM t")
+    set_clock_offset(offset_path, -3600)
+    cluster.execute_setup("INSERT INTO t VALUES (2)")
+    set_clock_offset(offset_path, 0)
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+
+    restore_backup(cluster, backup_directory, "--time", target_time.isoformat())
+
+    assert select_ids(cluster, 0) == [1]
