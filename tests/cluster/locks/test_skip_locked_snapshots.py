@@ -106,3 +106,35 @@ def test_autocommit_function_sees_job_of_lock_holder(sessions, consistency, has_
     holder.execute("COMMIT")
     assert call.result().rows == [(1,)], call.result()
     assert sessions.fetch_rows("SELECT is_closed FROM depots") == [(False,)]
+
+
+DEPOT_SCHEMA = """
+    CREATE TABLE depots (id int PRIMARY KEY, is_closed bool);
+    INSERT INTO depots VALUES (1, false);
+    CREATE TABLE jobs (id int);
+    CREATE FUNCTION close_idle_depot() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+      PERFORM FROM jobs FOR UPDATE SKIP LOCKED;
+      IF NOT FOUND THEN UPDATE depots SET is_closed = true; END IF;
+    END $$"""
+ADD_JOB = "SELECT FROM depots FOR UPDATE; INSERT INTO jobs VALUES (1)"
+
+
+def test_function_after_write_of_earlier_statement_sees_job_of_lock_holder(sessions):
+    sessions.create_schema(DEPOT_SCHEMA)
+    holder = sessions.begin_block(0, ADD_JOB)
+    caller = sessions.open_connection(1, "SET default_transaction_isolation = 'read committed'")
+    call = sessions.start_blocked_statement(
+        caller, "UPDATE depots SET is_closed = false; SELECT close_idle_depot()", holder
+    )
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("SELECT is_closed FROM depots") == [(False,)]
+
+
+@pytest.mark.known_bug("no read-set has the search of SKIP LOCKED when a lock is taken again")
+def test_search_under_lost_lock_is_validated(sessions):
+    sessions.create_schema(DEPOT_SCHEMA)
+    closer = sessions.begin_block(0, "SELECT FROM depots FOR UPDATE; SELECT close_idle_depot()")
+    sessions.end_row_locks()
+    sessions.begin_block(1, f"{ADD_JOB}; COMMIT")
+    assert try_execute(closer, "COMMIT").sqlstate == "40001"
