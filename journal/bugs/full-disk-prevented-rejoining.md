@@ -12,6 +12,8 @@ In three cases, freeing space waited for something that needed the space.
 
 **The last copy.** Beside the donor's, the log of a node without storage can be the only copy of a commit. So it evicts only entries that a quorum holds without it, or that every node holds which could continue from its log. While a third node is down, what that node lacks stays.
 
+The bound rises only while the donor is reachable, and stays below its flushed checkpoint, so the donor's storage has every entry that is given up. If the donor is then lost, one of the two conditions still covers it. The quorum counts only reachable peers that have their storage, so it depends on no outdated record, and on no peer that evicts likewise. The other condition does use records of absent nodes, but a record is a lower bound: such a node either has those entries, or has lost its log and needs a snapshot anyway. A node whose record precedes this log's base is ignored. It could use this log only if it advanced unobserved, and the same eviction with an intact storage would ignore it too.
+
 **Eviction alone was slow.** The fetch still filled the disk faster than eviction freed it, which failed the first transfer. On a busy machine one of 15 runs then exceeded the test's 10 s. So a node that is short of space fetches nothing during a snapshot, unless the quorum needs it.
 
 **A regression.** One of 20 runs failed an assertion: the log's base had passed the last synced entry. The flushed position had implied that bound, but a checkpoint does not, and a write is on the disk before the protocol thread learns of it. Eviction now ends at the last confirmed write.

@@ -22,6 +22,15 @@ SequenceNumber find_last_redundant_entry(const GroupMember& group) {
                ? peer->second.get_record().held_sequence_number.value
                : 0;
   };
+  // An absent peer may have lost its disk since, and one without storage evicts too.
+  const auto get_retained_value = [&](const ViewNode& node) -> std::uint64_t {
+    const auto peer = group.get_peers().find(node.id);
+    return peer != group.get_peers().end() && peer->second.is_reachable() &&
+                   peer->second.get_status().incarnation == node.incarnation &&
+                   !peer->second.get_status().service.is_replacing_storage
+               ? get_held_value(node)
+               : 0;
+  };
   const View& view = group.get_log().get_latest_view();
   std::optional<std::uint64_t> lowest_value;
   for (const ViewNode& node : view.nodes) {
@@ -31,7 +40,7 @@ SequenceNumber find_last_redundant_entry(const GroupMember& group) {
     }
   }
   return {std::max(lowest_value.value_or(0),
-                   Quorum::from_values(view, get_held_value).find_highest_value())};
+                   Quorum::from_values(view, get_retained_value).find_highest_value())};
 }
 
 }  // namespace
@@ -110,7 +119,8 @@ void SnapshotScheduler::await_donor_for_discarded_storage() {
 
 void SnapshotScheduler::release_superseded_log() {
   const SequenceNumber checkpoint_sequence_number = receiver_->get_checkpoint_sequence_number();
-  if (get_condition() == StorageCondition::lost && checkpoint_sequence_number) {
+  if (get_condition() == StorageCondition::lost && checkpoint_sequence_number &&
+      parts_.group.get_peers().at(receiver_->get_donor()).is_reachable()) {
     applier_.get_replacement().raise_checkpoint_floor(
         std::min({checkpoint_sequence_number - 1, parts_.group.get_stable_sequence_number(),
                   find_last_redundant_entry(parts_.group)}));

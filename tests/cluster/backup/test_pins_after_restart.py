@@ -52,6 +52,7 @@ def test_archive_continues_backup_after_restart(start_cluster, tmp_path, has_arc
     # The stop flushes the storage, after which only a pin prevents the eviction.
     cluster.run_dev("down")
     cluster.run_dev("up")
+    poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 10)
 
     run_archiver_once(cluster, tmp_path / "backup")
 

@@ -12,6 +12,7 @@ from node_operations import (
     run_command,
     signal_until_exit,
     start_node,
+    wait_for_state,
     wait_until_synced,
 )
 from preload_libraries import compile_library
@@ -97,6 +98,17 @@ def test_move_does_not_make_a_copy_the_original(start_cluster, tmp_path):
     run_suggested_move(cluster, 0)
 
     assert restart_with_data(cluster) != incarnation
+
+
+def test_log_that_is_moved_by_hand_to_another_disk_takes_a_new_incarnation(start_cluster):
+    cluster = start_cluster(node_count=2)
+    incarnation = stop_before_move(cluster)
+    shutil.move(get_data_directory(cluster, 0) / "log", get_log_directory(cluster, 0) / "log")
+
+    start_node(cluster, 0)
+
+    assert wait_for_state(cluster, 0, "non_primary")
+    assert cluster.get_status(0)["incarnation"] != incarnation
 
 
 def test_move_to_a_full_disk_changes_nothing(start_cluster):

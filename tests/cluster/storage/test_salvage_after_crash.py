@@ -35,12 +35,12 @@ def salvage_node(cluster, report_directory):
     run_command(cluster, "verify")
 
 
-def start_with_table(start_cluster):
+def start_with_table(start_cluster, row_count=ROW_COUNT):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
     cluster.execute_setup(
         "CREATE TABLE t (id int PRIMARY KEY, body text)",
         "CREATE INDEX ON t (left(body, 8))",
-        f"INSERT INTO t SELECT g, 'old' FROM generate_series(1, {ROW_COUNT}) g",
+        f"INSERT INTO t SELECT g, 'old' FROM generate_series(1, {row_count}) g",
     )
     return cluster
 
@@ -54,6 +54,18 @@ def list_updated_ids(cluster):
 def test_fragments_are_restored_from_the_log(start_cluster, tmp_path):
     cluster = start_with_table(start_cluster)
     damage_unflushed_commit(cluster, "UPDATE t SET body = repeat(md5(id::text), 30)")
+
+    salvage_node(cluster, tmp_path / "report")
+
+    assert len(list_updated_ids(cluster)) == ROW_COUNT
+
+
+def test_fragments_of_an_insert_are_restored_from_the_log(start_cluster, tmp_path):
+    cluster = start_with_table(start_cluster, row_count=0)
+    damage_unflushed_commit(
+        cluster,
+        f"INSERT INTO t SELECT g, repeat(md5(g::text), 30) FROM generate_series(1, {ROW_COUNT}) g",
+    )
 
     salvage_node(cluster, tmp_path / "report")
 
