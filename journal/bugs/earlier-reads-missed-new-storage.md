@@ -7,6 +7,7 @@
 - **Cause:** A query's schema reads were forgotten, so only the key range of the old storage was validated, and that was unchanged.
   An empty table's `TRUNCATE` writes no catalog key, which was the commit's only sign of a migration.
 - **Fix:** The descriptors of a query's tables and views are kept with its rows. That `TRUNCATE` asks for the certification itself.
+- **Missed at first:** The descriptors were collected at the end of a query, so not after `DO`, `CALL` or an error. Each plan now records them as it starts.
 - **Regression:** That also held for a temporary table, and after a rollback of the `TRUNCATE`. Independent testing of locks (a model) found both.
 - **Rejected, without code:** Keeping all schema reads. A migration tool that inspects the catalog and then waits for its advisory lock would
   get 40001 after every other migration.

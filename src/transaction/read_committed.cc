@@ -251,16 +251,12 @@ void Transaction::keep_snapshot() {
   state_->keep_snapshot();
 }
 
-void Transaction::forget_schema_reads(const Savepoint& start,
-                                      absl::FunctionRef<bool(std::string_view key)> locates_rows) {
-  state_->reads.visit_recorded_reads(
-      [&](const CertifiedRead& read) {
-        if (read.kind == ReadKind::key && locates_rows(read.key)) {
-          state_->query_reads.add(read);
-        }
-      },
-      start.reads);
+void Transaction::forget_schema_reads(const Savepoint& start) {
   state_->reads.discard_after(start.reads);
+}
+
+void Transaction::record_query_read(std::string_view key) {
+  state_->get_query_reads().add({.key = key});
 }
 
 void Transaction::certify_queries() {

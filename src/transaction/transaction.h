@@ -9,8 +9,6 @@
 #include <string_view>
 #include <vector>
 
-#include <absl/functional/function_ref.h>
-
 #include "common/cluster_version.h"
 #include "common/effect_set.h"
 #include "common/identifiers.h"
@@ -204,10 +202,10 @@ class Transaction {
   // Unless `is_enabled`, the first write calls keep_snapshot().
   void enable_write_locks(bool is_enabled);
   [[nodiscard]] bool are_write_locks_enabled() const;
-  // At READ COMMITTED, call after a statement that has neither written nor locked. The keys for
-  // which `locates_rows` is true are validated whenever the rows of its queries are.
-  void forget_schema_reads(const Savepoint& start,
-                           absl::FunctionRef<bool(std::string_view key)> locates_rows);
+  // At READ COMMITTED, call after a statement that has neither written nor locked.
+  void forget_schema_reads(const Savepoint& start);
+  // At READ COMMITTED, makes `key` count as a row that a query has read in the current view.
+  void record_query_read(std::string_view key);
   // Makes the commit certify the reads of queries at every level, as a schema change does.
   void certify_queries();
   // Whether a READ COMMITTED query has read `key` in a snapshot that the transaction has left.

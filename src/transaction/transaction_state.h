@@ -83,6 +83,11 @@ struct Transaction::State final : RunningTransaction {
     }
     return &reads;
   }
+  // At READ COMMITTED, the set for a query's reads in the current view.
+  [[nodiscard]] ReadSet& get_query_reads() {
+    const ReadView* view = get_view();
+    return view != nullptr && view->earlier_snapshot_ ? *view->earlier_reads_ : query_reads;
+  }
   // False if the statement writes, or reads under a lock whose previous holder it may not see.
   [[nodiscard]] bool is_plain_query() const {
     const EffectSet effects = get_statement_effects();

@@ -14,12 +14,6 @@ std::string make_descriptor_key(Oid oid) {
   return key;
 }
 
-Oid parse_descriptor_key(std::string_view key) {
-  return key.starts_with(catalog_key_prefix)
-             ? static_cast<Oid>(Decoder(key.substr(1)).read_varint())
-             : 0;
-}
-
 std::string make_name_key(const CatalogName& name) {
   const std::uint64_t seed = static_cast<std::uint64_t>(name.kind) << 32U | name.schema_oid;
   std::string key(name_key_prefix);

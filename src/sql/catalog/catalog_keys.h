@@ -34,8 +34,6 @@ struct CatalogName {
 inline constexpr Oid catalog_header_oid = 0;
 
 [[nodiscard]] std::string make_descriptor_key(Oid oid);
-// Returns zero for any other key.
-[[nodiscard]] Oid parse_descriptor_key(std::string_view key);
 // Written when an object takes `name`, so that a transaction can certify that none has it. Names
 // share 65,536 keys, which bounds both the rows and the bytes that each write-set carries.
 [[nodiscard]] std::string make_name_key(const CatalogName& name);

@@ -2,12 +2,30 @@
 
 #include <tuple>
 
+#include "sql/catalog/catalog_keys.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
+namespace {
+
+// Rows are read under a storage identifier, which TRUNCATE or a swap of names replaces. So a
+// table's descriptor is validated whenever those rows are.
+void record_queried_tables(const PlanBody& body, Transaction& transaction) {
+  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
+    if (relation->oid >= first_user_oid && !relation->sequence) {
+      transaction.record_query_read(make_descriptor_key(relation->oid));
+    }
+  }
+}
+
+}  // namespace
 
 void PlanAuthorization::check_role(const PlanBody& body, StatementContext& context) {
+  if (context.transaction != nullptr && context.transaction->is_read_committed()) [[unlikely]] {
+    record_queried_tables(body, *context.transaction);
+  }
   if (role_oid_ == context.role_oid) {
     context.catalog->repeat_reads(catalog_reads_);
     return;

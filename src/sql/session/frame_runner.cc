@@ -7,7 +7,6 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/assert.h"
-#include "sql/catalog/catalog_keys.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
@@ -232,19 +231,8 @@ class FrameRunner final : public RetryController {
                    "a statement ends with unvalidated reads under a lock");
     if ((is_planning_ || !is_for_write_) &&
         !get_attempt().get_statement_effects().contains(Effect::write)) {
-      get_attempt().forget_schema_reads(subtransaction_.get_savepoint(),
-                                        [this](std::string_view key) { return locates_rows(key); });
+      get_attempt().forget_schema_reads(subtransaction_.get_savepoint());
     }
-  }
-
-  // Rows are read under a storage identifier, which TRUNCATE or a swap of names replaces.
-  [[nodiscard]] bool locates_rows(std::string_view key) const {
-    const Oid oid = is_planning_ && portal_ == nullptr ? 0 : parse_descriptor_key(key);
-    const Relation* relation =
-        oid < first_user_oid
-            ? nullptr
-            : session_.environment.get_schema().get_uncertified_catalog()->find_relation(oid);
-    return relation != nullptr && !relation->sequence;
   }
 
   const ReadView* open_view() {

@@ -79,15 +79,6 @@ class ReadSet {
       }
     }
   }
-  // Calls `visit` with each read that discard_after(position) examines.
-  void visit_recorded_reads(const auto& visit, ReadSetPosition position) const {
-    if (position.generation == generation_) {
-      for (Decoder decoder{std::string_view(reads_).substr(position.offset)};
-           !decoder.is_at_end();) {
-        visit(decode_read(decoder));
-      }
-    }
-  }
   // Calls `visit` with each read that no mutation covers.
   void visit_reads(const auto& visit) const {
     visit_recorded_reads(visit);

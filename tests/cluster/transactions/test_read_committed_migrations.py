@@ -80,8 +80,10 @@ REPLACEMENTS = pytest.mark.parametrize(
         "TABLE probes",
         "SELECT count_probes()",
         "DECLARE c CURSOR FOR TABLE probes; FETCH c; CLOSE c",
+        "DO 'BEGIN ASSERT NOT EXISTS (TABLE probes); END'",
+        "DO 'BEGIN PERFORM FROM probes; PERFORM 1 / 0; EXCEPTION WHEN OTHERS THEN END'",
     ],
-    ids=["query", "function", "cursor"],
+    ids=["query", "function", "cursor", "do_block", "handler"],
 )
 def test_migration_certifies_storage_of_queried_table(sessions, query, change):
     sessions.create_schema(
