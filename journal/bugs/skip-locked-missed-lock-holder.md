@@ -6,8 +6,8 @@
 - **Fix:** In a transaction that has left that level, a view counts if its snapshot precedes a grant, or if it follows a write of its statement. The commit certifies the search.
 - **Missed at first:** The write, which takes no lock there, but waits for the holder at the commit. Independent testing of the fix (a model) found it.
   The same held for the write of an earlier statement of an implicit transaction.
-- **Open:** In a block, the search follows its lock's grant and is in no read-set. If that lock is lost and taken again, a row that another holder has added goes unnoticed.
-  A read intent that records the search only for that validation has not been tried. `test_search_under_lost_lock_is_validated` expects to fail.
+- **After a lost lock:** In a block, a search that followed its lock's grant was in no read-set, so a row that another holder added during a failover went unnoticed.
+  `ReadIntent::skipping_search` now records it with the block's queries. A worker that has searched while it held a lock can therefore get 40001 after a failover.
 - **Cost:** Such a call runs again if another worker changes the part of the queue that it has searched. In single runs of nine workers on a busy host, a function that wrote and then claimed a job
   made 2,368 calls in 6 s instead of 8,106, and one that claimed three jobs 1,399 instead of 4,523. None failed.
 - **Test:** `test_autocommit_function_sees_job_of_lock_holder`.

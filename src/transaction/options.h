@@ -35,6 +35,9 @@ enum class ReadIntent : std::uint8_t {
   // Same as `certified` for an absent row and for scans.
   existence,
   uncertified,
+  // The search of SKIP LOCKED. At READ COMMITTED, if a lock precedes its view, it is validated
+  // like the reads of an earlier query. Otherwise as `uncertified`.
+  skipping_search,
 };
 
 // Which of the transaction's own writes a read sees.

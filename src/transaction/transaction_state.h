@@ -59,6 +59,13 @@ struct Transaction::State final : RunningTransaction {
     if (intent == ReadIntent::uncertified) {
       return nullptr;
     }
+    if (intent == ReadIntent::skipping_search) [[unlikely]] {
+      const ReadView* view = get_view();
+      if (!is_read_committed() || view == nullptr || !view->has_earlier_lock_) {
+        return nullptr;
+      }
+      return view->earlier_snapshot_ ? view->earlier_reads_ : &query_reads;
+    }
     if (read_committed) [[unlikely]] {
       if (intent == ReadIntent::plain && get_view() != nullptr && get_view()->earlier_snapshot_) {
         return get_view()->earlier_reads_;

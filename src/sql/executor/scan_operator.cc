@@ -265,7 +265,7 @@ class IndexScanOperator final : public Operator {
     const StatementContext& context = instance.get_context();
     if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
         !context.certifies_skipping_search && !context.transaction->is_view_under_lock()) {
-      return ReadIntent::uncertified;
+      return ReadIntent::skipping_search;
     }
     if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {
       const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);

@@ -32,7 +32,8 @@ class ImplicitLocks {
   // Call before each read. A client's retry is recognized by its reading what the last attempt lost
   // on, and may then wait and throw RetryRequest. An empty `range.end` selects one key.
   void observe_read(KeyRange range, ReadIntent intent) {
-    if (is_watching_reads_ && intent != ReadIntent::uncertified) {
+    if (is_watching_reads_ && intent != ReadIntent::uncertified &&
+        intent != ReadIntent::skipping_search) {
       adopt_matching_history(range);
     }
   }

@@ -131,7 +131,6 @@ def test_function_after_write_of_earlier_statement_sees_job_of_lock_holder(sessi
     assert sessions.fetch_rows("SELECT is_closed FROM depots") == [(False,)]
 
 
-@pytest.mark.known_bug("no read-set has the search of SKIP LOCKED when a lock is taken again")
 def test_search_under_lost_lock_is_validated(sessions):
     sessions.create_schema(DEPOT_SCHEMA)
     closer = sessions.begin_block(0, "SELECT FROM depots FOR UPDATE; SELECT close_idle_depot()")
