@@ -263,6 +263,7 @@ void TransactionLocks::lock_due_writes() {
       due_request_count_ < max_due_request_count) {
     try {
       request_due_locks();
+      has_write_before_savepoint_ = false;
     } catch (const RetryRequest&) {
       throw;
     } catch (...) {

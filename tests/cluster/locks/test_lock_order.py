@@ -99,6 +99,23 @@ def test_handler_does_not_hide_timeout_of_earlier_write(sessions):
     assert try_execute(writer, "INSERT INTO parcels VALUES (1, 1)").sqlstate == "55P03"
 
 
+def test_trigger_catches_timeout_of_write_in_its_own_block(sessions):
+    sessions.create_schema(
+        f"""{COUNTERS}
+        CREATE TABLE parcels (id int PRIMARY KEY);
+        CREATE FUNCTION increment() RETURNS void LANGUAGE plpgsql SET lock_timeout = '50ms'
+          AS 'BEGIN UPDATE counters SET n = n + 1 WHERE id = 2; END';
+        CREATE FUNCTION try_increment() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          BEGIN PERFORM increment(); EXCEPTION WHEN lock_not_available THEN NULL; END;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER try_increment AFTER INSERT ON parcels EXECUTE FUNCTION try_increment()"""
+    )
+    sessions.begin_block(0, "SELECT FROM counters WHERE id = 2 FOR UPDATE")
+    writer = sessions.begin_block(1)
+    assert try_execute(writer, "INSERT INTO parcels VALUES (1); COMMIT").sqlstate == SUCCESS
+
+
 @pytest.mark.parametrize("last_action", ["COMMIT", "ROLLBACK"])
 def test_handler_keeps_parent_that_retry_has_requested_again(sessions, last_action):
     """The second run waits for row 2 within the handler's block, without its inherited parent."""
