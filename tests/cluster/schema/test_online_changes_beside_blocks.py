@@ -2,10 +2,11 @@
 
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from lock_sessions import BEGIN
-from outcomes import SUCCESS, try_execute
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 
 
 def make_writer(block_duration_s):
@@ -62,3 +63,25 @@ def test_failed_index_does_not_wait_for_its_own_block(start_cluster):
     assert try_execute(connection, "CREATE UNIQUE INDEX ON t (id)").sqlstate == "23505"
     logs = [path.read_text() for path in (cluster.directory / "logs").glob("*.log")]
     assert logs and not any("removing an online schema change beside" in log for log in logs)
+
+
+@pytest.mark.known_bug("the removal of a failed change waits only 5 s for a writer", strict=False)
+def test_failed_online_change_aborts_no_long_writer(start_cluster):
+    """A writer that begins during the build stays open until the change has failed."""
+    cluster = start_cluster(node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int)",
+        "INSERT INTO t SELECT generate_series(1, 50000) UNION ALL SELECT 1",
+        """CREATE FUNCTION make_slow_key(id int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+           AS 'BEGIN IF id = 50000 OR id = 2 THEN PERFORM pg_sleep(2); END IF; RETURN id; END'""",
+    )
+    writer = cluster.open_connection()
+    with ThreadPoolExecutor(1) as executor:
+        statement = "CREATE UNIQUE INDEX CONCURRENTLY ON t (make_slow_key(id))"
+        change = executor.submit(try_execute, connection, statement)
+        query = "SELECT count(*) FROM pg_index WHERE indrelid = 't'::regclass"
+        assert poll_until(lambda: fetch_value(writer, query) or change.done(), 30)
+        writer.execute(f"{BEGIN}; INSERT INTO t VALUES (-1)")
+        wait([change], timeout=15)
+        assert try_execute(writer, "COMMIT").sqlstate == SUCCESS
+        assert change.result().sqlstate == "23505"
