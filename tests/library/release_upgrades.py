@@ -9,6 +9,7 @@ import subprocess
 from cluster import BINARY_DIRECTORY, get_release_directory
 from node_operations import get_log_path, restart_until_synced
 from outcomes import poll_until
+from sql_workloads import load_keyed_rows
 
 # The oldest release whose nodes can run beside those of this one.
 PREVIOUS_RELEASE = 3
@@ -85,3 +86,19 @@ def wait_until_converted(cluster, node=0):
 def wait_for_version_5_rules(cluster, node=0):
     """Waits until `node` applies them, and every index that they may outdate is verified."""
     wait_for_log_message(cluster, node, "every index follows the rules of cluster version 5")
+
+
+def evict_epoch_openings(cluster, node, mebibyte_count):
+    """Loads rows until the log of `node` lies within one epoch, so that it holds no view."""
+    while True:
+        initial_status = cluster.get_status(node)
+        load_keyed_rows(cluster, mebibyte_count)
+        last_evicted = initial_status["applied_sequence_number"]
+        assert poll_until(
+            lambda bound=last_evicted: (
+                cluster.get_status(node)["first_retained_sequence_number"] > bound
+            ),
+            90,
+        )
+        if cluster.get_status(node)["epoch"] == initial_status["epoch"]:
+            return

@@ -6,9 +6,8 @@ import subprocess
 
 from cluster import get_release_directory
 from node_operations import get_data_directory, signal_until_exit, start_node, wait_until_synced
-from outcomes import poll_until
-from release_upgrades import start_release, upgrade_with_full_stop
-from sql_workloads import load_keyed_rows, read_linearizable
+from release_upgrades import evict_epoch_openings, start_release, upgrade_with_full_stop
+from sql_workloads import read_linearizable
 
 
 def test_log_of_earlier_cluster_is_not_applied_after_restore(start_cluster, tmp_path):
@@ -35,11 +34,10 @@ def test_log_of_earlier_cluster_is_not_applied_after_restore(start_cluster, tmp_
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     run_old_command("backup")
     advance_epoch(range(3), cluster.get_status(0)["epoch"] + 3)
-    load_keyed_rows(cluster, 100)
-    assert poll_until(lambda: cluster.get_status(2)["first_retained_sequence_number"] > 1, 90)
+    evict_epoch_openings(cluster, 2, 100)
     insert_rows(range(1000, 1400))
     old_status = cluster.get_status(2)
-    for node in range(3):
+    for node in (2, 1, 0):
         signal_until_exit(cluster, node, signal.SIGKILL)
         shutil.rmtree(get_data_directory(cluster, node) / ("storage" if node == 2 else ""))
     kept_directory = get_data_directory(cluster, 2).rename(cluster.directory / "kept")

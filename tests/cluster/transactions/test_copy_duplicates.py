@@ -50,3 +50,11 @@ def test_bulk_copy_reports_duplicate_key(start_cluster, row_count, level):
             counts = connection.execute("SELECT count(*), count(at) FROM events").fetchone()
             assert counts == (1 + row_count + expected_count, 0), name
         connection.execute("ROLLBACK")
+    for name, (last_rows, expected_sqlstate, _) in CASES.items():
+        if expected_sqlstate != SUCCESS:
+            with (
+                pytest.raises(psycopg.Error) as failure,
+                connection.cursor().copy("COPY events FROM STDIN") as copy,
+            ):
+                copy.write("".join("\t".join(row) + "\n" for row in first_rows + last_rows))
+            assert failure.value.sqlstate == expected_sqlstate, f"{name}, outside a block"

@@ -264,7 +264,8 @@ def test_inherited_body_reads_no_other_column_by_position(start_cluster):
     )
     upgrade_with_full_stop(cluster)
     connection = cluster.execute_setup("ALTER TABLE depots ADD size int DEFAULT 5")
-    assert fetch_value(connection, "SELECT get_weight() + get_code() + get_constant()") == 106
+    values = connection.execute("SELECT get_weight(), get_code(), get_constant()").fetchone()
+    assert values == (2, 4, 100)
     connection.execute("ALTER TABLE parcels ADD size int DEFAULT 6")
     assert fetch_value(connection, "SELECT get_weight()") == 2
     assert try_execute(connection, "SELECT get_code()").sqlstate == "42P13"

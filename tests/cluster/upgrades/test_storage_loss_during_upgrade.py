@@ -4,8 +4,10 @@ import shutil
 import signal
 
 import pytest
+from cluster import get_release_directory
 from node_operations import (
     get_data_directory,
+    restart_until_synced,
     run_command,
     signal_until_exit,
     start_node,
@@ -13,7 +15,13 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import poll_until
-from release_upgrades import PREVIOUS_RELEASE, start_release, start_stopped_nodes, upgrade_nodes
+from release_upgrades import (
+    PREVIOUS_RELEASE,
+    evict_epoch_openings,
+    start_release,
+    start_stopped_nodes,
+    upgrade_nodes,
+)
 from sql_workloads import load_keyed_rows, select_ids
 
 
@@ -42,10 +50,9 @@ def test_upgraded_node_without_storage_keeps_incarnation(start_cluster, upgraded
 def test_recover_reads_the_log_that_a_node_without_storage_quarantined(start_cluster):
     """Release 2 records no view in its log. Node 1 is lost for good, and node 2 missed the row."""
     cluster = start_release(start_cluster, 2, memory_budget_mib=256, log_retention_size="1MiB")
-    load_keyed_rows(cluster, 70)
-    cluster.run_dev("down")
-    start_stopped_nodes(cluster, 2)
-    assert poll_until(lambda: cluster.get_status(0)["first_retained_sequence_number"] > 1, 30)
+    if cluster.get_status(2)["is_sequencer"]:
+        restart_until_synced(cluster, 2, binary_directory=get_release_directory(2))
+    evict_epoch_openings(cluster, 0, 100)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     signal_until_exit(cluster, 2)
     assert wait_until_synced(cluster, [0, 1])
