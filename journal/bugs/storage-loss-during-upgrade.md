@@ -34,3 +34,5 @@ The log's own view entries name its cluster, but a view that is later truncated 
 **Left.** A retained log that lies within one epoch. It has no view, or only later ones, for which nothing shows that a quorum held them. `recover --log` still saves its commits.
 
 **Test.** `tests/cluster/upgrades/test_vote_after_storage_loss.py`, with an expected failure for what is left.
+
+**Two tests assumed a log without a view.** One failed always, because its restart left an epoch's opening in the log. The other, with the log of an earlier cluster, failed once on an overloaded host: the cluster did not become synced. An election during its load is the probable cause, since such a log names its own cluster and its node then stays out; the logs were lost. Both now load until the retained log lies within one epoch.
