@@ -186,6 +186,8 @@ TEST_F(PeerNetworkTest, TransfersWithinASiteUseStreamsInOrderAlsoAfterARestart) 
   const auto a = start_node(a_, {b_});
   for (int boot_index = 0; boot_index < 2; ++boot_index) {
     const auto b = start_node(b_, {a_});
+    // Until then, the connection that `a` reports may be the one to the previous process.
+    ASSERT_TRUE(b->wait_until_connected(a_));
     ASSERT_TRUE(a->wait_until_connected(b_));
     const std::uint64_t initial_byte_count = a->get_link(b_).streamed_byte_count;
     ASSERT_TRUE(wait_until([&] {
