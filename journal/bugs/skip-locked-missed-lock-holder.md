@@ -11,3 +11,5 @@
 - **Cost:** Such a call runs again if another worker changes the part of the queue that it has searched. In single runs of nine workers on a busy host, a function that wrote and then claimed a job
   made 2,368 calls in 6 s instead of 8,106, and one that claimed three jobs 1,399 instead of 4,523. None failed.
 - **Test:** `test_autocommit_function_sees_job_of_lock_holder`.
+
+**Open.** Further independent testing (a model) showed that a search outside a routine still misses the holder after an earlier statement's unlocked write. It also showed the price of certifying a routine's search there: six workers completed a quarter of their jobs, or got 40001 for 80% of them once a result had been sent. The certification stays, because the wrong decision was worse. Running such a transaction again with write locks may fix both, and has not been tried. Both have expected failures.
