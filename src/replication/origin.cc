@@ -132,19 +132,20 @@ void Origin::check_counters() const {
                  outstanding_byte_count_);
 }
 
-std::deque<LocalSubmission> Origin::take_pending() {
+Origin::PendingSubmissions Origin::take_pending() {
   const std::scoped_lock lock(mutex_);
   check_counters();
+  const std::uint64_t sent_count = unsent_counter_ - first_counter_;
   first_counter_ = send_counter_ = unsent_counter_ = get_end_counter();
   outstanding_byte_count_ = 0;
-  return std::exchange(pending_, {});
+  return {.submissions = std::exchange(pending_, {}), .sent_count = sent_count};
 }
 
 void Origin::set_applied_epoch(Epoch epoch) {
   if (std::exchange(applied_epoch_, epoch) == epoch) {
     return;
   }
-  for (LocalSubmission& local : take_pending()) {
+  for (LocalSubmission& local : take_pending().submissions) {
     if (!local.callback) {
       continue;
     }
@@ -161,8 +162,7 @@ void Origin::set_applied_epoch(Epoch epoch) {
 
 void Origin::abandon_submissions(OutcomeKind refusal) {
   barriers_.abandon_barriers(refusal);
-  const std::uint64_t sent_count = unsent_counter_ - first_counter_;
-  std::deque<LocalSubmission> abandoned = take_pending();
+  auto [abandoned, sent_count] = take_pending();
   for (std::size_t index = 0; index < abandoned.size(); ++index) {
     LocalSubmission& local = abandoned[index];
     if (local.callback) {

@@ -58,10 +58,16 @@ class Origin {
   }
 
  private:
+  struct PendingSubmissions {
+    std::deque<LocalSubmission> submissions;
+    // The length of the prefix that was sent.
+    std::uint64_t sent_count = 0;
+  };
+
   // They share one entry.
   void add_logged_barriers(std::vector<OutcomeCallback> callbacks);
   [[nodiscard]] std::uint64_t get_end_counter() const { return first_counter_ + pending_.size(); }
-  [[nodiscard]] std::deque<LocalSubmission> take_pending();
+  [[nodiscard]] PendingSubmissions take_pending();
   // On the protocol thread. Precondition: mutex_ is held.
   void check_counters() const;
 
