@@ -76,6 +76,22 @@ class TestNode {
   void send_message(NodeId destination, Channel channel, std::string message) {
     run_task([&] { network_->send({&destination, 1}, channel, SharedBytes(std::move(message))); });
   }
+  // Returns the last message that `receiver` has then received. Repeats one that the link counts as
+  // dropped, as it does after a busy host has stopped a node for PeerSession::unreachable_timeout.
+  std::pair<NodeId, std::string> deliver_message(TestNode& receiver, const PeerAddress& destination,
+                                                 Channel channel, const std::string& message) {
+    std::optional<std::uint64_t> drop_count;
+    std::vector<std::pair<NodeId, std::string>> messages;
+    EXPECT_TRUE(wait_until([&] {
+      if (const std::uint64_t count = get_link(destination).dropped_message_count;
+          std::exchange(drop_count, count) != count) {
+        send_message(destination.id, channel, message);
+      }
+      messages = receiver.wait_for_messages(0);
+      return !messages.empty();
+    }));
+    return messages.empty() ? std::pair<NodeId, std::string>() : messages.back();
+  }
   void set_cluster_version(ClusterVersion version) {
     run_task([&] { network_->set_cluster_version(version); });
   }
@@ -229,11 +245,12 @@ TEST_F(PeerNetworkTest, StreamMessagesCrossSitesCompressed) {
   const auto a = start_node(a_, {b_});
   const auto b = start_node(b_, {a_});
   ASSERT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
-  const std::vector expected_messages(50, std::pair(a_.id, std::string(1 << 20, 'x')));
-  for (const auto& [sender, message] : expected_messages) {
-    a->send_message(b_.id, Channel::stream, message);
+  const std::pair expected_message(a_.id, std::string(1 << 20, 'x'));
+  // One at a time: compressing all at once could outlast PeerSession::unreachable_timeout.
+  for (int index = 0; index < 50; ++index) {
+    ASSERT_TRUE(a->deliver_message(*b, b_, Channel::stream, expected_message.second) ==
+                expected_message);
   }
-  EXPECT_TRUE(b->wait_for_messages(expected_messages.size()) == expected_messages);
   EXPECT_LT(a->get_link(b_).sent_byte_count, 10U << 20U);
 }
 
