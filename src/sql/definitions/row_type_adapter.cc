@@ -1,6 +1,7 @@
 #include "sql/definitions/row_type_adapter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_session.h"
@@ -149,12 +150,21 @@ void RowTypeAdapter::adapt_function_reference(ResolvedExpression& node,
                      : UINT32_MAX;
     return;
   }
-  node.arguments.clear();
-  for (const RecordField& column : *item.columns) {
-    node.arguments.push_back(make_resolved_column(node.range, node.arguments.size(), column.type));
+  // A row of a composite type has its current fields. An anonymous row gains none.
+  const RecordShape type_shape =
+      is_composite_type(node.type) ? find_new_shape(node.type.oid) : nullptr;
+  const ResolvedList stored_fields = std::exchange(node.arguments, {});
+  auto shape = std::make_shared<std::vector<RecordField>>();
+  for (std::uint32_t index = 0; const RecordField& column : *item.columns) {
+    if (type_shape != nullptr || std::ranges::any_of(stored_fields, [&](const ResolvedPtr& field) {
+          return field->index == index;
+        })) {
+      node.arguments.push_back(make_resolved_column(node.range, index, column.type));
+      shape->push_back(column);
+    }
+    ++index;
   }
-  const RecordShape shape = is_composite_type(node.type) ? find_new_shape(node.type.oid) : nullptr;
-  node.record_shape = shape != nullptr ? shape : item.columns;
+  node.record_shape = type_shape != nullptr ? type_shape : std::move(shape);
 }
 
 void RowTypeAdapter::adapt_cast(ResolvedExpression& cast) {

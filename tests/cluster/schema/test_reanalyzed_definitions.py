@@ -69,12 +69,31 @@ def test_dropped_column_shifts_no_returned_field(sessions, body, expected_sqlsta
     assert [try_execute(connection, each).sqlstate for each in statements] == expected_sqlstates
 
 
-@pytest.mark.known_bug("a function's anonymous whole row in a view follows its result type")
-def test_row_with_ordinality_in_view_keeps_its_fields(sessions):
+@pytest.mark.parametrize(
+    ("source", "expected_texts"),
+    [
+        ("make_pair() WITH ORDINALITY x", ["(7,2,1)", "(7,2,1)", "(2,1)"]),
+        ("ROWS FROM (make_pair(), abs(-5)) x", ["(7,2,5)", "(7,2,5)", "(2,5)"]),
+        ("ROWS FROM (make_pair(), make_pair()) x (p, q, r)", ["(7,2,7,2)", "(7,2,7,2)", "(2,2)"]),
+        ("make_pair() x", ["(7,2,)", "(7,2,,)", "(2,)"]),
+    ],
+    ids=["ordinality", "rows_from", "aliases", "composite_row"],
+)
+def test_anonymous_function_row_in_view_gains_no_field(sessions, source, expected_texts):
     sessions.create_schema(
-        """CREATE TYPE pair AS (a int, b int);
-        CREATE FUNCTION make_pair() RETURNS pair RETURN ROW(7, 2)::pair;
-        CREATE VIEW pairs AS SELECT x::text FROM make_pair() WITH ORDINALITY x;
-        ALTER TYPE pair ADD ATTRIBUTE c int"""
+        f"""CREATE TYPE pair AS (a int, b int);
+        CREATE TABLE documents AS SELECT '{{"a": 7, "b": 2}}'::json AS body;
+        CREATE FUNCTION make_pair() RETURNS pair LANGUAGE sql
+          AS 'SELECT json_populate_record(NULL::pair, body) FROM documents';
+        CREATE VIEW pairs AS SELECT x::text FROM {source}"""
     )
-    assert sessions.fetch_rows("TABLE pairs") == [("(7,2,1)",)]
+    connection = sessions.open_connection()
+    texts = []
+    for change in [
+        "ADD ATTRIBUTE c int",
+        "ADD ATTRIBUTE d int",
+        "DROP ATTRIBUTE a, DROP ATTRIBUTE c",
+    ]:
+        connection.execute(f"ALTER TYPE pair {change}")
+        texts.append(fetch_value(connection, "TABLE pairs"))
+    assert texts == expected_texts
