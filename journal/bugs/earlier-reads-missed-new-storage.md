@@ -12,5 +12,4 @@
 - **Rejected, without code:** Keeping all schema reads. A migration tool that inspects the catalog and then waits for its advisory lock would
   get 40001 after every other migration.
 - **Cost:** A migration gets 40001 after any change of a table that it has queried; in PostgreSQL most of those would have waited for it.
-  `CREATE INDEX` on such a table is built within the block, because the online build's own commit would count as such a change.
 - **Tests:** `tests/cluster/transactions/test_read_committed_migrations.py`.

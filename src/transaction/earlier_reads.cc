@@ -1,5 +1,6 @@
 #include "transaction/earlier_reads.h"
 
+#include <algorithm>
 #include <string>
 
 #include "certification/key_interval_set.h"
@@ -32,14 +33,21 @@ void EarlierReads::validate_reads(const Snapshot& later) const {
   }
 }
 
-bool EarlierReads::contains_key(std::string_view key) const {
-  const KeyIntervalSet keys({{std::string(key), std::string(key) + '\0'}});
-  bool is_found = false;
-  for (const auto& [snapshot, reads] : snapshots_) {
-    reads.visit_recorded_reads(
-        [&](const CertifiedRead& read) { is_found |= keys.intersects(read); });
+bool EarlierReads::intersects(const KeyIntervalSet& keys) const {
+  return std::ranges::any_of(
+      snapshots_, [&](const SnapshotReads& earlier) { return earlier.reads.intersects(keys); });
+}
+
+void EarlierReads::validate_and_remove_key(std::string_view key, const Snapshot& later) {
+  const KeyIntervalSet keys({KeyInterval::from_keys(key, key)});
+  std::string encoded;
+  append_read(encoded, {.key = key});
+  for (auto& [snapshot, reads] : snapshots_) {
+    if (reads.intersects(keys)) {
+      SnapshotComparison(*snapshot, later).validate_reads(encoded);
+      reads.remove_key(key);
+    }
   }
-  return is_found;
 }
 
 void EarlierReads::copy_reads(ReadSet& target) const {

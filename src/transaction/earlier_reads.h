@@ -19,7 +19,9 @@ class EarlierReads {
   // Throws ConflictError if a row differs in `later`.
   void validate_reads(const Snapshot& later) const;
   void copy_reads(ReadSet& target) const;
-  [[nodiscard]] bool contains_key(std::string_view key) const;
+  [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;
+  // Forgets the reads of `key`. Throws ConflictError instead if it differs in `later`.
+  void validate_and_remove_key(std::string_view key, const Snapshot& later);
 
  private:
   struct SnapshotReads {

@@ -263,8 +263,16 @@ void Transaction::certify_queries() {
   state_->certifies_queries = true;
 }
 
-bool Transaction::has_earlier_read(std::string_view key) const {
-  return state_->read_committed && state_->read_committed->earlier_reads.contains_key(key);
+bool Transaction::has_earlier_read(KeyRange range) const {
+  return state_->read_committed && state_->read_committed->earlier_reads.intersects(KeyIntervalSet(
+                                       {{std::string(range.begin), std::string(range.end)}}));
+}
+
+void Transaction::renew_earlier_read(std::string_view key) {
+  if (state_->read_committed) {
+    state_->read_committed->earlier_reads.validate_and_remove_key(key, *state_->snapshot);
+  }
+  certify_key(key);
 }
 
 bool Transaction::is_read_committed() const {

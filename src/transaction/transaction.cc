@@ -313,12 +313,8 @@ void Transaction::set_isolation_level(IsolationLevel level) {
 
 bool Transaction::has_used_range(KeyRange range) const {
   const KeyIntervalSet keys({{std::string(range.begin), std::string(range.end)}});
-  bool is_used = !state_->cursors.empty() || state_->writes.get_index().contains_key_in(range);
-  for (const ReadSet* reads : {&state_->reads, &state_->query_reads}) {
-    reads->visit_recorded_reads(
-        [&](const CertifiedRead& read) { is_used |= keys.intersects(read); });
-  }
-  return is_used;
+  return !state_->cursors.empty() || state_->writes.get_index().contains_key_in(range) ||
+         state_->reads.intersects(keys) || state_->query_reads.intersects(keys);
 }
 
 RowDeadlines& Transaction::get_deadlines() {

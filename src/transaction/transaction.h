@@ -208,8 +208,12 @@ class Transaction {
   void record_query_read(std::string_view key);
   // Makes the commit certify the reads of queries at every level, as a schema change does.
   void certify_queries();
-  // Whether a READ COMMITTED query has read `key` in a snapshot that the transaction has left.
-  [[nodiscard]] bool has_earlier_read(std::string_view key) const;
+  // Whether a READ COMMITTED query has read within `range` in a snapshot that the transaction has
+  // left.
+  [[nodiscard]] bool has_earlier_read(KeyRange range) const;
+  // Turns such reads of `key` into a certified read of the current snapshot, to which
+  // ignore_own_commit() applies. Throws ConflictError if `key` has changed since them.
+  void renew_earlier_read(std::string_view key);
   // At READ COMMITTED, call before a statement's result or error is reported. Locks what it has
   // written and referenced, and retries it if its reads were stale. Waits.
   void lock_statement_writes(StatementValidation validation);

@@ -87,17 +87,15 @@ bool can_build_online(DdlContext& ddl, const Relation& table, const Index& index
   Transaction& transaction = *ddl.context.transaction;
   const auto has_used_index = [&](const Index& existing) {
     const std::string prefix = make_storage_prefix(existing.storage_id);
-    return transaction.has_used_range({prefix, get_prefix_end(prefix)});
+    const std::string end = get_prefix_end(prefix);
+    return transaction.has_used_range({prefix, end}) || transaction.has_earlier_read({prefix, end});
   };
   // An expression could name a type that only this block has.
   // A rollback to a savepoint would restore a catalog that lacks the provisional index.
   // After a load, the committed catalog is one that only this block may change.
-  // The separate commit would invalidate an earlier query's read of the table's descriptor.
   // A pinned snapshot would never show the index's entries.
   return ddl.context.is_in_block && !ddl.context.has_savepoints &&
-         !transaction.is_snapshot_pinned() &&
-         !transaction.has_earlier_read(make_descriptor_key(table.oid)) &&
-         !has_attached_load(transaction) &&
+         !transaction.is_snapshot_pinned() && !has_attached_load(transaction) &&
          (!index.has_expressions() || transaction.get_catalog_version()) &&
          table.list_pending_oids().empty() && std::ranges::none_of(table.indexes, has_used_index) &&
          measure_table(ddl.context, table, min_table_size) > min_table_size;
@@ -109,6 +107,8 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   if (!can_build_online(ddl, table, index)) {
     return false;
   }
+  // The separate commit changes the descriptor, and would hide a change since an earlier query.
+  ddl.context.transaction->renew_earlier_read(make_descriptor_key(table.oid));
   SchemaSession& session = SchemaSession::from_context(ddl.context);
   SchemaService& service = session.get_service();
   session.add_cleanup_task([&service, table_oid = table.oid, index_oid = index.oid] {

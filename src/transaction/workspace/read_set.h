@@ -79,6 +79,12 @@ class ReadSet {
       }
     }
   }
+  // Whether one of those reads has a key of `keys`.
+  [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const {
+    bool is_found = false;
+    visit_recorded_reads([&](const CertifiedRead& read) { is_found |= keys.intersects(read); });
+    return is_found;
+  }
   // Calls `visit` with each read that no mutation covers.
   void visit_reads(const auto& visit) const {
     visit_recorded_reads(visit);

@@ -127,6 +127,37 @@ def test_migration_indexes_table_that_it_has_queried(sessions):
     assert try_execute(migration, "CREATE INDEX ON old_scans (n); COMMIT").sqlstate == SUCCESS
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT FROM old_scans LIMIT 0",
+        "EXPLAIN TABLE old_scans",
+        "UPDATE old_scans SET n = 1 WHERE false",
+        "DO 'BEGIN PERFORM FROM old_scans WHERE false; END'",
+    ],
+    ids=["limit", "explain", "update", "do_block"],
+)
+def test_index_is_built_online_after_statement_that_read_no_row(sessions, statement):
+    sessions.create_schema(f"{SCHEMA} INSERT INTO old_scans SELECT generate_series(2, 100000), 0")
+    migration = sessions.begin_block(0, statement)
+    writer = sessions.open_connection(0, "INSERT INTO old_scans VALUES (-1, 7)")
+    migration.execute("CREATE INDEX ON old_scans (n)")
+
+    query = "SELECT count(*) FROM pg_index WHERE indrelid = 'old_scans'::regclass"
+    assert sessions.fetch_rows(query) == [(2,)]
+    assert try_execute(migration, "COMMIT").sqlstate == SUCCESS
+    assert writer.execute("SELECT id FROM old_scans WHERE n = 7").fetchall() == [(-1,)]
+
+
+def test_online_index_hides_no_reload_of_queried_table(sessions):
+    sessions.create_schema(SCHEMA)
+    migration = sessions.begin_block(0, "TABLE probes")
+    sessions.open_connection(
+        0, "TRUNCATE probes; INSERT INTO probes SELECT generate_series(1, 50000)"
+    )
+    assert try_execute(migration, "CREATE INDEX ON probes (id); COMMIT").sqlstate == "40001"
+
+
 @pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
 @pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
 def test_truncation_of_empty_table_certifies_queries(sessions, level, is_changed):
