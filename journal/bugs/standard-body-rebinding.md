@@ -23,7 +23,7 @@
 - A qualified column or a function in a discarded field, as in `(ROW(a, f())).f1`, has no reference in an old body. A name that nothing bound accepts now resolves as in a query. Replacing the field by NULL was rejected: an aggregate in it decides the number of rows.
 - A new default made one bound overload take the calls of another. That replacement now gets 0A000, because no reference says which call meant which overload.
 - The `LIMIT` of a set operation saw the output columns instead of a parameter, and a body's result was checked in spite of `check_function_bodies = off`. Both failed a restore.
-- `(ROW(t.*)).f2` in an old body counted only the referenced columns. Counting up to the last referenced one still moved the fields after the star, as further testing showed. Such a star has all columns, as on 0.4.0, so a later column moves those fields: the old count is not stored.
+- `(ROW(t.*)).f2` in an old body counted only the referenced columns. Counting up to the last referenced one still moved the fields after the star, as further testing showed. Such a star has all columns, as on 0.4.0, so a later column moves those fields: the old count is not stored. [Later work](inherited-bodies-counted-later-columns.md) limits this and the next defect to columns that 0.4.0 added.
 - A join's alias list in an old body counts columns that have no reference, so a later column of its left side took an alias. The old column counts are not stored. Reading such a column now gets 42P13; a shift between two columns that the body reads anyway cannot be seen.
 - A whole row that fills `RETURNS TABLE` shifted after `DROP COLUMN`. A new body depends on those columns, and any other gets 42804 if the counts differ.
 - `LIKE` ran the checks of the domains in a stored literal, with the copier's role.

@@ -177,7 +177,9 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::finish_item(FromItem item, RangeEntry
       throw_plan_too_complex(fmt::format("{} columns", max_slot_count));
     }
   }
-  if (!keeps_unbound_columns_) {
+  if (keeps_unbound_columns_) {
+    names_.hide_uncounted_columns(entry);
+  } else {
     names_.hide_unbound_columns(entry, leading_alias_count);
   }
   AnalyzedItem result{std::move(item)};

@@ -1,6 +1,7 @@
 #include "sql/analysis/bound_names.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/analysis/resolved_modification.h"
 #include "sql/analysis/tree_traversal.h"
@@ -112,6 +113,12 @@ bool only_appends_later_columns(const ResolvedQuery& bound, const ResolvedQuery&
 bool BoundNames::contains_column(ColumnOrigin column) const {
   return !columns || column.relation_oid < first_user_oid ||
          columns->contains({column.relation_oid, column.column_index});
+}
+
+bool BoundNames::counts_column(ColumnOrigin column) const {
+  const auto count = inherited_column_counts.find(column.relation_oid);
+  return count == inherited_column_counts.end() ||
+         std::cmp_less(column.column_index, count->second);
 }
 
 std::vector<std::string> BoundNames::expand_search_path(const Catalog& catalog) const {

@@ -27,6 +27,8 @@ struct BoundNames {
   bool has_aliased_columns = false;
   // Whether the names in a field that analysis discards, as in (ROW(a, f())).f1, are bound too.
   bool has_discarded_names = true;
+  // See Routine.
+  std::map<Oid, std::size_t> inherited_column_counts;
   // The routine returns rows of this relation, so the `*` of a statement's own result follows it.
   Oid result_relation_oid = 0;
   // For the result relation and each target of an INSERT without a column list, every prefix of the
@@ -39,6 +41,8 @@ struct BoundNames {
 
   // True for the columns of system tables, and for one that belongs to no relation.
   [[nodiscard]] bool contains_column(ColumnOrigin column) const;
+  // False for a column that is known to be later than a body of release 0.4.0.
+  [[nodiscard]] bool counts_column(ColumnOrigin column) const;
   // Replaces the aliases of `search_path` by the schemas of `oids`, whoever runs the statement.
   [[nodiscard]] std::vector<std::string> expand_search_path(const Catalog& catalog) const;
 };

@@ -101,6 +101,15 @@ void NameResolver::hide_unbound_columns(RangeEntry& entry, std::size_t alias_cou
   }
 }
 
+void NameResolver::hide_uncounted_columns(RangeEntry& entry) const {
+  std::vector<ScopeColumn> all_columns = entry.columns;
+  if (std::erase_if(entry.columns, [&](const ScopeColumn& column) {
+        return !bound_names_->counts_column(column.attribute);
+      }) > 0) {
+    entry.row_columns = std::move(all_columns);
+  }
+}
+
 bool NameResolver::is_later_column(const Relation& relation, std::size_t column_index) const {
   return stored_text_rules_ != nullptr &&
          stored_text_rules_->is_later_column(relation, column_index);
@@ -253,8 +262,11 @@ void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualif
     // Release 0.4.0 recorded only the selected field of (ROW(t.*, 1)).f2, and counted every column.
     if (position == StarPosition::selected_row && !entry.row_columns.empty() &&
         !bound_names_->has_discarded_names) {
-      std::ranges::transform(entry.row_columns, std::back_inserter(columns),
-                             &ScopeColumn::make_named_reference);
+      for (const ScopeColumn& column : entry.row_columns) {
+        if (bound_names_->counts_column(column.attribute)) {
+          columns.push_back(column.make_named_reference());
+        }
+      }
       return;
     }
     const bool has_hidden_columns =

@@ -27,6 +27,8 @@ class NameResolver {
                                                RangeId range) const;
   // Removes the columns that AnalysisOptions::bound_names lacks, except the leading `alias_count`.
   void hide_unbound_columns(RangeEntry& entry, std::size_t alias_count) const;
+  // Removes only those that BoundNames::counts_column() rejects. Precondition: it has bound_names.
+  void hide_uncounted_columns(RangeEntry& entry) const;
   // Throws 42712 for a duplicate alias.
   void append_entries(std::vector<RangeEntry>& entries, std::vector<RangeEntry> new_entries) const;
 

@@ -69,6 +69,9 @@ struct Routine {
   // That body qualifies its names. Release 0.4.0 put the search_path of its creation in `settings`.
   bool has_qualified_body = false;
   StoredDefinition body_references;
+  // Those of release 0.4.0 lack the columns that a body only counts. For each of its relations that
+  // has gained a column under the rules of version 5, this has the number of earlier columns.
+  std::map<Oid, std::size_t> inherited_column_counts;
   Volatility volatility = Volatility::volatile_call;
   bool is_strict = false;
   bool is_security_definer = false;
@@ -103,7 +106,8 @@ struct Routine {
     archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
-    serialize_tagged_fields(archive, tag_field<1>(has_qualified_body));
+    serialize_tagged_fields(archive, tag_field<1>(has_qualified_body),
+                            tag_field<2>(inherited_column_counts));
   }
 };
 

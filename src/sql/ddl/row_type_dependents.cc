@@ -48,8 +48,17 @@ bool adapt_definitions(Relation& relation, const Relation* new_relation,
   return is_changed;
 }
 
+// Keeps a new column out of the positions that a standard body of release 0.4.0 counts.
+bool record_column_count(Routine& routine, const Relation& new_relation, const Catalog& catalog) {
+  const std::size_t column_count = catalog.get_relation(new_relation.oid).columns.size();
+  return routine.has_standard_body && !routine.has_qualified_body &&
+         catalog.has_version_5_rules() && column_count < new_relation.columns.size() &&
+         routine.inherited_column_counts.try_emplace(new_relation.oid, column_count).second;
+}
+
 bool adapt_definitions(Routine& routine, const Relation* new_relation, StatementContext& context) {
-  bool is_changed = false;
+  bool is_changed =
+      new_relation != nullptr && record_column_count(routine, *new_relation, *context.catalog);
   for (RoutineParameter& parameter : routine.parameters) {
     is_changed |= adapt_definition(parameter.default_expression, {}, new_relation, context);
   }

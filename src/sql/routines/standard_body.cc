@@ -351,6 +351,7 @@ std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine, const
   names->has_aliased_columns = names->has_discarded_names = routine.has_qualified_body;
   if (!routine.has_qualified_body) {
     names->search_path = list_own_search_path(routine);
+    names->inherited_column_counts = routine.inherited_column_counts;
     if (const Relation* result_relation = context.catalog->find_relation(routine.result_type.oid)) {
       add_column_prefixes(*names, *result_relation);
     }

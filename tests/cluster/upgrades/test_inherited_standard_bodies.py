@@ -263,29 +263,77 @@ def test_inherited_body_reads_no_other_column_by_position(start_cluster):
            RETURN (SELECT d FROM (parcels CROSS JOIN depots) j (a, b, c, d))""",
     )
     upgrade_with_full_stop(cluster)
-    connection = cluster.execute_setup("ALTER TABLE depots ADD size int DEFAULT 5")
-    values = connection.execute("SELECT get_weight(), get_code(), get_constant()").fetchone()
-    assert values == (2, 4, 100)
-    connection.execute("ALTER TABLE parcels ADD size int DEFAULT 6")
-    assert fetch_value(connection, "SELECT get_weight()") == 2
-    assert try_execute(connection, "SELECT get_code()").sqlstate == "42P13"
+    wait_for_version_5_rules(cluster)
+    for table in ["depots", "parcels"]:
+        connection = cluster.execute_setup(f"ALTER TABLE {table} ADD size int DEFAULT 5")
+        values = connection.execute("SELECT get_weight(), get_code(), get_constant()").fetchone()
+        assert values == (2, 4, 100)
 
 
-@pytest.mark.known_bug("release 0.4.0 did not store how many columns a body counted")
-@pytest.mark.parametrize(
-    "query",
-    [
+def test_inherited_body_refuses_alias_that_column_took_before_upgrade(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 id; CREATE TABLE depots AS SELECT 4 code",
+        """CREATE FUNCTION get_code() RETURNS int
+           RETURN (SELECT b FROM (parcels CROSS JOIN depots) j (a, b))""",
+        "ALTER TABLE parcels ADD size int DEFAULT 6",
+    )
+    upgrade_with_full_stop(cluster)
+    assert try_execute(cluster.open_connection(), "SELECT get_code()").sqlstate == "42P13"
+
+
+def test_column_added_after_upgrade_moves_no_counted_field(start_cluster):
+    queries = [
         "SELECT (ROW(p.*, 3, 4)).f2 FROM parcels p",
+        "SELECT (ROW(p.*, 3, 4)).f2 FROM (SELECT * FROM parcels) p",
+        "SELECT (ROW(v.*, 3, 4)).f2 FROM parcel_view v",
+        "SELECT (ROW(r.*, 3, 4)).f2 FROM list_parcels() r",
         "SELECT d FROM (parcels JOIN depots ON code > 0 AND size > 0) j (a, b, d)",
-    ],
-)
-def test_later_column_moves_no_counted_field_of_inherited_body(start_cluster, query):
+        "SELECT d FROM (parcel_view CROSS JOIN depots) j (a, b, d)",
+        "SELECT d FROM ((SELECT * FROM parcels) p CROSS JOIN depots) j (a, b, d)",
+        "SELECT d FROM (list_parcels() CROSS JOIN depots) j (a, b, d)",
+    ]
     cluster = start_release(start_cluster, 4, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels AS SELECT 1 id; CREATE TABLE depots AS SELECT 2 code, 3 size",
-        f"CREATE FUNCTION get_value() RETURNS int RETURN ({query})",
+        "CREATE VIEW parcel_view AS TABLE parcels",
+        "CREATE FUNCTION list_parcels() RETURNS SETOF parcels LANGUAGE sql AS 'TABLE parcels'",
+        *(
+            f"CREATE FUNCTION get_{index}() RETURNS int RETURN ({query})"
+            for index, query in enumerate(queries)
+        ),
     )
     upgrade_with_full_stop(cluster)
-    connection = cluster.execute_setup("ALTER TABLE parcels ADD fee int DEFAULT 9")
-    outcome = try_execute(connection, "SELECT get_value()")
-    assert outcome.sqlstate == "42P13" or outcome.rows == [(3,)], outcome
+    wait_for_version_5_rules(cluster)
+    connection = cluster.open_connection()
+
+    def fetch_values():
+        return [fetch_value(connection, f"SELECT get_{index}()") for index in range(len(queries))]
+
+    for change in [
+        "ALTER TABLE parcels ADD fee int DEFAULT 9 + 0 * random()",
+        "ALTER TABLE parcels ADD tax int DEFAULT 8",
+        "CREATE OR REPLACE VIEW parcel_view AS TABLE parcels",
+    ]:
+        connection.execute(change)
+        assert fetch_values() == [3] * len(queries), change
+    dump = run_client(cluster, "pg_dump")
+    execute_all(connection, "DROP SCHEMA public CASCADE", "CREATE SCHEMA public")
+    run_client(cluster, "psql", "-X", "-vON_ERROR_STOP=1", input_text=dump)
+    assert fetch_values() == [3] * len(queries)
+
+
+@pytest.mark.known_bug("release 0.4.0 did not store how many columns a body counted")
+def test_column_added_before_upgrade_moves_no_counted_field(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    definition = "() RETURNS int RETURN (SELECT (ROW(p.*, 3, 4, 5)).f3 FROM parcels p)"
+    cluster.execute_setup(
+        "CREATE TABLE parcels (id int)",
+        f"CREATE FUNCTION get_before{definition}",
+        "ALTER TABLE parcels ADD fee int",
+        f"CREATE FUNCTION get_after{definition}",
+        "INSERT INTO parcels VALUES (1, 2)",
+    )
+    upgrade_with_full_stop(cluster)
+    query = "SELECT get_before(), get_after()"
+    assert cluster.open_connection().execute(query).fetchone() == (4, 3)

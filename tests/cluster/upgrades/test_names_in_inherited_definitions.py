@@ -68,6 +68,20 @@ def test_calls_keep_their_overloads_during_and_after_upgrade(start_cluster):
     run_command(cluster, "verify")
 
 
+@pytest.mark.known_bug("release 0.4.0 stored the converted call like one for a bit string")
+def test_get_bit_that_release_4_converted_keeps_its_overload(start_cluster):
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1)
+    connection = cluster.execute_setup(
+        "CREATE VIEW bits AS SELECT get_bit('1100', n) FROM generate_series(0, 3) n"
+    )
+    expected_rows = fetch_rows(connection, "TABLE bits")
+    cluster.run_dev("down")
+    start_stopped_nodes(cluster, 4)
+    wait_until_converted(cluster)
+    upgrade_with_full_stop(cluster)
+    assert fetch_rows(cluster.open_connection(), "TABLE bits") == expected_rows
+
+
 def test_index_whose_function_release_4_changed_is_corrected(start_cluster):
     cluster = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1)
     cluster.execute_setup(
