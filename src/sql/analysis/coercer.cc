@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "sql/analysis/bound_names.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/comparison.h"
@@ -320,6 +322,12 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   // Its fields may depend on the session, and their domains may call users' functions.
   const bool has_fields = is_composite_or_its_array(type);
   if (has_fields && options_.literal_context == nullptr) {
+    // A malformed literal is an error even if no row evaluates it.
+    if (auto* session = context_.evaluation->find_service<SchemaSession>();
+        session != nullptr && !options_.is_stored()) {
+      const ScopedAssignment unchecked(session->checks_domains, false);
+      std::ignore = parse_literal(*literal, cast);
+    }
     return make_resolved(ResolvedKind::cast, type, {literal});
   }
   Value value = parse_literal(*literal, cast);
