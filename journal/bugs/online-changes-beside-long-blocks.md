@@ -10,6 +10,7 @@
   while the removal's commit cannot.
 - **Missed at first:** That transaction waited for the locks of the block that had run `CREATE INDEX`. It now has the same owner.
 - **Cost:** The statement's error comes up to 5 s later, or 1 s after a cancellation. A block that is still open then is aborted: until the removal, a failed unique index keeps rejecting rows.
+- **Open:** That abort. Waiting without a bound was rejected by reasoning: one idle block would then make a failed unique index or `CHECK` reject every other session's valid rows, with errors that no client retries. Letting the block survive the removal would commit its entries into discarded storage. It needs the comparison of descriptors below, at each refresh, statement validation, lock recovery and commit.
 
 ## Overlapping blocks of over 1 s keep a change waiting (open)
 
