@@ -6,7 +6,6 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::string_view recent_changes_key = "\001c";
 // A node that is further behind compares every descriptor instead.
 constexpr std::size_t max_recent_changes_size = 1024;
 constexpr ReadMode catalog_read_mode{ReadIntent::uncertified, Visibility::latest};
@@ -14,7 +13,7 @@ constexpr ReadMode catalog_read_mode{ReadIntent::uncertified, Visibility::latest
 }  // namespace
 
 std::string make_sequence_counter_key(const SequenceOptions& sequence) {
-  std::string key = "\x01s";
+  std::string key(sequence_key_prefix);
   Encoder(key).write_fixed(sequence.counter_id);
   return key;
 }
@@ -25,6 +24,10 @@ std::string make_sequence_reset_key(const SequenceOptions& sequence) {
 
 std::string make_progress_key(Oid pending_oid) {
   return "\x01p" + encode(pending_oid);
+}
+
+Oid read_descriptor_oid(std::string_view key) {
+  return static_cast<Oid>(Decoder(key.substr(1)).read_varint());
 }
 
 std::optional<CatalogHeader> read_catalog_header(Transaction& transaction) {
@@ -130,7 +133,7 @@ std::set<Oid> list_differing_oids(Transaction& transaction, const Catalog& catal
   Cursor cursor = transaction.scan_prefix(std::string(1, catalog_key_prefix),
                                           ScanDirection::forward, catalog_read_mode);
   for (; cursor.next(); yield_if_time_slice_expired()) {
-    const auto oid = static_cast<Oid>(Decoder(cursor.get_key().substr(1)).read_varint());
+    const Oid oid = read_descriptor_oid(cursor.get_key());
     if (oid == catalog_header_oid || encode_descriptor(catalog, oid) == cursor.get_value()) {
       oids.erase(oid);
     } else {

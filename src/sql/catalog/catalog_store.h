@@ -19,6 +19,10 @@ namespace quorate::sql {
 
 using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role, Routine, Domain>;
 
+// See write_catalog_change().
+inline constexpr std::string_view recent_changes_key = "\001c";
+inline constexpr std::string_view sequence_key_prefix = "\x01s";
+
 // These are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);
 // Starts with the counter's key, so that both are discarded together.
@@ -28,6 +32,9 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role, Ro
 inline constexpr std::string_view salt_secret_key =
     "\x01"
     "k";
+
+// The inverse of make_descriptor_key().
+[[nodiscard]] Oid read_descriptor_oid(std::string_view key);
 
 // Nullopt before the bootstrap. Throws if the format version is unknown.
 [[nodiscard]] std::optional<CatalogHeader> read_catalog_header(Transaction& transaction);

@@ -89,6 +89,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // SqlError if one fails, after undoing the statement that started it.
   void finish_commit();
   void finish_rollback();
+  // Part of finish_rollback(). Later objects reuse the OIDs that the transaction has allocated.
+  void forget_uncommitted_oids();
   // Call after the transaction has returned to `savepoint`, and after refresh_catalog().
   void finish_rollback_to(WritePosition savepoint);
 

@@ -19,6 +19,14 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
   return is_temporary_schema_name(catalog.get_schema(schema_oid).name);
 }
 
+// The session uses it under any role.
+[[nodiscard]] inline Schema make_temporary_schema(Oid oid, std::string name) {
+  return {.oid = oid,
+          .name = std::move(name),
+          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
+                                               static_cast<std::uint16_t>(Privilege::create)}}}};
+}
+
 // Returns `name` unless it is the alias and the session has a temporary schema.
 [[nodiscard]] inline std::string_view expand_schema_alias(std::string_view name,
                                                           SearchPath search_path) {

@@ -188,12 +188,7 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
     require_cluster_version_4(*this, "a temporary object");
     const std::string name = client_.reserve_temporary_schema();
     if (catalog.find_schema(name) == nullptr) {
-      // The session uses it under any role.
-      editor.put_descriptor(Schema{
-          .oid = editor.allocate_oid(),
-          .name = name,
-          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
-                                               static_cast<std::uint16_t>(Privilege::create)}}}});
+      editor.put_descriptor(make_temporary_schema(editor.allocate_oid(), name));
     }
     return catalog.resolve_schema(name);
   }

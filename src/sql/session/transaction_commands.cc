@@ -1,6 +1,7 @@
 #include "sql/session/transaction_commands.h"
 
 #include "sql/ddl/temporary_objects.h"
+#include "sql/ddl/transient_objects.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
@@ -125,9 +126,11 @@ void commit_transaction(SessionState& session) {
     if (StatementContext& context = session.environment.get_context();
         session.environment.has_temporary_schema() &&
         session.transaction.find_attempt() != nullptr &&
-        session.transaction.find_attempt()->has_writes() && has_commit_actions(context))
-        [[unlikely]] {
-      run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
+        session.transaction.find_attempt()->has_writes()) [[unlikely]] {
+      if (has_commit_actions(context)) {
+        run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
+      }
+      omit_transient_objects(*session.transaction.find_attempt(), context);
     }
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));

@@ -196,6 +196,23 @@ void WriteBuffer::roll_back_to(WritePosition position, bool forgets_keys) try {
   has_failed_rollback_ = true;
 }
 
+void WriteBuffer::omit_keys(KeyIntervalSet keys) {
+  index_.omit_keys(std::move(keys));
+  encoded_size_ = 0;
+  catalog_write_count_ = 0;
+  const auto count_mutation = [this](const Mutation& mutation) {
+    encoded_size_ += get_max_encoded_size(mutation);
+    catalog_write_count_ += mutation.key.starts_with(catalog_key_prefix) ? 1 : 0;
+  };
+  for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
+    if (entry->latest_write != nullptr) {
+      count_mutation(entry->get_mutation());
+    }
+    yield_if_time_slice_expired();
+  }
+  visit_discards(count_mutation);
+}
+
 const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
   // A transaction's first statement reads none of its writes.
   if (position.write_count == 0) {

@@ -9,10 +9,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include <absl/container/btree_map.h>
 
+#include "certification/key_interval_set.h"
 #include "storage/snapshot.h"
 #include "transaction/workspace/buffered_write.h"
 #include "transaction/workspace/sorted_run.h"
@@ -108,6 +110,13 @@ class WriteIndex {
   void undo_write(const BufferedWrite& write, bool forgets_key);
   // Whether find_entry() and readers omit the keys whose writes were all undone.
   void hide_undone_keys(bool are_hidden) { hides_undone_keys_ = are_hidden; }
+  // They omit `keys` too. Precondition: no write is added or undone afterwards.
+  void omit_keys(KeyIntervalSet keys) {
+    omitted_keys_ = std::make_unique<const KeyIntervalSet>(std::move(keys));
+  }
+  [[nodiscard]] bool is_key_omitted(std::string_view key) const {
+    return omitted_keys_ != nullptr && omitted_keys_->contains(key);
+  }
 
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key) const;
   // Forward from the first key that is not less than `bound`, or in reverse from the last that is.
@@ -139,7 +148,8 @@ class WriteIndex {
   };
 
   [[nodiscard]] bool is_hidden(const std::optional<WriteIndexEntry>& entry) const {
-    return hides_undone_keys_ && entry && entry->latest_write == nullptr;
+    return entry &&
+           ((hides_undone_keys_ && entry->latest_write == nullptr) || is_key_omitted(entry->key));
   }
   // Nullopt for a forgotten key.
   [[nodiscard]] std::optional<WriteIndexEntry> read_node(const Tree::value_type& node) const;
@@ -165,6 +175,8 @@ class WriteIndex {
   std::vector<PositionRange> undone_ranges_;
   std::uint32_t spilled_write_count_ = 0;
   bool hides_undone_keys_ = false;
+  // May be null.
+  std::unique_ptr<const KeyIntervalSet> omitted_keys_;
   std::uint64_t spill_count_ = 0;
 };
 
