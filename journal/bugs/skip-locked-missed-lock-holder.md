@@ -1,15 +1,23 @@
-# An autocommit function's SKIP LOCKED missed the previous holder's commit
+# SKIP LOCKED missed the previous holder's commit
 
-- **Found by:** Independent checking of histories (a model).
-- **Symptom:** At `READ COMMITTED`, a function locked a row, searched a queue with `SKIP LOCKED`, and committed a decision without the job that the row's previous holder had added.
-- **Cause:** The search of `SKIP LOCKED` is recorded only under a lock. An implicit transaction leaves `READ COMMITTED` at its first write or row lock, and its views then never counted as under one.
-- **Fix:** In a transaction that has left that level, a view counts if its snapshot precedes a grant, or if it follows a write of its statement. The commit certifies the search.
-- **Missed at first:** The write, which takes no lock there, but waits for the holder at the commit. Independent testing of the fix (a model) found it.
-  The same held for the write of an earlier statement of an implicit transaction.
+- **Found by:** Independent checking of histories, and testing of the fixes (models).
+- **Symptom:** At `READ COMMITTED`, a transaction locked or wrote a row, searched a queue with `SKIP LOCKED`, and committed a decision without the job that the row's previous holder had added.
+- **Cause:** The search of `SKIP LOCKED` is recorded only under a lock. An implicit transaction leaves `READ COMMITTED` at its first write or row lock, and a block at a schema change.
+  Its views then never counted as under a lock, and its writes wait for a holder only at the commit.
+- **Fix after a lock:** In such a transaction, the commit certifies a search whose snapshot precedes a grant.
+- **Fix after a write:** `SearchWriteLocks` locks the written keys, the parents and the rows of running `BEFORE` triggers before the search, and the commit depends on those locks.
+  If a key can have had a holder since the snapshot, the statement runs again. The search is certified only if that is impossible, or beyond the limit on locked keys.
+  These locks are apart from the others, because a rollback to a savepoint between the write and the search must keep them.
+  A transaction that returns to write locks for a routine (`RetryReason::unlocked_writes`) takes them too.
 - **After a lost lock:** In a block, a search that followed its lock's grant was in no read-set, so a row that another holder added during a failover went unnoticed.
-  `ReadIntent::skipping_search` now records it with the block's queries. A worker that has searched while it held a lock can therefore get 40001 after a failover.
-- **Cost:** Such a call runs again if another worker changes the part of the queue that it has searched. In single runs of nine workers on a busy host, a function that wrote and then claimed a job
-  made 2,368 calls in 6 s instead of 8,106, and one that claimed three jobs 1,399 instead of 4,523. None failed.
-- **Test:** `test_autocommit_function_sees_job_of_lock_holder`.
-
-**Open.** Further independent testing (a model) showed that a search outside a routine still misses the holder after an earlier statement's unlocked write. It also showed the price of certifying a routine's search there: six workers completed a quarter of their jobs, or got 40001 for 80% of them once a result had been sent. The certification stays, because the wrong decision was worse. Running such a transaction again with write locks may fix both, and has not been tried. Both have expected failures.
+  `ReadIntent::skipping_search` now records it with the block's queries. A transaction that has left the level does not take a lock from before a search again.
+- **Failed attempt:** Certifying a routine's search after any unlocked write. The skipped rows belong to other workers, so six workers completed a quarter of their jobs, or got 40001 for 80% of them once a result had been sent.
+  It also missed searches outside routines and in `BEFORE` triggers.
+- **Rejected, without code:**
+  - Running the transaction again with write locks: impossible after a sent result or a schema change, and every worker would draw its serial keys twice.
+  - Certifying the search only if the commit has waited: a holder can come and go between the search and the commit.
+- **Cost:** One round trip for a search that follows a write. Workers that all update one row before their search now take turns, as in PostgreSQL.
+  In single runs of twelve workers on a busy host, they completed 86 implicit transactions in 2 s instead of 1,113, and plain blocks 171 to 268.
+  Those that insert a row and then call a routine completed 525 instead of 127.
+  A routine's search after an explicit lock is still certified: one that claimed three jobs made 1,399 calls in 6 s instead of 4,523.
+- **Tests:** `test_skip_locked_after_writes.py` and `test_skip_locked_snapshots.py` in `tests/cluster/locks`.

@@ -6,9 +6,7 @@
 #include <string>
 
 #include "transaction/commit/snapshot_comparison.h"
-#include "transaction/interruptible_wait.h"
 #include "transaction/schema_keys.h"
-#include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -26,41 +24,6 @@ void validate_statement(Transaction::State& state, bool has_negative_answer) {
   }
   state.reads.append_untraced_reads(reads);
   state.retry_if_changed({state, *state.get_latest_snapshot()}, reads);
-}
-
-bool may_include_written_key(const OrderedTail& tail, const WriteBuffer& writes) {
-  for (const OrderedCommit& commit : tail.commits) {
-    for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
-      if (mutation.kind == MutationKind::remove &&
-          writes.find(mutation.key, writes.get_position()) != nullptr) {
-        return true;
-      }
-    }
-  }
-  return std::ranges::any_of(tail.staged_commits, [&](const StagedMutations& staged) {
-    return std::ranges::any_of(staged.blocks, [&](const StagedMutations::Block& block) {
-      return writes.intersects(
-          KeyIntervalSet({KeyInterval::from_keys(block.first_key, block.last_key)}));
-    });
-  });
-}
-
-// An optimistic transaction takes no lock on a key that it inserts and deletes, and leaves no row
-// version. Only the log shows that it has held the key since the snapshot.
-bool may_follow_unlocked_holder(const Transaction::State& state) {
-  const SequenceNumber last = state.get_latest_snapshot()->get_sequence_number();
-  for (SequenceNumber position = state.snapshot->get_sequence_number(); position < last;) {
-    std::optional<OrderedTail> tail;
-    run_on_reader_thread(
-        [&] { tail = state.services.channel->read_applied_commits(position, last); });
-    if (!tail || tail->last_sequence_number <= position ||
-        may_include_written_key(*tail, state.writes)) {
-      return true;
-    }
-    position = tail->last_sequence_number;
-    throw_if_interrupted(state.client);
-  }
-  return false;
 }
 
 }  // namespace
@@ -139,7 +102,7 @@ void Transaction::State::lock_writes() {
     const bool has_locked_reads =
         !read_committed->locked_reads.is_empty() ||
         std::ranges::any_of(views, [](const ReadView* view) { return view->follows_lock_; });
-    lacks_holder_commits = has_locked_reads && may_follow_unlocked_holder(*this);
+    lacks_holder_commits = has_locked_reads && may_follow_unlocked_holder();
   }
 }
 
@@ -291,8 +254,13 @@ bool Transaction::has_unvalidated_reads() const {
   return state_->read_committed && !state_->read_committed->locked_reads.is_empty();
 }
 
-bool Transaction::is_view_under_lock() const {
-  return state_->read_committed && state_->is_view_under_lock();
+ReadIntent Transaction::prepare_skipping_search() {
+  State& state = *state_;
+  const bool is_certified =
+      state.read_committed && !state.is_replay &&
+      (state.is_view_under_lock() ||
+       (!state.is_read_committed() && !state.locks.lock_writes_before_search()));
+  return is_certified ? ReadIntent::plain : ReadIntent::skipping_search;
 }
 
 void Transaction::lock_statement_writes(StatementValidation validation) {

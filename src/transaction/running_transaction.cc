@@ -1,5 +1,7 @@
 #include "transaction/running_transaction.h"
 
+#include <algorithm>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 
@@ -10,6 +12,26 @@
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
+namespace {
+
+bool may_include_written_key(const OrderedTail& tail, const WriteBuffer& writes) {
+  for (const OrderedCommit& commit : tail.commits) {
+    for (const Mutation& mutation : MutationReader(commit.mutations.get_view())) {
+      if (mutation.kind == MutationKind::remove &&
+          writes.find(mutation.key, writes.get_position()) != nullptr) {
+        return true;
+      }
+    }
+  }
+  return std::ranges::any_of(tail.staged_commits, [&](const StagedMutations& staged) {
+    return std::ranges::any_of(staged.blocks, [&](const StagedMutations::Block& block) {
+      return writes.intersects(
+          KeyIntervalSet({KeyInterval::from_keys(block.first_key, block.last_key)}));
+    });
+  });
+}
+
+}  // namespace
 
 RunningTransaction::RunningTransaction(TransactionServices& node_services,
                                        std::shared_ptr<const Snapshot> initial_snapshot,
@@ -49,6 +71,20 @@ void RunningTransaction::validate_catalog_reads() const {
 bool RunningTransaction::has_row_changed(std::string_view key) const {
   return read_row(*services.storage.get_snapshot(), key, nullptr) !=
          read_row(*snapshot, key, nullptr);
+}
+
+bool RunningTransaction::may_follow_unlocked_holder() const {
+  const SequenceNumber last = get_latest_snapshot()->get_sequence_number();
+  for (SequenceNumber position = snapshot->get_sequence_number(); position < last;) {
+    std::optional<OrderedTail> tail;
+    run_on_reader_thread([&] { tail = services.channel->read_applied_commits(position, last); });
+    if (!tail || tail->last_sequence_number <= position || may_include_written_key(*tail, writes)) {
+      return true;
+    }
+    position = tail->last_sequence_number;
+    throw_if_interrupted(client);
+  }
+  return false;
 }
 
 }  // namespace quorate

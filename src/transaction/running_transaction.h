@@ -30,6 +30,9 @@ struct RunningTransaction : Workspace {
   void validate_catalog_reads() const;
   // Whether the row differs between `snapshot` and this node's latest one.
   [[nodiscard]] bool has_row_changed(std::string_view key) const;
+  // An optimistic transaction takes no lock on a key that it inserts and deletes, and leaves no row
+  // version. Returns false if the log shows that none has held a written key since `snapshot`.
+  [[nodiscard]] bool may_follow_unlocked_holder() const;
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
@@ -54,7 +57,8 @@ struct RunningTransaction : Workspace {
   bool lacks_grants = false;
   // The same, except for the locks that are known to have had no holder since the snapshot.
   bool lacks_holder_commits = false;
-  // At READ COMMITTED, a LockClient::get_release_position() from before the snapshot.
+  // A LockClient::get_release_position() from before the snapshot. It stays zero unless the level
+  // has been READ COMMITTED.
   std::uint64_t release_position = 0;
   PendingRefresh pending_refresh = PendingRefresh::none;
 };

@@ -59,7 +59,7 @@ void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest
 
 bool Transaction::State::refresh_snapshot() {
   const std::uint64_t position =
-      is_read_committed() ? services.lock_client.get_release_position() : release_position;
+      read_committed ? services.lock_client.get_release_position() : release_position;
   const bool is_refreshed = move_to_snapshot(get_latest_snapshot());
   release_position = is_refreshed ? position : release_position;
   return is_refreshed;

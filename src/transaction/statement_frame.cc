@@ -15,9 +15,6 @@ ReadView::ReadView(Transaction& transaction, WritePosition write_position, bool 
       lacks_grants_(transaction_->lacks_grants),
       follows_lock_(lacks_grants_ || transaction_->has_statement_written()),
       has_earlier_lock_(transaction_->locks.get_request_count() > 0) {
-  // After keep_snapshot(), the writes of earlier statements wait for locks only at the commit.
-  follows_lock_ |= transaction_->read_committed && !transaction_->is_read_committed() &&
-                   transaction_->is_in_statement() && !transaction_->writes.is_empty();
   transaction_->views.push_back(this);
   transaction_->has_view_after_grant |= lacks_grants_;
 }

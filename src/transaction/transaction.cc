@@ -189,8 +189,9 @@ void Transaction::State::record_cursor_ranges() {
 }
 
 Transaction::Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
-                         const TransactionOptions& options)
+                         const TransactionOptions& options, std::uint64_t release_position)
     : state_(std::make_unique<State>(services, std::move(snapshot), options)) {
+  state_->release_position = release_position;
   state_->locks.get_implicit_locks().begin_attempt(options.attempt_kind);
 }
 Transaction::Transaction(Transaction&&) noexcept = default;

@@ -89,9 +89,9 @@ class Transaction {
  public:
   struct State;
 
-  // Use TransactionManager::begin().
+  // Use TransactionManager::begin(). See RunningTransaction for `release_position`.
   Transaction(TransactionServices& services, std::shared_ptr<const Snapshot> snapshot,
-              const TransactionOptions& options);
+              const TransactionOptions& options, std::uint64_t release_position = 0);
   Transaction(Transaction&&) noexcept;
   Transaction& operator=(Transaction&&) noexcept;
   ~Transaction();
@@ -237,8 +237,10 @@ class Transaction {
   // At every level, retries the statement if what it has read after a grant lacks the commit of an
   // earlier holder. The retry keeps the locks.
   void validate_reads_after_grants();
-  // Whether the innermost view belongs to a routine that has locked or written before.
-  [[nodiscard]] bool is_view_under_lock() const;
+  // Call before a plan with SKIP LOCKED reads. Returns the intent with which its search sees the
+  // earlier holders of what the transaction has locked or written. May wait, and retry the
+  // statement.
+  [[nodiscard]] ReadIntent prepare_skipping_search();
   // Whether the statement has read under a lock since lock_statement_writes().
   [[nodiscard]] bool has_unvalidated_reads() const;
 

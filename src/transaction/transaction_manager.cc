@@ -57,12 +57,15 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
     }
     barrier_sequence_number = outcome.sequence_number;
   }
+  const std::uint64_t release_position = options.isolation_level == IsolationLevel::read_committed
+                                             ? services_->lock_client.get_release_position()
+                                             : 0;
   std::shared_ptr<const Snapshot> snapshot = services_->storage.get_snapshot();
   // The node may have discarded its data for a state transfer while this thread was paused.
   if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
     throw NotSyncedError();
   }
-  return {*services_, std::move(snapshot), options};
+  return {*services_, std::move(snapshot), options, release_position};
 }
 
 void TransactionManager::set_replay_executor(ReplayExecutor* executor) {

@@ -173,9 +173,8 @@ struct Transaction::State final : RunningTransaction {
   // That of the innermost frame, or null.
   [[nodiscard]] const ReadView* get_view() const { return frame->view_; }
   [[nodiscard]] bool is_view_under_lock() const {
-    // keep_snapshot() clears follows_lock_ of the existing views.
     return get_view() != nullptr &&
-           (get_view()->follows_lock_ || (!is_read_committed() && get_view()->lacks_grants_));
+           (is_read_committed() ? get_view()->follows_lock_ : get_view()->lacks_grants_);
   }
   [[nodiscard]] EffectSet get_statement_effects() const { return frame->outermost_->effects_; }
   // A grant is a barrier, for the frame that a retry would repeat.

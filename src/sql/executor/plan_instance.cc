@@ -228,9 +228,12 @@ void PlanInstance::require_current_snapshot() const {
 }
 
 void PlanInstance::run_to_completion() {
-  // SKIP LOCKED may need this retry later, when setval has forbidden it.
-  if (body_.has_setval_call && !skip_locked_slots.empty()) {
-    require_current_snapshot();
+  if (!skip_locked_slots.empty()) {
+    skip_locked_intent = context_->transaction->prepare_skipping_search();
+    // SKIP LOCKED may need this retry later, when setval has forbidden it.
+    if (body_.has_setval_call) {
+      require_current_snapshot();
+    }
   }
   const bool keeps_rows =
       !body_.explain && (body_.command == CommandKind::select || !output_values_.empty());

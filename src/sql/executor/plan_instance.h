@@ -103,6 +103,8 @@ class PlanInstance final : public ExecutionState {
   std::vector<Slot> target_slots;
   // Those among them that are read with SKIP LOCKED.
   std::vector<Slot> skip_locked_slots;
+  // Of their scans, in this execution.
+  ReadIntent skip_locked_intent = ReadIntent::plain;
   // Rows read from storage, with seeks weighted by their cost.
   std::uint64_t storage_work = 0;
   // Rows that the top-level statement has changed.

@@ -264,7 +264,8 @@ class IndexScanOperator final : public Operator {
   [[nodiscard]] ReadIntent get_read_intent() const {
     const StatementContext& context = instance.get_context();
     if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
-        !context.certifies_skipping_search && !context.transaction->is_view_under_lock()) {
+        !context.certifies_skipping_search &&
+        instance.skip_locked_intent == ReadIntent::skipping_search) {
       return ReadIntent::skipping_search;
     }
     if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {

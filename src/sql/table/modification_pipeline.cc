@@ -93,17 +93,17 @@ inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> ol
 
 bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
                                                 std::span<Value> new_row) {
-  WriteDependencies* dependencies =
-      old_row.empty() ? nullptr : context_.transaction->get_locks().find_write_dependencies();
+  TransactionLocks& locks = context_.transaction->get_locks();
+  WriteDependencies* dependencies = old_row.empty() ? nullptr : locks.find_write_dependencies();
   const LockMode mode = new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive;
   std::string key;
-  if (dependencies != nullptr) {
+  if (!old_row.empty()) {
     encode_row_key(key, *plan_.table, old_row);
-    dependencies->begin_row_change(key, mode);
+    locks.begin_row_change(key, mode);
   }
-  const absl::Cleanup end_row_change = [dependencies] {
-    if (dependencies != nullptr) {
-      dependencies->end_row_change();
+  const absl::Cleanup end_row_change = [&] {
+    if (!old_row.empty()) {
+      locks.end_row_change();
     }
   };
   if (statement_.get_triggers(context_).fire_row_triggers(

@@ -16,6 +16,8 @@ constexpr std::size_t max_conflicting_key_count = 1024;
 // An optimistic transaction takes no lock on a key that it inserts and deletes. The first requests
 // of a statement assume that one has. Later ones have keys that each run generates.
 constexpr int max_repeated_key_request_count = 2;
+// A statement that has run this often certifies its SKIP LOCKED search instead of running again.
+constexpr int max_search_retry_count = 3;
 // How long later blocks may queue behind an online change. It doubles with each attempt.
 constexpr Duration initial_queue_timeout = std::chrono::milliseconds(50);
 constexpr Duration max_queue_timeout = std::chrono::seconds(1);
@@ -36,23 +38,38 @@ bool TransactionLocks::has_explicit_locks() const {
   return get_request_count() > 0 || (session != nullptr && session->has_advisory_locks());
 }
 
+void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const {
+  for (const auto& [position, lock] : held_locks_.get_locks()) {
+    visit(*lock.handle);
+  }
+  if (search_write_locks_) [[unlikely]] {
+    for (const auto& [position, lock] : search_write_locks_->get_locks()) {
+      visit(*lock.handle);
+    }
+  }
+}
+
 void TransactionLocks::throw_if_lock_lost() {
   const std::uint64_t loss_count = transaction_.services.lock_client.get_loss_count();
   if (loss_count != checked_loss_count_) {
     if (transaction_.is_in_statement() || !reacquire_lost_locks()) {
-      for (const auto& [position, lock] : held_locks_.get_locks()) {
-        if (!lock.handle->is_granted() &&
+      visit_required_locks([this](const LockHandle& handle) {
+        if (!handle.is_granted() &&
             transaction_.isolation_level == IsolationLevel::read_committed) {
           transaction_.request_retry(RetryReason::changed_rows);
         }
-        throw_if_lock_failed(lock.handle->get_ticket().state);
-      }
+        throw_if_lock_failed(handle.get_ticket().state);
+      });
     }
     checked_loss_count_ = loss_count;
   }
 }
 
 bool TransactionLocks::reacquire_lost_locks() {
+  if (has_unrecorded_search_ ||
+      (search_write_locks_ && !search_write_locks_->get_locks().empty())) {
+    return false;
+  }
   // The locks of a discarded run protect nothing, and would precede older ones in the lock order.
   if (std::ranges::any_of(held_locks_.get_locks(),
                           [](const auto& entry) { return !entry.second.handle->is_granted(); })) {
@@ -238,7 +255,7 @@ void TransactionLocks::wait_for_removed_key() {
 
 void TransactionLocks::request_due_locks() {
   LockAcquisition acquisition;
-  const bool is_exact = write_dependencies_->take_due_locks(acquisition.request);
+  const bool is_exact = write_dependencies_->take_due_locks(changing_rows_, acquisition.request);
   if (acquisition.request.intervals.empty()) {
     return;
   }
@@ -311,6 +328,36 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   return has_grant ? WriteLockResult::granted : WriteLockResult::already_held;
 }
 
+void TransactionLocks::lock_unlocked_writes() {
+  if (!search_write_locks_) {
+    search_write_locks_ = std::make_unique<SearchWriteLocks>(transaction_, requester_,
+                                                             implicit_locks_.get_referenced_rows());
+  }
+  search_write_locks_->lock_writes(
+      write_dependencies_ ? write_dependencies_->get_start() : WritePosition(), changing_rows_);
+  // The earlier locks may have ended during the wait.
+  throw_if_lock_lost();
+}
+
+bool TransactionLocks::lock_writes_before_search() {
+  has_unrecorded_search_ |= get_request_count() > 0;
+  lock_unlocked_writes();
+  if (search_write_locks_->is_incomplete()) {
+    return false;
+  }
+  if (search_write_locks_->lacks_holder_commits() && retry_count_ < max_search_retry_count) {
+    transaction_.request_retry(RetryReason::changed_rows);
+  }
+  return !search_write_locks_->lacks_holder_commits();
+}
+
+void TransactionLocks::release_search_write_locks() {
+  if (search_write_locks_ && !search_write_locks_->get_locks().empty()) {
+    requester_.get_session().has_unconfirmed_release_ = true;
+  }
+  search_write_locks_.reset();
+}
+
 void TransactionLocks::prepare_view_change() {
   if (!write_dependencies_ && transaction_.writes.is_empty()) {
     return;
@@ -354,6 +401,9 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(row_lock_announcements_, is_later);
+  if (search_write_locks_ && search_write_locks_->release_undone_locks(position)) {
+    requester_.get_session().has_unconfirmed_release_ = true;
+  }
   if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
     requester_.get_session().has_unconfirmed_release_ = true;
     held_locks_.erase_locks_after(position, shared_positions_);
@@ -677,10 +727,10 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
   LockClaim claim{.owner = requester_.get_owner(),
                   .staged_keys = std::move(staged_keys),
                   .referenced_rows = std::move(referenced_rows)};
-  for (const auto& [position, lock] : held_locks_.get_locks()) {
-    claim.required_numbers.push_back(lock.handle->get_number());
-    lock.handle->stop_reporting_loss();
-  }
+  visit_required_locks([&claim](LockHandle& handle) {
+    claim.required_numbers.push_back(handle.get_number());
+    handle.stop_reporting_loss();
+  });
   claim.released_numbers = claim.required_numbers;
   for (const auto& [key, lock] : requester_.get_session().advisory_locks_) {
     claim.required_numbers.push_back(lock.handle->get_number());
@@ -698,19 +748,18 @@ bool TransactionLocks::attach_claim(std::string& read_set, bool is_staged) {
 void TransactionLocks::wait_for_grants() {
   // A request that has failed makes every wait pointless.
   for (const bool may_wait : {false, true}) {
-    for (const auto& [position, lock] : held_locks_.get_locks()) {
-      if (may_wait || lock.handle->get_ticket().state > LockState::granted) {
-        throw_if_lock_failed(requester_.wait_for_decision(*lock.handle));
+    visit_required_locks([&](LockHandle& handle) {
+      if (may_wait || handle.get_ticket().state > LockState::granted) {
+        throw_if_lock_failed(requester_.wait_for_decision(handle));
       }
-    }
+    });
   }
 }
 
 void TransactionLocks::finish_commit() {
-  for (const auto& [position, lock] : held_locks_.get_locks()) {
-    lock.handle->mark_released();
-  }
+  visit_required_locks([](LockHandle& handle) { handle.mark_released(); });
   held_locks_.erase_locks_after(0);
+  search_write_locks_.reset();
   for (LockHandle* handle : reference_locks_.list_handles()) {
     handle->mark_released();
   }

@@ -13,9 +13,12 @@
 #include <string_view>
 #include <vector>
 
+#include <absl/functional/function_ref.h>
+
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/reference_locks.h"
+#include "transaction/locks/search_write_locks.h"
 #include "transaction/locks/write_dependencies.h"
 
 namespace quorate {
@@ -50,6 +53,7 @@ class TransactionLocks {
   TransactionLocks(RunningTransaction& transaction, SessionLocks* session)
       : transaction_(transaction), requester_(transaction, session) {}
   ~TransactionLocks() {
+    release_search_write_locks();
     roll_back_locks(0);
     finish_retry();
   }
@@ -98,6 +102,11 @@ class TransactionLocks {
                ? &get_write_dependencies()
                : nullptr;
   }
+  // Enclose the BEFORE triggers of an existing row, whose lock is due before any that they take.
+  void begin_row_change(std::string key, LockMode mode) {
+    changing_rows_.emplace_back(std::move(key), mode);
+  }
+  void end_row_change() { changing_rows_.pop_back(); }
   // The statement fails or skips a row because `key` exists.
   void record_conflicting_key(std::string_view key);
   // At READ COMMITTED, call after the statement's barrier. If another block has removed one of
@@ -115,6 +124,11 @@ class TransactionLocks {
   // its WriteDependencies with one request. Within a statement, their locks may follow a
   // savepoint that the writes precede. A rollback must then keep the locks so far.
   [[nodiscard]] WriteLockResult lock_statement_writes();
+  // After the transaction has left READ COMMITTED: locks what it has written and referenced since.
+  void lock_unlocked_writes();
+  // Does so before a SKIP LOCKED search, and retries the statement if its snapshot may lack an
+  // earlier holder's commit. Returns false if the search must be certified instead.
+  [[nodiscard]] bool lock_writes_before_search();
   // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
   // added.
   [[nodiscard]] bool is_duplicate_insertion(std::string_view key) const;
@@ -127,8 +141,9 @@ class TransactionLocks {
 
   // For savepoints.
   [[nodiscard]] std::uint64_t get_position() const {
-    return std::max(
-        {held_locks_.get_position(), reference_locks_.get_position(), table_key_position_});
+    return std::max({held_locks_.get_position(), reference_locks_.get_position(),
+                     table_key_position_,
+                     search_write_locks_ ? search_write_locks_->get_position() : 0});
   }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
@@ -163,7 +178,10 @@ class TransactionLocks {
     return position <= contended_position_ && session_acquisitions_.empty() &&
            shared_positions_.upper_bound(position) == shared_positions_.end();
   }
-  [[nodiscard]] std::size_t get_request_count() const { return held_locks_.get_locks().size(); }
+  [[nodiscard]] std::size_t get_request_count() const {
+    return held_locks_.get_locks().size() +
+           (search_write_locks_ ? search_write_locks_->get_locks().size() : 0);
+  }
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
            implicit_locks_.get_rekeyed_rows().get_memory_size() +
@@ -215,7 +233,10 @@ class TransactionLocks {
   void record_earlier_holder();
   void request_due_locks();
   void roll_back_locks(std::uint64_t position);
+  void release_search_write_locks();
   void wait_for_removed_key();
+  // Those of held_locks_ and of search_write_locks_, which the commit depends on.
+  void visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const;
 
   // These are in inherited_locks.cc.
   [[nodiscard]] bool may_release_inherited_locks() const;
@@ -237,6 +258,8 @@ class TransactionLocks {
   std::unique_ptr<WriteDependencies> write_dependencies_;
   ReferenceLocks reference_locks_{transaction_, requester_, held_locks_,
                                   implicit_locks_.get_referenced_rows()};
+  std::unique_ptr<SearchWriteLocks> search_write_locks_;
+  ChangingRows changing_rows_;
   std::map<std::string, TableKeyLock> writer_exclusions_;
   std::map<std::string, TableKeyLock> row_lock_announcements_;
   // Of the latest entry of both maps.
@@ -257,6 +280,8 @@ class TransactionLocks {
   std::exception_ptr shared_error_;
   // lock_due_writes() has had a grant since lock_statement_writes().
   bool has_due_grant_ = false;
+  // A SKIP LOCKED search that no read-set has recorded relies on the locks before it.
+  bool has_unrecorded_search_ = false;
   // For wait_before_retry().
   std::optional<std::string> removed_key_;
   // Precedes every lock that has set lacks_holder_commits.

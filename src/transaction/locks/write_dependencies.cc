@@ -195,8 +195,8 @@ bool WriteDependencies::make_request(Statement& statement, LockRequest& request)
   return is_exact;
 }
 
-bool WriteDependencies::take_due_locks(LockRequest& request) {
-  for (const auto& [key, mode] : changing_rows_) {
+bool WriteDependencies::take_due_locks(const ChangingRows& changing_rows, LockRequest& request) {
+  for (const auto& [key, mode] : changing_rows) {
     require_lock(key, mode);
   }
   Statement part{.start = std::exchange(due_position_, transaction_.writes.get_position())};

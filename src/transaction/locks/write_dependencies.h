@@ -29,14 +29,19 @@ enum class IndexLocking : std::uint8_t {
   no_keys,
 };
 
+// The existing rows whose BEFORE triggers are running, and the modes of their changes.
+using ChangingRows = std::vector<std::pair<std::string, LockMode>>;
+
 // What the writes of a READ COMMITTED block depend on: the written keys, the referenced parents and
 // the searches for children. Each statement has read them in a snapshot of its own, from which the
 // commit does not certify them. So they are locked, and validated wherever no lock has covered
 // them. See journal/write-locks.md. Methods may read the storage. Not thread-safe.
 class WriteDependencies {
  public:
-  WriteDependencies(RunningTransaction& transaction, HeldLocks& held_locks)
-      : transaction_(transaction), held_locks_(held_locks) {}
+  // Ignores the writes before `start`.
+  WriteDependencies(RunningTransaction& transaction, HeldLocks& held_locks,
+                    WritePosition start = {})
+      : transaction_(transaction), held_locks_(held_locks), start_(start), due_position_(start) {}
 
   // The running statement reports these. Its written keys come from the write buffer.
 
@@ -52,11 +57,6 @@ class WriteDependencies {
   void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
-  // Enclose the BEFORE triggers of an existing row, whose lock is due before any that they take.
-  void begin_row_change(std::string key, LockMode mode) {
-    changing_rows_.emplace_back(std::move(key), mode);
-  }
-  void end_row_change() { changing_rows_.pop_back(); }
 
   // The rest is for TransactionLocks.
 
@@ -85,7 +85,9 @@ class WriteDependencies {
   // Within a statement, assigns to `request` the locks that have become due since the last call.
   // take_statement() asks again only for the written keys, so the others must stay locked while
   // their writes remain. Returns false if `request` has been widened.
-  [[nodiscard]] bool take_due_locks(LockRequest& request);
+  [[nodiscard]] bool take_due_locks(const ChangingRows& changing_rows, LockRequest& request);
+  // take_statement() has returned the earlier writes.
+  [[nodiscard]] WritePosition get_start() const { return start_; }
   // Whether a request of the running statement includes a key that its snapshot has.
   [[nodiscard]] bool locks_existing_keys() const { return locks_existing_keys_; }
   // Nullopt if the statement would have had the same effect in `later`. The key is empty if it is
@@ -148,7 +150,6 @@ class WriteDependencies {
   std::set<std::string> table_keys_;
   bool locks_existing_keys_ = false;
   LockGroups required_locks_;
-  std::vector<std::pair<std::string, LockMode>> changing_rows_;
 };
 
 }  // namespace quorate

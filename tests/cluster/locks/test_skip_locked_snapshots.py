@@ -131,42 +131,18 @@ def test_function_after_write_of_earlier_statement_sees_job_of_lock_holder(sessi
     assert sessions.fetch_rows("SELECT is_closed FROM depots") == [(False,)]
 
 
-def test_search_under_lost_lock_is_validated(sessions):
+@pytest.mark.parametrize(
+    "lock",
+    [
+        "SELECT FROM depots FOR UPDATE",
+        "SELECT FROM depots FOR UPDATE; CREATE TABLE IF NOT EXISTS jobs ()",
+        "CREATE TABLE IF NOT EXISTS jobs (); UPDATE depots SET is_closed = false",
+    ],
+    ids=["lock", "lock_before_schema_change", "write_after_schema_change"],
+)
+def test_search_under_lost_lock_is_validated(sessions, lock):
     sessions.create_schema(DEPOT_SCHEMA)
-    closer = sessions.begin_block(0, "SELECT FROM depots FOR UPDATE; SELECT close_idle_depot()")
+    closer = sessions.begin_block(0, f"{lock}; SELECT close_idle_depot()")
     sessions.end_row_locks()
     sessions.begin_block(1, f"{ADD_JOB}; COMMIT")
     assert try_execute(closer, "COMMIT").sqlstate == "40001"
-
-
-@pytest.mark.known_bug("only a routine's search follows the write of an earlier statement")
-def test_statement_after_write_of_earlier_statement_sees_job_of_lock_holder(sessions):
-    sessions.create_schema(f"{DEPOT_SCHEMA}; CREATE TABLE closures (id int)")
-    holder = sessions.begin_block(0, ADD_JOB)
-    caller = sessions.open_connection(1, "SET default_transaction_isolation = 'read committed'")
-    statements = """UPDATE depots SET is_closed = false;
-        INSERT INTO closures SELECT 1 WHERE NOT EXISTS (SELECT FROM jobs FOR UPDATE SKIP LOCKED)"""
-    call = sessions.start_blocked_statement(caller, statements, holder)
-    holder.execute("COMMIT")
-    assert call.result().sqlstate == SUCCESS
-    assert sessions.fetch_rows("TABLE closures") == []
-
-
-@pytest.mark.known_bug("a routine's search after an unlocked write certifies the skipped rows")
-def test_worker_with_earlier_write_ignores_skipped_job(sessions):
-    sessions.create_schema(
-        """CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2);
-        CREATE TABLE attempts (id int);
-        CREATE FUNCTION take_job() RETURNS int LANGUAGE plpgsql AS $$ DECLARE job int; BEGIN
-          SELECT id INTO job FROM jobs ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED;
-          DELETE FROM jobs WHERE id = job;
-          RETURN job;
-        END $$"""
-    )
-    first = sessions.begin_block(0, "SELECT take_job()")
-    second = sessions.begin_block(
-        1, "CREATE TABLE IF NOT EXISTS attempts (); INSERT INTO attempts VALUES (1)"
-    )
-    assert fetch_value(second, "SELECT take_job()") == 2
-    first.execute("COMMIT")
-    assert try_execute(second, "COMMIT").sqlstate == SUCCESS

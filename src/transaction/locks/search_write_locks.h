@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+
+#include "transaction/locks/held_locks.h"
+#include "transaction/locks/lock_requester.h"
+#include "transaction/locks/referenced_rows.h"
+#include "transaction/locks/write_dependencies.h"
+
+namespace quorate {
+
+// A transaction that has left READ COMMITTED writes without locks, and the commit certifies its
+// reads instead. It does not certify a SKIP LOCKED search, so the writes before such a search are
+// locked after all. Each lock lasts as long as one of its writes, whatever savepoints lie between
+// them. See journal/bugs/skip-locked-missed-lock-holder.md. Not thread-safe.
+class SearchWriteLocks {
+ public:
+  // The arguments must outlive the object.
+  SearchWriteLocks(RunningTransaction& transaction, LockRequester& requester,
+                   const ReferencedRows& parents)
+      : transaction_(transaction), requester_(requester), parents_(parents) {}
+
+  // Locks `changing_rows`, the parents, and the keys that were written from `start` on. May wait,
+  // and throws as TransactionLocks does.
+  void lock_writes(WritePosition start, const ChangingRows& changing_rows);
+  // Whether the keys have exceeded a limit, so that some are not locked.
+  [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
+  // Whether the transaction's snapshot may lack the commit of an earlier holder of a locked key.
+  [[nodiscard]] bool lacks_holder_commits() const {
+    return transaction_.snapshot->get_sequence_number() < contended_sequence_number_;
+  }
+  // Call after the writes have been rolled back to a savepoint with the lock position `position`.
+  // Returns whether it has released a lock.
+  bool release_undone_locks(std::uint64_t position);
+  [[nodiscard]] std::uint64_t get_position() const { return held_locks_.get_position(); }
+  [[nodiscard]] const HeldLocks::LockMap& get_locks() const { return held_locks_.get_locks(); }
+
+ private:
+  // The part of the transaction's work that is locked.
+  struct Progress {
+    WritePosition write_position;
+    std::size_t parent_count = 0;
+  };
+
+  [[nodiscard]] bool may_have_earlier_holder(const LockRequest& request) const;
+
+  RunningTransaction& transaction_;
+  LockRequester& requester_;
+  const ReferencedRows& parents_;
+  HeldLocks held_locks_;
+  Progress progress_;
+  // By the position of each lock: the progress before it.
+  std::map<std::uint64_t, Progress> previous_progress_;
+  // What this node had applied after the latest grant that may have followed another holder.
+  SequenceNumber contended_sequence_number_;
+  // The number of requests on the snapshot with that sequence number.
+  SequenceNumber counted_sequence_number_;
+  int request_count_ = 0;
+  bool is_incomplete_ = false;
+};
+
+}  // namespace quorate
