@@ -14,3 +14,5 @@ Cause: RocksDB opens its files on several threads, and the first one initializes
 | Link the shared library under the `tsan` preset, and suppress by library | Chosen. No report in 200 starts. |
 
 To see whether other reports could escape, the storage tests and the restore test ran with no RocksDB suppression. Of 517 reports, 496 had a frame in `librocksdb.so`. The other 21 release a `shared_ptr` to a RocksDB object from our code, and match `race:rocksdb::`, so both suppressions stay.
+
+Those suppressions went with the RocksDB engines, and [the last ones](bugs/thread-sanitizer-suppressions.md) later.

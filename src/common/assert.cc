@@ -1,8 +1,10 @@
 #include "common/assert.h"
 
+#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 
+#include <absl/status/status.h>
 #include <spdlog/spdlog.h>
 
 namespace quorate {
@@ -28,12 +30,12 @@ void set_assertion_context(std::string_view context) {
 // Here because every program links this file.
 #if defined(__has_feature)
 #if __has_feature(thread_sanitizer)
-// The atomics inside Debian's Abseil library are not instrumented, and a storage spill maps
-// identical bytes over those being read.
-extern "C" const char* __tsan_default_suppressions() {
-  return "race:Status::UnrefNonInlined\n"
-         "race:absl/status/status.h\n"
-         "race:MemoryRegion::map_copy\n";
+// The atomics inside Debian's Abseil library are not instrumented. This definition takes the place
+// of the library's, so that ThreadSanitizer sees the release of each copy of a status.
+void absl::Status::UnrefNonInlined(std::uintptr_t rep) {
+  if (auto* const state = RepToPointer(rep); --state->ref == 0) {
+    delete state;
+  }
 }
 // For the same reason, ThreadSanitizer cannot see that spdlog creates its logger only once.
 [[maybe_unused]] static const auto* const logger_created_before_threads =

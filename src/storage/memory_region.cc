@@ -5,6 +5,7 @@
 #include <cstring>
 #include <new>
 
+#include <absl/base/dynamic_annotations.h>
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -101,8 +102,11 @@ absl::Status MemoryRegion::map_copy(const std::filesystem::path& directory, std:
   spilled_size_.store(used_size, std::memory_order_release);
   const std::scoped_lock lock(population_mutex_);
   populated_size_ = size_;
+  // ThreadSanitizer counts a mapping as a write, but concurrent readers see the same bytes.
+  ABSL_ANNOTATE_IGNORE_WRITES_BEGIN();
   // A failed MAP_FIXED may have removed the old mapping, so it cannot be reported and survived.
   const void* mapping = mmap(data_, used_size, PROT_READ, MAP_SHARED | MAP_FIXED, descriptor, 0);
+  ABSL_ANNOTATE_IGNORE_WRITES_END();
   QUORATE_ASSERT(mapping == data_, "cannot map used_size={} bytes: {}", used_size,
                  std::strerror(errno));
   return absl::OkStatus();

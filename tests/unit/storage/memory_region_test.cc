@@ -29,5 +29,17 @@ TEST(MemoryRegionTest, PopulatingSkipsReadOnlySpilledPages) {
   EXPECT_EQ(region.get_data()[0], 'x');
 }
 
+TEST(MemoryRegionTest, SpillingKeepsTheBytesOfAConcurrentReader) {
+  MemoryRegion region(region_size, /*uses_huge_pages=*/false);
+  const std::span bytes(region.get_data(), 8192);
+  std::ranges::fill(bytes, 'x');
+  const std::jthread reader([bytes](const std::stop_token& stop_token) {
+    do {
+      ASSERT_EQ(std::ranges::count(bytes, 'x'), bytes.size());
+    } while (!stop_token.stop_requested());
+  });
+  ASSERT_TRUE(region.spill_to_file(std::filesystem::temp_directory_path(), bytes.size()).ok());
+}
+
 }  // namespace
 }  // namespace quorate
