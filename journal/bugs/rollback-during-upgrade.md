@@ -12,7 +12,7 @@ Seed 682 of the new scenario then showed a deposed sequencer of 0.3.0 that commi
 
 **Rejected.** Delaying the promise itself until the others have promised: two upgraded nodes would wait for each other. Withholding only the votes of unconfirmed nodes: the rolled-back node may be the old one.
 
-**What remains, and why no fix is possible.** If nodes of 0.3.0 are a majority, the two sides can meet while every upgraded node is down. Only code of 0.3.0 runs then, and what an upgraded node has sent before is either on the rolled-back disk or was missed by the stale node. An upgraded node could only refuse to commit without every old node, which ends the tolerance of any failure and does not bind the old nodes' own commits. Spin shows the execution (`rollback_old_release_quorum`). Likewise, a sequencer of 0.3.0 changes the configuration in one step, which [the rule does not cover](../restart-rule.md).
+**What remains, and why no fix is possible.** If nodes of 0.3.0 are a majority, the two sides can meet while every upgraded node is down. Only code of 0.3.0 runs then, and what an upgraded node has sent before is either on the rolled-back disk or was missed by the stale node. An upgraded node could only refuse to commit without every old node, which ends the tolerance of any failure and does not bind the old nodes' own commits. Spin shows the execution (`rollback_old_release_quorum`). A change of the nodes has [its own entry](node-change-during-upgrade.md).
 
 **Cost.** While nodes of 0.3.0 remain, a bare quorum waits after one of them has restarted, even without a reboot, because they keep no runtime record. Such a node learns of a commit up to one network hop later, and needs the upgraded voters to see each other. An upgraded voter that has missed a change of the nodes counts with its older view, and may withhold its promise.
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/assert.h"
+#include "common/status_macros.h"
 
 namespace quorate {
 namespace {
@@ -38,6 +39,33 @@ void assign_node_indexes(View& view, const std::vector<NodeDescriptor>& file_nod
       assign_if_free(node, index);
     }
   }
+}
+
+bool has_other_weights(const View& view, const std::vector<NodeDescriptor>& nodes) {
+  const auto list_weights = [](const View& each) {
+    std::map<NodeId, std::uint32_t> weights;
+    for (const ViewNode& node : each.nodes) {
+      if (node.descriptor.weight > 0) {
+        weights[node.id] = node.descriptor.weight;
+      }
+    }
+    return weights;
+  };
+  return list_weights(view) != list_weights(replace_configuration(view, nodes));
+}
+
+// Only a change in two steps survives a rolled-back disk, and release 0.3.0 cannot read its views.
+absl::Status require_joint_consensus_support(const NodeTable& nodes, const View& view) {
+  for (const ViewNode& node : view.nodes) {
+    if (const auto observation = nodes.observe_node(node.id);
+        observation && observation->status->supported_cluster_version < ClusterVersion::v4) {
+      return absl::FailedPreconditionError(fmt::format(
+          "node {} runs release 0.3.0; upgrade it, or stop it if it is to be removed, before the "
+          "weighted nodes change",
+          node.descriptor.name));
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -112,6 +140,9 @@ absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescrip
   if (absl::Status status = validate_configuration_change(current, proposed); !status.ok()) {
     return status;
   }
+  if (current.cluster_version < ClusterVersion::v4 && has_other_weights(current, nodes)) {
+    QUORATE_RETURN_IF_ERROR(require_joint_consensus_support(context_.nodes, current));
+  }
   if (!context_.nodes.has_voter_quorum(
           proposed, [](const MemberStatus& status) { return status.service.is_synced; })) {
     return absl::FailedPreconditionError(
@@ -133,13 +164,17 @@ std::optional<Batch> Membership::take_view_change() {
     QUORATE_ASSERT(view.previous_nodes.empty(),
                    "the change at sequence_number={} is still in progress",
                    view.configuration_sequence_number);
-    // Release 0.3.0 counts only the new configuration.
+    view.reason = "configuration changed";
+    // An absent node cannot hold that version back, because it may be lost for good.
+    if (view.cluster_version < ClusterVersion::v4 && has_other_weights(view, *proposed_nodes_)) {
+      view.cluster_version = ClusterVersion::v4;
+      add_reason(view, "cluster version raised to 4");
+    }
     if (view.cluster_version >= ClusterVersion::v4) {
       view.previous_nodes = view.nodes;
     }
     view = replace_configuration(std::move(view), *std::exchange(proposed_nodes_, std::nullopt));
     view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
-    view.reason = "configuration changed";
   } else if (!view.previous_nodes.empty() &&
              view.configuration_sequence_number <=
                  context_.nodes.get_own_status().stable_sequence_number) {

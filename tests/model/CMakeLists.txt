@@ -31,6 +31,11 @@ foreach(rule RULE_IN_ELECTIONS RULE_IN_STABILITY STABLE_VIEW BOOT_IN_VIEW EPOCH_
   add_model_test(WITHOUT_${rule} restart_rule fails ${three_nodes} -DWITHOUT_${rule})
 endforeach()
 add_model_test(WITHOUT_JOINT_QUORUM restart_rule fails ${added_node} -DWITHOUT_JOINT_QUORUM)
+# Every new majority is an old one here, but a change in one step still loses a commit.
+set(two_of_three_nodes -DNODE_COUNT=3 -DOLD_NODES=7 -DNEW_NODES=3 -DMAX_EPOCH=3 -DMAX_LENGTH=3)
+add_model_test(rollback_two_of_three_nodes restart_rule holds ${two_of_three_nodes})
+add_model_test(rollback_two_of_three_nodes_in_one_step restart_rule fails ${two_of_three_nodes}
+               -DWITHOUT_JOINT_QUORUM)
 
 # Node 0, which is rolled back, and another node each run release 0.3.0 alone, and then together.
 foreach(mask 1 2)

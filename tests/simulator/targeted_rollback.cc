@@ -28,8 +28,7 @@ void TargetedRollback::run_faults() {
   set_partition(stale_nodes);
   // A paused sequencer does not notice that it is deposed.
   set_paused(stale_nodes, random.draw_percent(50));
-  // Before cluster version 4, a configuration change takes one step, which the rule does not cover.
-  if (!configuration.is_quorum(~stale_nodes) && environment_.parameters.old_release_nodes.none()) {
+  if (!configuration.is_quorum(~stale_nodes)) {
     const auto stale_indexes = list_node_indexes(stale_nodes);
     const std::size_t removed_index = random.draw_element(stale_indexes);
     configuration.nodes.reset(removed_index);

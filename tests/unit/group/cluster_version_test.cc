@@ -47,6 +47,56 @@ TEST(ClusterVersionTest, EarlierReleaseIsExcludedAfterTheRise) {
   expect_version_on_all_nodes(cluster, latest_cluster_version);
 }
 
+// Node 4 runs release 0.3.0.
+class MixedClusterTest : public testing::Test {
+ protected:
+  MixedClusterTest() {
+    cluster.set_earlier_release(4, true);
+    cluster.initialize_cluster(2);
+    for (const ViewNode& node : get_view().nodes) {
+      nodes.push_back(node.descriptor);
+    }
+  }
+
+  const View& get_view() { return sequencer.get_log().get_latest_view(); }
+
+  TestCluster cluster = make_three_site_cluster();
+  GroupMember& sequencer = cluster.get_member(2);
+  std::vector<NodeDescriptor> nodes;
+};
+
+TEST_F(MixedClusterTest, WeightsDoNotChangeWhileTheEarlierReleaseRuns) {
+  for (std::size_t index : {0U, 4U}) {
+    std::vector proposed_nodes = nodes;
+    proposed_nodes[index].weight = 0;
+    EXPECT_TRUE(absl::IsFailedPrecondition(sequencer.propose_configuration(proposed_nodes)));
+  }
+  nodes.pop_back();
+  EXPECT_TRUE(absl::IsFailedPrecondition(sequencer.propose_configuration(nodes)));
+}
+
+TEST_F(MixedClusterTest, ChangeThatKeepsTheWeightsKeepsTheVersion) {
+  nodes[0].site = "north";
+  nodes.push_back({.name = "learner", .weight = 0});
+  ASSERT_EQ(sequencer.propose_configuration(nodes), absl::OkStatus());
+  cluster.advance_time(1s);
+  EXPECT_EQ(get_view().nodes.size(), 6U);
+  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
+}
+
+TEST_F(MixedClusterTest, WeightsChangeInTwoStepsWhileTheEarlierReleaseIsAbsent) {
+  cluster.pause_node(4, 1h);
+  cluster.advance_time(2s);
+  nodes.erase(nodes.begin());
+  ASSERT_EQ(sequencer.propose_configuration(nodes), absl::OkStatus());
+  sequencer.order_view_change();
+  EXPECT_EQ(get_view().previous_nodes.size(), 5U);
+  EXPECT_EQ(get_view().cluster_version, ClusterVersion::v4);
+  cluster.advance_time(1s);
+  EXPECT_THAT(sequencer.get_log().get_stable_view().previous_nodes, testing::IsEmpty());
+  EXPECT_EQ(sequencer.get_log().get_stable_view().nodes.size(), 4U);
+}
+
 TEST(ClusterVersionTest, ViewOfALaterVersionIsRejected) {
   std::string bytes = encode(View{.cluster_version = latest_cluster_version});
   EXPECT_EQ(decode<View>(bytes).cluster_version, latest_cluster_version);
