@@ -31,8 +31,14 @@ A log of 0.3.0 has the view, so only an upgrade from 0.1.0 or 0.2.0 still costs 
 
 The log's own view entries name its cluster, but a view that is later truncated must not count as stable, and those releases recorded no stable position. One thing proves stability: every release orders data only after it has applied the view that opens its epoch. So recovery takes the latest opening view that a data batch of its epoch follows. The node then has the same state as one that recorded that view, and keeps its log and its vote. Nothing in the protocol changes, unlike in the two attempts.
 
-**Left.** A retained log that lies within one epoch. It has no view, or only later ones, for which nothing shows that a quorum held them. `recover --log` still saves its commits.
+## Deriving the view at the log's base
+
+A log within one epoch has no such opening. But its base is stable, and each view says where the configuration and every incarnation last changed. If the first retained view dates all of those at or before the base, the view at the base had the same nodes, weights and incarnations, whether or not the later one survives. It may lack a voter of the later one, but that node had already met the conditions for its vote. So recovery records a copy of the first view for the base.
+
+A node's departure adds a view within 0.5 s. So the log has one after a stop of the nodes one by one, and whenever a peer has missed more than 0.5 s of its commits.
+
+**Left.** A log without a view, as after a power loss, or one whose first view changes a node or a disk. Nothing in it or beside it names the configuration, so only a peer could; the two attempts above did that. The node then has no vote, so no quorum forms without its commits, and `recover --log` saves them.
 
 **Test.** `tests/cluster/upgrades/test_vote_after_storage_loss.py`, with an expected failure for what is left.
 
-**Two tests assumed a log without a view.** One failed always, because its restart left an epoch's opening in the log. The other, with the log of an earlier cluster, failed once on an overloaded host: the cluster did not become synced. An election during its load is the probable cause, since such a log names its own cluster and its node then stays out; the logs were lost. Both now load until the retained log lies within one epoch.
+**Two tests assumed a log without a view.** One failed always, because its restart left an epoch's opening in the log. The other, with the log of an earlier cluster, failed once on an overloaded host: the cluster did not become synced. An election during its load is the probable cause, since such a log names its own cluster and its node then stays out; the logs were lost. Both now load, at most eight times, until the retained log has no view, and the first then changes the configuration.

@@ -72,6 +72,37 @@ absl::Status find_stable_view(const Log& log, const LogState& log_state, Durable
   return absl::OkStatus();
 }
 
+// The log's base is stable too. The first view after it has the same nodes, weights and
+// incarnations as the view at the base, unless it says that it changed them. Sets `state` to that.
+absl::Status derive_base_view(const Log& log, const LogState& log_state, DurableState& state) {
+  const SequenceNumber base = log_state.base_position.sequence_number;
+  for (SequenceNumber next = base + 1; next <= log_state.last_position.sequence_number;) {
+    absl::StatusOr<SharedBytes> bytes = log.read(next, scan_byte_count);
+    if (!bytes.ok()) {
+      return absl::IsDataLoss(bytes.status()) ? absl::OkStatus() : bytes.status();
+    }
+    for (const Batch& batch : parse_batches(*std::move(bytes))) {
+      next = batch.get_last_position().sequence_number + 1;
+      if (batch.get_header().kind != BatchKind::view) {
+        continue;
+      }
+      // An epoch history could name an opening that is later truncated.
+      if (View view = decode_view_batch(batch);
+          view.epoch_history.empty() && view.configuration_sequence_number <= base &&
+          std::ranges::all_of(view.nodes, [&](const ViewNode& node) {
+            return node.incarnation_sequence_number <= base;
+          })) {
+        --view.view_id;
+        view.sequence_number = base;
+        state.stable_position = log_state.base_position;
+        state.stable_view = std::move(view);
+      }
+      return absl::OkStatus();
+    }
+  }
+  return absl::OkStatus();
+}
+
 enum class DiskAge : std::uint8_t { unknown, current, rolled_back };
 
 DiskAge compare_with_record(const DurableProgress& found,
@@ -120,6 +151,9 @@ absl::StatusOr<RecoveredNode> recover_node(Log& log, const Storage& storage,
   if (applied.position.sequence_number < log_state.base_position.sequence_number &&
       state->stable_view.nodes.empty()) {
     QUORATE_RETURN_IF_ERROR(find_stable_view(log, log_state, *state));
+    if (state->stable_view.nodes.empty()) {
+      QUORATE_RETURN_IF_ERROR(derive_base_view(log, log_state, *state));
+    }
   }
   // The log is read from a stable entry whose view is known. That is the storage's position,
   // unless the storage is lost and another node can replace it.

@@ -15,6 +15,7 @@ from sql_workloads import load_keyed_rows
 PREVIOUS_RELEASE = 3
 COMPATIBLE_RELEASES = [PREVIOUS_RELEASE, 4]
 LATEST_CLUSTER_VERSION = 5
+MAX_LOAD_COUNT = 8
 
 
 def start_stopped_nodes(cluster, release=None):
@@ -89,8 +90,8 @@ def wait_for_version_5_rules(cluster, node=0):
 
 
 def evict_epoch_openings(cluster, node, mebibyte_count):
-    """Loads rows until the log of `node` lies within one epoch, so that it holds no view."""
-    while True:
+    """Loads rows until the log of `node` holds no view. A view during a load requires another."""
+    for _ in range(MAX_LOAD_COUNT):
         initial_status = cluster.get_status(node)
         load_keyed_rows(cluster, mebibyte_count)
         last_evicted = initial_status["applied_sequence_number"]
@@ -100,5 +101,6 @@ def evict_epoch_openings(cluster, node, mebibyte_count):
             ),
             90,
         )
-        if cluster.get_status(node)["epoch"] == initial_status["epoch"]:
+        if cluster.get_status(node)["view_id"] == initial_status["view_id"]:
             return
+    raise AssertionError(f"the view of {node=} changed during each of {MAX_LOAD_COUNT} loads")

@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import subprocess
 
 import pytest
 from cluster import get_release_directory
@@ -48,11 +49,14 @@ def test_upgraded_node_without_storage_keeps_incarnation(start_cluster, upgraded
 
 
 def test_recover_reads_the_log_that_a_node_without_storage_quarantined(start_cluster):
-    """Release 2 records no view in its log. Node 1 is lost for good, and node 2 missed the row."""
+    """The log of release 2 proves no view stable. Node 1 is lost, and node 2 missed the row."""
     cluster = start_release(start_cluster, 2, memory_budget_mib=256, log_retention_size="1MiB")
     if cluster.get_status(2)["is_sequencer"]:
         restart_until_synced(cluster, 2, binary_directory=get_release_directory(2))
     evict_epoch_openings(cluster, 0, 100)
+    # A first view that changes the configuration does not show the one at the log's base.
+    update = ["node", "update", "--node", cluster.nodes[1]["name"], "--config", cluster.config_path]
+    subprocess.run([get_release_directory(2) / "quorate", *update], check=True)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     signal_until_exit(cluster, 2)
     assert wait_until_synced(cluster, [0, 1])

@@ -15,7 +15,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import SUCCESS, execute_with_retry, poll_until
-from release_upgrades import start_release, start_stopped_nodes
+from release_upgrades import evict_epoch_openings, start_release, start_stopped_nodes
 from sql_workloads import load_keyed_rows, select_ids
 
 SETTINGS = {"memory_budget_mib": 256, "log_retention_size": "1MiB"}
@@ -51,12 +51,29 @@ def test_node_without_storage_keeps_vote_if_its_log_opens_an_epoch(start_cluster
     upgrade_without_storage(cluster)
 
 
-@pytest.mark.known_bug("nothing proves a view of that log to be stable", strict=False)
-def test_node_without_storage_keeps_vote_within_one_epoch(start_cluster):
-    cluster = start_release(start_cluster, 2, **SETTINGS)
+@pytest.mark.parametrize("release", [1, 2])
+def test_node_without_storage_keeps_vote_within_one_epoch(start_cluster, release):
+    cluster = start_release(start_cluster, release, **SETTINGS)
+    old_directory = get_release_directory(release)
     if cluster.get_status(0)["is_sequencer"]:
-        restart_until_synced(cluster, 0, binary_directory=get_release_directory(2))
+        restart_until_synced(cluster, 0, binary_directory=old_directory)
     load_keyed_rows(cluster, 70)
     # The restart of a follower flushes its storage, and opens no epoch.
-    restart_until_synced(cluster, 0, binary_directory=get_release_directory(2))
+    restart_until_synced(cluster, 0, binary_directory=old_directory)
     upgrade_without_storage(cluster)
+
+
+@pytest.mark.known_bug("a log without a view names neither its cluster nor its nodes", strict=False)
+def test_node_without_storage_keeps_vote_if_its_log_has_no_view(start_cluster):
+    """Node 0 is killed before the departure of another node can add a view to its log."""
+    cluster = start_release(start_cluster, 2, **SETTINGS)
+    evict_epoch_openings(cluster, 0, 100)
+    expected_incarnation = cluster.get_status(0)["incarnation"]
+    for node in range(3):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+    shutil.rmtree(get_data_directory(cluster, 0) / "storage")
+
+    start_node(cluster, 0)
+
+    assert poll_until(lambda: cluster.get_status(0).get("incarnation"), 30)
+    assert cluster.get_status(0)["incarnation"] == expected_incarnation
