@@ -45,6 +45,16 @@ absl::Status make_refusal(std::string_view damage, std::string_view alternative 
       damage, alternative));
 }
 
+// The other files of a log's directory hold neither an entry nor the node's vote.
+bool has_manifest_or_segment(const std::filesystem::path& log_path) {
+  const auto is_manifest_or_segment = [](const std::filesystem::directory_entry& entry) {
+    return entry.path().filename().string().starts_with("manifest-") ||
+           entry.path().extension() == ".segment";
+  };
+  return std::filesystem::exists(log_path) &&
+         std::ranges::any_of(std::filesystem::directory_iterator(log_path), is_manifest_or_segment);
+}
+
 std::string find_program_path() {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe", error);
@@ -132,7 +142,7 @@ void DataDirectory::write_identity(FileSystem& files) const {
 
 void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy policy,
                                 std::function<void()> handle_damage) {
-  if (policy == DamagePolicy::refuse && !log_location_.has_log() &&
+  if (policy == DamagePolicy::refuse && !has_manifest_or_segment(log_location_.get_path()) &&
       std::filesystem::exists(path_ / "storage")) {
     require_ok(make_refusal(
         fmt::format("{} is missing or empty", log_location_.get_path().string()), recovery_hint));

@@ -135,6 +135,18 @@ def test_only_node_refuses_to_start_without_its_log_disk(start_cluster):
     assert select_ids(cluster, 0) == [1]
 
 
+def test_only_node_refuses_to_start_without_manifests_and_segments(start_cluster):
+    cluster = start_with_log_directory(start_cluster, 1)
+    log_path = get_log_directory(cluster, 0) / "log"
+    signal_until_exit(cluster, 0)
+    for path in [*log_path.glob("manifest-*"), *log_path.glob("*.segment")]:
+        path.unlink()
+    assert "is missing or empty" in read_start_error(cluster, 0)
+    run_command(cluster, "recover", "--node", cluster.nodes[0]["name"], "--confirm", "dev")
+    cluster.run_dev("up")
+    assert select_ids(cluster, 0) == [1]
+
+
 def test_restore_requires_an_empty_log_directory(start_cluster, tmp_path):
     cluster = start_with_log_directory(start_cluster, 1)
     run_command(cluster, "backup", "--directory", tmp_path / "backup")
