@@ -51,7 +51,10 @@ class Volume:
 
     def _unmount_image(self):
         run_command("umount", self.mount_point)
-        # Another mount namespace may still hold the file system, and a new mount would reuse it.
+        # A mount namespace of another test holds a copy of the mount, which a new one would reuse.
+        # Removing the directory detaches it in every namespace.
+        self.mount_point.rmdir()
+        self.mount_point.mkdir()
         wait_until(
             lambda: not subprocess.check_output(["losetup", "--associated", self._image]),
             f"no loop device uses {self._image}",

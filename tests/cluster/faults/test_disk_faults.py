@@ -1,5 +1,6 @@
 import os
 import random
+import subprocess
 import threading
 import time
 
@@ -24,6 +25,19 @@ def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_path):
         volume.remove_volume()
     assert contents.count(b"a") == 65536
     assert contents.count(b"b") < 65536
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
+def test_power_loss_completes_while_another_namespace_holds_the_mount(tmp_path):
+    volume = Volume(tmp_path / "disk")
+    command = ["unshare", "--mount", "sh", "-c", "echo; read line"]
+    try:
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+            assert holder.stdout.readline() == b"\n"
+            volume.lose_power(random.Random(1))
+        (volume.mount_point / "file").write_bytes(b"writable")
+    finally:
+        volume.remove_volume()
 
 
 @pytest.mark.parametrize("node_count", [3, 4], ids=["three_confirmed", "four_unattended"])
