@@ -41,6 +41,26 @@ int fsync(int descriptor) { return run_sync(SYS_fsync, descriptor); }
 int fdatasync(int descriptor) { return run_sync(SYS_fdatasync, descriptor); }
 """
 
+# Prints the path of each sync, and whether MOVED_PATH and RECORD_PATH exist.
+TRACE_LIBRARY_SOURCE = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int run_sync(long number, int descriptor) {
+  char link[64], path[4096] = {0};
+  sprintf(link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) > 0) {
+    dprintf(2, "sync %s moved=%d record=%d\n", path, !access(MOVED_PATH, F_OK),
+            !access(RECORD_PATH, F_OK));
+  }
+  return syscall(number, descriptor);
+}
+int fsync(int descriptor) { return run_sync(SYS_fsync, descriptor); }
+int fdatasync(int descriptor) { return run_sync(SYS_fdatasync, descriptor); }
+"""
+
 
 def stop_before_move(cluster, disk_size_mib=400):
     """Returns the incarnation of node 0, whose new log_directory is on another file system."""
@@ -184,3 +204,28 @@ def test_move_is_repeated_after_a_crash_at_any_sync(start_cluster, tmp_path, is_
 
     assert sync_number > 5
     assert restart_with_data(cluster) == incarnation
+
+
+def test_removal_of_the_original_is_synced_before_the_record_is_removed(start_cluster, tmp_path):
+    """A power loss could otherwise bring back log.moved, which blocks the next move."""
+    cluster = start_cluster(node_count=1)
+    stop_before_move(cluster)
+    run_suggested_move(cluster, 0)
+    remove_log_directory(cluster)
+    source_directory = get_log_directory(cluster, 0)
+    compile_library(
+        TRACE_LIBRARY_SOURCE,
+        tmp_path / "trace.so",
+        MOVED_PATH=source_directory / "log.moved",
+        RECORD_PATH=get_data_directory(cluster, 0) / "log-move",
+    )
+    environment = {
+        "LD_PRELOAD": str(tmp_path / "trace.so"),
+        "ASAN_OPTIONS": "verify_asan_link_order=0",
+    }
+
+    result = move_log(cluster, environment=environment)
+
+    assert result.returncode == 0, result.stderr
+    states = re.findall(rf"sync {re.escape(str(source_directory))} (.*)", result.stderr)
+    assert states[-2:] == ["moved=1 record=1", "moved=0 record=1"]

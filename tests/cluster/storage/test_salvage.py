@@ -179,3 +179,13 @@ def test_damaged_catalog_is_refused(cluster):
     flip_bit(path, 10)
     cluster.start_nodes()
     assert not (cluster.nodes[0].data_directory / "salvaged-storage").exists()
+
+
+@pytest.mark.known_bug("the catalog is stored once, and no row can be decoded without it")
+def test_damaged_definition_costs_no_other_table(cluster):
+    flush_statements(cluster, SETUP)
+    path, expected_rows = flush_statements(cluster, "CREATE TABLE later (id int PRIMARY KEY)")
+    flip_bit(path, 10)
+    assert run_salvage(cluster).returncode == 0
+    cluster.start_nodes()
+    assert read_parcels(cluster.nodes[0]) == expected_rows
