@@ -9,6 +9,7 @@
 #include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
 #include "cli/copy_progress.h"
+#include "cli/target_time_check.h"
 #include "common/codec.h"
 #include "common/random.h"
 #include "replication/entry.h"
@@ -66,56 +67,6 @@ WallTime parse_time(const std::string& text) {
   return WallTime(Duration(absl::ToUnixMicros(time)));
 }
 
-// Fails if the log's timestamp jumps over the target, and the clocks later return into that
-// interval: they were then ahead, or have fallen behind. Reads the rest of the archive for that.
-void require_no_timestamp_lead(const BackupDirectory& backup, const ReplayLimit& limit,
-                               std::string_view target_text) {
-  const StorageState& base = backup.get_description().manifest.state;
-  WallTime last_included_time = base.timestamp;
-  SequenceNumber last_included_entry = base.position.sequence_number;
-  std::optional<WallTime> first_excluded_time;
-  // Set by the first reading within the jump.
-  std::optional<SequenceNumber> last_earlier_entry;
-  const auto check_batches = [&](const std::vector<Batch>& batches) {
-    for (const Batch& batch : batches) {
-      const WallTime timestamp = batch.get_header().timestamp;
-      const SequenceNumber entry = batch.get_last_position().sequence_number;
-      if (!first_excluded_time && !limit.excludes_batch(batch)) {
-        last_included_time = std::max(last_included_time, timestamp);
-        last_included_entry = entry;
-        continue;
-      }
-      first_excluded_time = first_excluded_time.value_or(timestamp);
-      // An idle cluster orders an entry every second.
-      if (*first_excluded_time - last_included_time <= 2 * max_clock_disagreement) {
-        return false;
-      }
-      if (const WallTime time = read_latest_time(batch);
-          time > last_included_time && time < *first_excluded_time) {
-        last_earlier_entry =
-            time <= limit.time ? entry : last_earlier_entry.value_or(last_included_entry);
-      }
-    }
-    return true;
-  };
-  try {
-    backup.read_archive(limit.sequence_number, check_batches);
-  } catch (const OperationError&) {
-    // Damage after the target does not prevent the restore.
-    if (!first_excluded_time && last_included_time < limit.time) {
-      throw;
-    }
-  }
-  if (last_earlier_entry) {
-    throw OperationError(
-        "--time={}: the log's timestamp jumps from {} to {}, and the clocks later went back. If it "
-        "was ahead, restore with --sequence-number={}; if they fell behind, with "
-        "--sequence-number={}",
-        target_text, format_time(last_included_time), format_time(first_excluded_time.value()),
-        *last_earlier_entry, last_included_entry);
-  }
-}
-
 // Fails unless the backup can reach the target, so that a bad target changes nothing.
 ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
   const StorageState& base = backup.get_description().manifest.state;
@@ -168,7 +119,7 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
       throw OperationError("--time={}: the backup covers {} to {}", *target.time,
                            format_time(base.timestamp), format_time(reached_time));
     }
-    require_no_timestamp_lead(backup, limit, *target.time);
+    require_unambiguous_time(backup, limit.sequence_number, limit.time, *target.time);
     if (first_uncertain_entry) {
       limit.sequence_number = *first_uncertain_entry - 1;
       fmt::print(

@@ -17,6 +17,8 @@ namespace quorate {
 inline constexpr Duration max_clock_disagreement = std::chrono::seconds(1);
 // Beyond this one, the log records the later time too. Less is the noise of reading two clocks.
 inline constexpr Duration max_unrecorded_clock_difference = std::chrono::milliseconds(1);
+// Beyond this change of the clocks against the sequencer's monotonic one, the log records a step.
+inline constexpr Duration max_unrecorded_clock_step = std::chrono::milliseconds(100);
 
 enum class EntryKind : std::uint8_t {
   commit,     // `detail` is a forwarded request's result
@@ -63,6 +65,20 @@ inline WallTime read_latest_time(const Batch& batch) {
     }
   }
   return batch.get_header().timestamp;
+}
+
+// By how much the clocks have stepped ahead just before `batch`, or back if negative. That is the
+// `detail` of a second barrier, after the one with the latest time. Throws DecodeError.
+inline Duration read_clock_step(const Batch& batch) {
+  if (batch.get_header().kind == BatchKind::data && batch.get_header().entry_count > 1) {
+    Decoder decoder(batch.get_payload());
+    read_entry(decoder);
+    if (const Entry entry = read_entry(decoder);
+        entry.kind == EntryKind::barrier && !entry.detail.empty()) {
+      return decode<Duration>(entry.detail);
+    }
+  }
+  return Duration::zero();
 }
 
 }  // namespace quorate

@@ -60,6 +60,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
         time.latest - timestamp_ > max_unrecorded_clock_difference ||
         (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
+    record_clock_step(group.estimate_clock_offset(), time.latest);
   };
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
@@ -90,6 +91,18 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
   advance_timestamp();
   return byte_count;
+}
+
+void EntryOrderer::record_clock_step(std::optional<Duration> clock_offset, WallTime latest_time) {
+  if (!clock_offset) {
+    return;
+  }
+  const Duration step =
+      *clock_offset - std::exchange(clock_offset_, clock_offset).value_or(*clock_offset);
+  if (std::chrono::abs(step) > max_unrecorded_clock_step) {
+    append_to_batch({.kind = EntryKind::barrier, .detail = encode(latest_time)});
+    append_to_batch({.kind = EntryKind::barrier, .detail = encode(step)});
+  }
 }
 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {

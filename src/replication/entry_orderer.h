@@ -65,6 +65,8 @@ class EntryOrderer final : public OrderingService {
 
   void append_refusal(const Entry& entry);
   // These require mutex_.
+  // See read_clock_step(). Precondition: no batch is open.
+  void record_clock_step(std::optional<Duration> clock_offset, WallTime latest_time);
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
@@ -94,6 +96,8 @@ class EntryOrderer final : public OrderingService {
   std::string release_key_;
   // While the clocks disagree, the latest that the time can be; else empty.
   std::string encoded_latest_time_;
+  // The latest result of GroupMember::estimate_clock_offset().
+  std::optional<Duration> clock_offset_;
   std::vector<OpenBatch> open_batches_;
   // Every commit with mutations after discarded_sequence_number_.
   std::deque<OrderedCommit> commits_;

@@ -1,0 +1,129 @@
+#include "cli/target_time_check.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "cli/backup_commands.h"
+#include "replication/entry.h"
+#include "server/errors.h"
+
+namespace quorate {
+namespace {
+
+// The clock steps and readings of an archive, relative to one target time.
+class ClockHistory {
+ public:
+  ClockHistory(const StorageState& base, WallTime target_time)
+      : target_time_(target_time),
+        last_included_time_(base.timestamp),
+        last_included_entry_(base.position.sequence_number) {}
+
+  void record_batch(const Batch& batch) {
+    if (first_excluded_time_ || batch.get_header().timestamp > target_time_) {
+      record_excluded_batch(batch);
+      return;
+    }
+    const Duration step = read_clock_step(batch);
+    possible_lead_ = std::max(possible_lead_ + step, Duration::zero());
+    possible_lag_ = std::max(possible_lag_ - step, Duration::zero());
+    last_included_time_ = std::max(last_included_time_, batch.get_header().timestamp);
+    last_included_entry_ = batch.get_last_position().sequence_number;
+  }
+
+  // Empty if the timestamps can be trusted.
+  [[nodiscard]] std::string describe_ambiguity() const {
+    if (last_earlier_entry_) {
+      return fmt::format(
+          "the clocks went back after the log's timestamp had passed it. If the timestamp was "
+          "ahead, restore with --sequence-number={}; if they fell behind, with "
+          "--sequence-number={}",
+          *last_earlier_entry_, last_included_entry_);
+    }
+    return step_description_.empty()
+               ? ""
+               : fmt::format(
+                     "the clocks {}. --sequence-number={} restores the entries that the log dates "
+                     "up to that time",
+                     step_description_, last_included_entry_);
+  }
+
+ private:
+  void record_excluded_batch(const Batch& batch) {
+    const WallTime timestamp = batch.get_header().timestamp;
+    const WallTime time = read_latest_time(batch);
+    const Duration step = read_clock_step(batch);
+    if (step_description_.empty()) {
+      step_description_ = describe_step(timestamp, time, step);
+    }
+    first_excluded_time_ = first_excluded_time_.value_or(timestamp);
+    // Clocks that step ahead while they are behind the timestamp had fallen behind.
+    if (step > Duration::zero() && time - step < last_excluded_time_) {
+      last_earlier_entry_.reset();
+    }
+    last_excluded_time_ = timestamp;
+    if (time <= target_time_) {
+      last_earlier_entry_ = batch.get_last_position().sequence_number;
+    } else if (has_timestamp_gap() && time < *first_excluded_time_) {
+      last_earlier_entry_ = last_earlier_entry_.value_or(last_included_entry_);
+    }
+  }
+
+  // An idle cluster orders an entry every second. No step is recorded across a restart.
+  [[nodiscard]] bool has_timestamp_gap() const {
+    return first_excluded_time_ &&
+           *first_excluded_time_ - last_included_time_ > 2 * max_clock_disagreement;
+  }
+
+  // Of a batch after the target. Empty unless it casts doubt on the clocks at the target.
+  [[nodiscard]] std::string describe_step(WallTime timestamp, WallTime time, Duration step) const {
+    if (!first_excluded_time_ && step > Duration::zero() && time - step <= target_time_) {
+      return fmt::format("stepped over it, from {} to {}", format_time(time - step),
+                         format_time(time));
+    }
+    if (possible_lead_ > max_unrecorded_clock_step &&
+        (step < Duration::zero() || timestamp - time > max_clock_disagreement)) {
+      return fmt::format("stepped ahead by {:.1f} s before it, and back to {} after it",
+                         to_seconds(possible_lead_), format_time(time));
+    }
+    if (possible_lag_ > max_unrecorded_clock_step && step > Duration::zero()) {
+      return fmt::format("stepped back by {:.1f} s before it, and ahead to {} after it",
+                         to_seconds(possible_lag_), format_time(time));
+    }
+    return "";
+  }
+
+  WallTime target_time_;
+  WallTime last_included_time_;
+  SequenceNumber last_included_entry_;
+  // By how much the steps before the target may have put the clocks ahead, or behind.
+  Duration possible_lead_{0};
+  Duration possible_lag_{0};
+  std::optional<WallTime> first_excluded_time_;
+  WallTime last_excluded_time_;
+  // The last entry before the target, if the timestamp was ahead of the clocks' later readings.
+  std::optional<SequenceNumber> last_earlier_entry_;
+  std::string step_description_;
+};
+
+}  // namespace
+
+void require_unambiguous_time(const BackupDirectory& backup, SequenceNumber last_entry,
+                              WallTime target_time, std::string_view target_text) {
+  ClockHistory history(backup.get_description().manifest.state, target_time);
+  try {
+    backup.read_archive(last_entry, [&](const std::vector<Batch>& batches) {
+      for (const Batch& batch : batches) {
+        history.record_batch(batch);
+      }
+      return true;
+    });
+  } catch (const OperationError&) {  // NOLINT(bugprone-empty-catch)
+    // Damage after the target does not prevent the restore.
+  }
+  if (const std::string ambiguity = history.describe_ambiguity(); !ambiguity.empty()) {
+    throw OperationError("--time={}: {}", target_text, ambiguity);
+  }
+}
+
+}  // namespace quorate
