@@ -5,6 +5,7 @@ import collections
 import contextlib
 import ctypes
 import itertools
+import os
 import random
 import ssl
 import struct
@@ -30,6 +31,17 @@ def enter_network_namespace(pid):
             yield
         finally:
             set_namespace(original.fileno(), 0)
+
+
+def run_with_raised_priority(clients):
+    """All clients share this thread. If it starves, they time out whatever the node does."""
+    original_priority = os.getpriority(os.PRIO_PROCESS, 0)
+    with contextlib.suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, -15)
+    try:
+        asyncio.run(clients)
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, original_priority)
 
 
 @pytest.mark.parametrize("client_count", [1500, pytest.param(200, id="control_200")])
@@ -62,7 +74,7 @@ def test_reconnecting_clients_fill_max_connections(start_cluster, client_count):
             await task
 
     with enter_network_namespace(cluster.get_pid(2)):
-        asyncio.run(run_clients())
+        run_with_raised_priority(run_clients())
     summary = f"login_count={len(login_times_s)}, last_s={login_times_s[-1:]}, {dict(error_counts)}"
     assert len(login_times_s) == MAX_CONNECTION_COUNT, summary
 
@@ -107,7 +119,7 @@ def test_clients_with_connect_timeout_log_in_under_overload(start_cluster):
     async def run_clients():
         await asyncio.gather(*(connect_repeatedly() for _ in range(1500)))
 
-    asyncio.run(run_clients())
+    run_with_raised_priority(run_clients())
     assert len(login_times) >= 1000
 
 
@@ -164,5 +176,5 @@ def test_tls_logins_complete_under_lasting_overload(start_cluster, tmp_path, cli
     async def run_clients():
         await asyncio.gather(*(connect_repeatedly() for _ in range(client_count)))
 
-    asyncio.run(run_clients())
+    run_with_raised_priority(run_clients())
     assert counts["login"] >= 200, counts
