@@ -127,6 +127,12 @@ def test_migration_indexes_table_that_it_has_queried(sessions):
     assert try_execute(migration, "CREATE INDEX ON old_scans (n); COMMIT").sqlstate == SUCCESS
 
 
+def make_padding_script(table):
+    """The table then exceeds the 256 KiB above which an index is built online."""
+    return f"""ALTER TABLE {table} ADD padding text; INSERT INTO {table} (id, padding)
+               SELECT n, repeat('x', 1000) FROM generate_series(2, 400) n"""
+
+
 @pytest.mark.parametrize(
     "statement",
     [
@@ -138,7 +144,7 @@ def test_migration_indexes_table_that_it_has_queried(sessions):
     ids=["limit", "explain", "update", "do_block"],
 )
 def test_index_is_built_online_after_statement_that_read_no_row(sessions, statement):
-    sessions.create_schema(f"{SCHEMA} INSERT INTO old_scans SELECT generate_series(2, 100000), 0")
+    sessions.create_schema(f"{SCHEMA} {make_padding_script('old_scans')}")
     migration = sessions.begin_block(0, statement)
     writer = sessions.open_connection(0, "INSERT INTO old_scans VALUES (-1, 7)")
     migration.execute("CREATE INDEX ON old_scans (n)")
@@ -152,9 +158,7 @@ def test_index_is_built_online_after_statement_that_read_no_row(sessions, statem
 def test_online_index_hides_no_reload_of_queried_table(sessions):
     sessions.create_schema(SCHEMA)
     migration = sessions.begin_block(0, "TABLE probes")
-    sessions.open_connection(
-        0, "TRUNCATE probes; INSERT INTO probes SELECT generate_series(1, 50000)"
-    )
+    sessions.open_connection(0, f"TRUNCATE probes; {make_padding_script('probes')}")
     assert try_execute(migration, "CREATE INDEX ON probes (id); COMMIT").sqlstate == "40001"
 
 

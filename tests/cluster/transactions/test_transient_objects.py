@@ -106,12 +106,14 @@ def test_later_sequence_has_no_current_value(sessions):
         assert try_execute(connection, f"SELECT currval('{name}')").sqlstate == "55000"
 
 
-@pytest.mark.parametrize("kept_row_count", [1, 100_000])
+@pytest.mark.parametrize("kept_row_count", [1, 3000], ids=["direct_commit", "staged_commit"])
 def test_large_table_leaves_only_permanent_rows(sessions, kept_row_count):
-    script = f"""BEGIN; CREATE TEMP TABLE staged ON COMMIT DROP AS
-                   SELECT n, repeat('x', 100) AS padding FROM generate_series(1, 100000) n;
-                 INSERT INTO users SELECT n, n FROM staged WHERE n <= {kept_row_count}; COMMIT"""
-    connection = sessions.open_connection(0, script)
+    connection = sessions.open_connection(0, "CREATE TABLE kept (n int, padding text)")
+    connection.execute(
+        f"""BEGIN; CREATE TEMP TABLE staged ON COMMIT DROP AS
+              SELECT n, repeat('x', 1000) FROM generate_series(1, 3000) n;
+            INSERT INTO kept SELECT * FROM staged WHERE n <= {kept_row_count}; COMMIT"""
+    )
     connection.execute("CREATE TABLE later (n int)")
     assert fetch_value(connection, "SELECT count(*) FROM later") == 0
-    assert sessions.fetch_rows("SELECT count(*) FROM users") == [(kept_row_count,)]
+    assert sessions.fetch_rows("SELECT count(*) FROM kept") == [(kept_row_count,)]
