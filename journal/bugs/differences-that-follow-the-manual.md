@@ -11,6 +11,10 @@ A difference may stay only if PostgreSQL's manual does not specify PostgreSQL's 
 | `SELECT nextval('s'), nextval('s') ORDER BY 1` | Two calls | One, and two without `ORDER BY` | "Function Volatility Categories" has a volatile function evaluated at every row that needs it, and allows merging calls only for stable ones |
 | A volatile subquery in `FROM` under a join | Usually runs once | Once, or for each outer row, by its plan | No count is given. "`WITH` Queries" recommends `WITH` to prevent repeated side effects, and that runs once here |
 | A `DELETE` whose trigger changes another of its rows | 27000, unless that row is already deleted | The same | The order of rows is unspecified, and here it is that of the primary key. PostgreSQL succeeds too if the rows were inserted in that order |
+| A deferred trigger of rows that `ON DELETE SET NULL` updates | In the order of the index | In the order of its plan | No order of rows is given. The results are equal once its plan uses the same index |
+| A deferred foreign key and a deferred trigger that would both fail | Either error | Either error | No order is given among the checks at a commit. Here, a check that passes at its statement's end is not repeated, and one whose row is updated again keeps its turn |
+| `SET CONSTRAINTS` in a savepoint that is released, and then a rollback to an earlier one | Undone | Stays | "`ROLLBACK TO SAVEPOINT`" undoes every later command |
+| `WHERE a = 3 GROUP BY ROLLUP (a)`, under `ORDER BY a` or `DISTINCT ON (a)` | NULL is a value of its own | Takes `a` for a constant, and neither sorts by it nor keeps both rows | It contradicts "Sorting Rows" and "`DISTINCT`". With `a + 0 = 3`, PostgreSQL gives Quorate's result |
 
 Copying the first three would replace a documented result by an undocumented one, so none was attempted.
 

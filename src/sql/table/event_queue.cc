@@ -37,6 +37,11 @@ void EventQueue::push_event(const ForeignKeyEvent& event, const StatementContext
   }
 }
 
+bool EventQueue::empty() const {
+  return read_offset_ == first_chunk_.size() && last_chunk_.empty() &&
+         (!file_ || file_offset_ == file_->get_size());
+}
+
 std::optional<ForeignKeyEvent> EventQueue::pop_event() {
   if (read_offset_ == first_chunk_.size()) {
     first_chunk_.clear();

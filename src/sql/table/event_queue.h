@@ -17,7 +17,13 @@ struct ForeignKey;
 // Work that waits for the end of the statement.
 struct ForeignKeyEvent {
   // A trigger's event has no other field: it gives the next one of StatementTriggers its turn.
-  enum class Kind : std::uint8_t { missing_parent, parent_deleted, parent_updated, trigger };
+  enum class Kind : std::uint8_t {
+    missing_parent,
+    parent_deleted,
+    parent_updated,
+    trigger,
+    deferred_trigger,  // has been passed to the transaction, and is skipped
+  };
 
   Kind kind;
   const ForeignKey* foreign_key;
@@ -34,6 +40,12 @@ class EventQueue {
   // event.foreign_key must outlive the event. Both throw SqlError if the file fails.
   void push_event(const ForeignKeyEvent& event, const StatementContext& context);
   [[nodiscard]] std::optional<ForeignKeyEvent> pop_event();
+
+  [[nodiscard]] bool empty() const;
+  // Those of all events that were pushed. Null stands for the triggers.
+  [[nodiscard]] const std::vector<const ForeignKey*>& get_foreign_keys() const {
+    return foreign_keys_;
+  }
 
  private:
   // An encoded event holds an index into this.

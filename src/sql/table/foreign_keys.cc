@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
@@ -279,20 +280,39 @@ void defer_check(ForeignKeyEvent event, SchemaSession& session) {
   session.defer_check({constraint_oid, written_oid, std::move(run_check)});
 }
 
-void check_event(ForeignKeyEvent& event, StatementContext& context) {
-  const std::optional<Row> orphan = find_orphan(event, context);
-  if (!orphan) {
-    return;
+void check_event(const ForeignKeyEvent& event, StatementContext& context) {
+  if (const std::optional<Row> orphan = find_orphan(event, context)) {
+    throw_orphan(event, *orphan, context);
   }
-  const Constraint& constraint = *event.foreign_key->constraint;
-  if (constraint.is_deferrable && get_action(event) == ReferentialAction::no_action) {
-    SchemaSession& session = SchemaSession::from_context(context);
-    if (session.constraint_timing.is_deferred(constraint)) {
-      defer_check(std::move(event), session);
-      return;
+}
+
+// Passes the deferred ones of `events` to the transaction, and returns the others. No trigger runs
+// meanwhile, so its SET CONSTRAINTS and its own events find all of them there.
+EventQueue defer_events(EventQueue events, StatementModifications& statement,
+                        StatementContext& context) {
+  const auto is_deferrable = [](const ForeignKey* foreign_key) {
+    return foreign_key != nullptr && foreign_key->constraint->is_deferrable;
+  };
+  if (!statement.has_deferrable_trigger_events() &&
+      std::ranges::none_of(events.get_foreign_keys(), is_deferrable)) {
+    return events;
+  }
+  SchemaSession& session = SchemaSession::from_context(context);
+  EventQueue due_events;
+  while (std::optional<ForeignKeyEvent> event = events.pop_event()) {
+    context.check_interrupts();
+    if (event->kind == EventKind::trigger &&
+        statement.get_triggers(context).try_defer_queued_trigger()) {
+      event->kind = EventKind::deferred_trigger;
+    }
+    if (!is_deferrable(event->foreign_key) || get_action(*event) != ReferentialAction::no_action ||
+        !session.constraint_timing.is_deferred(*event->foreign_key->constraint)) {
+      due_events.push_event(*event, context);
+    } else if (find_orphan(*event, context)) {
+      defer_check(std::move(*event), session);
     }
   }
-  throw_orphan(event, *orphan, context);
+  return due_events;
 }
 
 // Applies one constraint's CASCADE, SET NULL or SET DEFAULT to referencing rows.
@@ -486,23 +506,28 @@ void process_foreign_key_events(EventQueue& events, StatementModifications& stat
                                 StatementContext& context) {
   // Actions append to `events` instead of recursing, so a chain of any length uses no stack.
   std::map<std::pair<Oid, ReferentialAction>, ActionRunner> runners;
-  while (std::optional<ForeignKeyEvent> event = events.pop_event()) {
-    context.check_interrupts();
-    if (event->kind == EventKind::trigger) {
-      statement.get_triggers(context).fire_queued_trigger();
-      continue;
-    }
-    const ReferentialAction action = get_action(*event);
-    if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
-      check_event(*event, context);
-      continue;
-    }
-    const ForeignKey& foreign_key = *event->foreign_key;
-    runners
-        .try_emplace({foreign_key.constraint->oid, action}, foreign_key, action, statement, context)
-        .first->second.run_action(*event);
-    if (action == ReferentialAction::set_default) {
-      check_event(*event, context);  // The default may be the removed key itself.
+  while (!events.empty()) {
+    EventQueue round = defer_events(std::exchange(events, {}), statement, context);
+    while (std::optional<ForeignKeyEvent> event = round.pop_event()) {
+      context.check_interrupts();
+      if (event->kind == EventKind::trigger || event->kind == EventKind::deferred_trigger) {
+        statement.get_triggers(context).fire_queued_trigger(event->kind ==
+                                                            EventKind::deferred_trigger);
+        continue;
+      }
+      const ReferentialAction action = get_action(*event);
+      if (action == ReferentialAction::no_action || action == ReferentialAction::restrict) {
+        check_event(*event, context);
+        continue;
+      }
+      const ForeignKey& foreign_key = *event->foreign_key;
+      runners
+          .try_emplace({foreign_key.constraint->oid, action}, foreign_key, action, statement,
+                       context)
+          .first->second.run_action(*event);
+      if (action == ReferentialAction::set_default) {
+        check_event(*event, context);  // The default may be the removed key itself.
+      }
     }
   }
 }

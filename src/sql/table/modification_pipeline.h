@@ -31,6 +31,9 @@ class StatementModifications {
   void finish_statement(StatementContext& context);
 
   [[nodiscard]] StatementTriggers& get_triggers(StatementContext& context);
+  [[nodiscard]] bool has_deferrable_trigger_events() const {
+    return triggers_ && triggers_->has_deferrable_events();
+  }
   // See StatementTriggers::end_operation().
   void end_operation(Oid relation_oid, TriggerEvent event,
                      std::span<const ColumnIndex> updated_columns, StatementContext& context);

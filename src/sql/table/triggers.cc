@@ -196,6 +196,7 @@ StatementTriggers::QueuedEventCounts StatementTriggers::record_change(const Chan
   for (std::int64_t index = 0; index < std::ssize(plan.triggers); ++index) {
     if (is_selected(plan.triggers[index], operation, TriggerTiming::after, change)) {
       queue_event(operation, index);
+      has_deferrable_events_ |= plan.triggers[index].trigger->is_deferrable;
       queue_.append_value(make_record(plan, change.old_row), context_);
       queue_.append_value(make_record(plan, change.new_row), context_);
       ++(plan.triggers[index].trigger->name < foreign_key_trigger_prefix
@@ -227,20 +228,36 @@ bool StatementTriggers::end_operation(Oid relation_oid, TriggerEvent event,
   return true;
 }
 
-void StatementTriggers::fire_queued_trigger() {
-  const auto read_next = [this] { return queue_.read_value(queue_position_++); };
-  const auto iterator = std::ranges::find(operations_, read_next().get_integer(), &Operation::id);
-  Operation& operation = *iterator;
+StatementTriggers::QueuedEvent StatementTriggers::read_event(std::size_t& position) {
+  const auto read_next = [&] { return queue_.read_value(position++); };
+  QueuedEvent event{std::ranges::find(operations_, read_next().get_integer(), &Operation::id)};
   if (const std::int64_t index = read_next().get_integer(); index != statement_event_index) {
-    const Trigger& trigger = *operation.plan->triggers[index].trigger;
-    Value old_row = read_next();
-    Value new_row = read_next();
-    if (SchemaSession& session = SchemaSession::from_context(context_);
-        trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
-      defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
-                    session);
-    } else {
-      call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
+    event.trigger = event.operation->plan->triggers[index].trigger;
+    event.old_row = read_next();
+    event.new_row = read_next();
+  }
+  return event;
+}
+
+bool StatementTriggers::try_defer_queued_trigger() {
+  deferral_position_ = std::max(deferral_position_, queue_position_);
+  const auto [operation, trigger, old_row, new_row] = read_event(deferral_position_);
+  SchemaSession& session = SchemaSession::from_context(context_);
+  if (trigger == nullptr || !trigger->is_deferrable ||
+      !session.constraint_timing.is_deferred(*trigger)) {
+    return false;
+  }
+  defer_trigger(operation->plan->relation->oid, trigger->oid, operation->event, old_row, new_row,
+                session);
+  return true;
+}
+
+void StatementTriggers::fire_queued_trigger(bool is_deferred) {
+  auto [iterator, row_trigger, old_row, new_row] = read_event(queue_position_);
+  Operation& operation = *iterator;
+  if (row_trigger != nullptr) {
+    if (!is_deferred) {
+      call_trigger(operation, *row_trigger, std::move(old_row), std::move(new_row));
     }
   } else if (--operation.queued_statement_event_count == 0) {
     for (const Trigger* trigger : operation.after_statement_triggers) {

@@ -92,11 +92,26 @@ class StatementTriggers {
   // operation has queued before. Returns whether it has queued an event.
   [[nodiscard]] bool end_operation(Oid relation_oid, TriggerEvent event,
                                    std::span<const ColumnIndex> updated_columns = {});
-  void fire_queued_trigger();
+  [[nodiscard]] bool has_deferrable_events() const { return has_deferrable_events_; }
+  // Examines the first event that is neither examined nor fired. Returns true if its trigger is
+  // deferred, which passes the event to the transaction.
+  [[nodiscard]] bool try_defer_queued_trigger();
+  // `is_deferred` is that result for the event, which is then only removed.
+  void fire_queued_trigger(bool is_deferred = false);
   // For TRUNCATE, which has no other events: ends each operation, and fires its triggers.
   void finish_operations();
 
  private:
+  struct QueuedEvent {
+    std::list<Operation>::iterator operation;
+    // Null for the statement triggers.
+    const Trigger* trigger = nullptr;
+    Value old_row;
+    Value new_row;
+  };
+
+  // Advances `position` to the next event.
+  [[nodiscard]] QueuedEvent read_event(std::size_t& position);
   [[nodiscard]] Operation* find_open_operation(Oid relation_oid, TriggerEvent event);
   [[nodiscard]] Operation& get_operation(const Change& change);
   [[nodiscard]] bool is_selected(const TriggerPlan::BoundTrigger& bound, const Operation& operation,
@@ -112,6 +127,8 @@ class StatementTriggers {
   // the index of a row trigger and both rows.
   ValueLog queue_;
   std::size_t queue_position_ = 0;
+  std::size_t deferral_position_ = 0;
+  bool has_deferrable_events_ = false;
 };
 
 }  // namespace quorate::sql
