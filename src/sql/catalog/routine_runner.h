@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include <absl/functional/function_ref.h>
+
 #include "sql/catalog/descriptors.h"
 #include "sql/functions/function.h"
 
@@ -55,6 +57,10 @@ class RoutineRunner {
   [[nodiscard]] virtual SessionImage capture_session() const = 0;
   // See TypeCatalog.
   virtual void check_domain_value(const Value& value, Oid domain_oid) = 0;
+  // Returns false if `action` throws an error that `is_handled` accepts, and then undoes the writes
+  // of its routines. If they write, `action` is first called up to that write, and then again.
+  [[nodiscard]] virtual bool try_run_action(
+      absl::FunctionRef<void()> action, absl::FunctionRef<bool(const SqlError&)> is_handled) = 0;
 };
 
 }  // namespace quorate::sql

@@ -1,12 +1,14 @@
 #include "sql/routines/routine_runtime.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/context/value_log.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -97,6 +99,39 @@ void RoutineRuntime::require_write_access(bool is_volatile) const {
     throw_unsupported_in_context("writing in a function that a schema change calls");
   }
   reject_in_maintenance(context, "writing");
+  if (needs_savepoint_ != nullptr) {
+    *needs_savepoint_ = true;
+    throw_unsupported_in_context("writing without a savepoint");
+  }
+}
+
+bool RoutineRuntime::try_run_action(absl::FunctionRef<void()> action,
+                                    absl::FunctionRef<bool(const SqlError&)> is_handled) {
+  bool needs_savepoint = false;
+  const auto try_action = [&] {
+    try {
+      action();
+    } catch (const SqlError& error) {
+      if (!needs_savepoint && !is_handled(error)) {
+        throw;
+      }
+      return false;
+    }
+    return true;
+  };
+  // Few of these actions write, and a savepoint for each would slow a large statement.
+  if (const ScopedAssignment read_only(needs_savepoint_, &needs_savepoint); try_action()) {
+    return true;
+  }
+  if (!std::exchange(needs_savepoint, false)) {
+    return false;
+  }
+  const std::function<void()> roll_back = host->create_savepoint();
+  if (try_action()) {
+    return true;
+  }
+  roll_back();
+  return false;
 }
 
 std::vector<Oid> RoutineRuntime::list_used_relations() const {

@@ -25,6 +25,8 @@ class RoutineRuntime final : public RoutineRunner {
   [[nodiscard]] std::string format_standard_body(const Routine& routine) override;
   [[nodiscard]] int count_running_triggers() const override;
   void check_domain_value(const Value& value, Oid domain_oid) override;
+  [[nodiscard]] bool try_run_action(absl::FunctionRef<void()> action,
+                                    absl::FunctionRef<bool(const SqlError&)> is_handled) override;
   void validate_routine(Routine& routine) override;
   [[nodiscard]] SessionImage capture_session() const override { return host->capture_session(); }
 
@@ -40,6 +42,10 @@ class RoutineRuntime final : public RoutineRunner {
   // The innermost one that is running, or null.
   const Activation* activation = nullptr;
   std::vector<const Plan*> running_plans;
+
+ private:
+  // Set while try_run_action() has no savepoint. A refused write makes its target true.
+  bool* needs_savepoint_ = nullptr;
 };
 
 // Appends the relations that running `plan` reads or may change, also through foreign keys.

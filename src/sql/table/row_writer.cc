@@ -6,6 +6,7 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
@@ -327,22 +328,15 @@ void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
   EntryKind kind = EntryKind::absent;
-  bool has_failed = false;
-  const std::uint32_t write_count = context_->transaction->get_write_position().write_count;
-  try {
+  const auto encode_key = [&] {
     kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
-  } catch (const SqlError& error) {
-    // A build needs the key itself, to conflict with the step that adds the entry. Nothing would
-    // undo the writes of the failed call, which may violate a constraint.
-    has_failed = index.calls_routine() && index.get_index().is_ready &&
-                 !context_->catalog->is_index_unverified(index.get_index().oid) &&
-                 is_function_error(error) &&
-                 context_->transaction->get_write_position().write_count == write_count;
-    if (!has_failed) {
-      throw;
-    }
-  }
-  if (has_failed) [[unlikely]] {
+  };
+  // A build needs the key itself, to conflict with the step that adds the entry.
+  if (!index.calls_routine() || !index.get_index().is_ready ||
+      context_->catalog->is_index_unverified(index.get_index().oid)) [[likely]] {
+    encode_key();
+  } else if (!SchemaSession::from_context(*context_).get_routine_runner().try_run_action(
+                 encode_key, is_function_error)) {
     remove_searched_entries(index.get_index());
   }
   if (kind == EntryKind::absent) {

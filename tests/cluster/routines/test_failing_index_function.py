@@ -58,6 +58,23 @@ def test_failed_index_function_leaves_no_write(sessions, write, level):
     connection = sessions.open_connection(0, "INSERT INTO items VALUES (1)")
     connection.execute("DELETE FROM children; DELETE FROM parents WHERE id = 2")
     connection.execute(f"BEGIN ISOLATION LEVEL {level}; INSERT INTO children VALUES (1)")
-    assert try_execute(connection, "DELETE FROM items").sqlstate == "23503"
+    assert connection.execute("DELETE FROM items").rowcount == 1
     connection.execute("COMMIT")
-    assert connection.execute("TABLE children").fetchall() == []
+    assert connection.execute("TABLE children").fetchall() == [(1,)]
+    assert try_execute(connection, "INSERT INTO items VALUES (1)").sqlstate == "23503"
+
+
+def test_index_function_that_writes_gives_key_of_old_row(sessions):
+    sessions.create_schema(
+        """CREATE TABLE calls (id int);
+        CREATE FUNCTION record_call(int) RETURNS void LANGUAGE sql
+          AS 'INSERT INTO calls VALUES ($1)';
+        CREATE FUNCTION make_key(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+          AS 'BEGIN PERFORM record_call($1); RETURN $1; EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+        CREATE TABLE items (id int);
+        CREATE UNIQUE INDEX ON items (make_key(id))"""
+    )
+    connection = sessions.open_connection(0, "INSERT INTO items VALUES (1), (2)")
+    connection.execute("DELETE FROM items WHERE id = 1")
+    connection.execute("UPDATE items SET id = 3; INSERT INTO items VALUES (1), (2)")
+    assert try_execute(connection, "INSERT INTO items VALUES (3)").sqlstate == "23505"
