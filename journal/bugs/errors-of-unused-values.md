@@ -6,5 +6,6 @@
 - **Fix:** a select list, an aggregate, a grouping key and the assignments of `UPDATE` compute the column of a simple subquery, view or `WITH` query with one reference where they use it. Below an outer join, the row's presence guards that. `lag`, `lead` and the `*_value` functions buffer the inputs of their arguments.
 - **Rejected:** doing so in `WHERE` and `ON` too. The optimizer could then move such a condition before the view's own joins, which would raise new errors.
 - **Cost:** as in PostgreSQL, a column that is used twice is computed twice. Sorts, joins and windows hold its inputs instead of its value. `OFFSET 0` prevents both, and `MemoryTest` now needs it to fill the memory.
-- **Still open:** those conditions and correlated subqueries, which read the column's slot. So does a `WITH` query whose references cannot be counted before they are lowered: in a modification, or in the subquery of an expression.
+- **Second fix:** so do `RETURNING`, the actions of `MERGE`, a subquery in any of these, and a condition where `CASE` or `COALESCE` may skip the column. That condition also reads a marker of the view's rows, so it stays where the optimizer put it before. A `WITH` query is merged in a modification and in an expression's subquery too, and is lowered again if its reference is.
+- **What remains** is the order of conditions, which PostgreSQL's manual leaves open in "Expression Evaluation Rules", with `CASE` as the remedy. A `WITH` query with several references is computed once, even if it is `NOT MATERIALIZED`.
 - **Tests:** `test_unused_value_of_view_raises_no_error`, `test_unused_argument_of_window_function_does_not_fail`.

@@ -3,6 +3,7 @@
 #include "sql/analysis/tree_traversal.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
+#include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/types/row_conformer.h"
 
@@ -64,6 +65,16 @@ ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
                           .type = types::boolean,
                           .arguments = {json_type_name},
                           .function = {.definition = &definition}});
+}
+
+// Is true without evaluating `definition`, but the optimizer substitutes both or neither.
+ExpressionPtr make_definition_guard(const ExpressionPtr& definition) {
+  ExpressionPtr guard = make_constant(Value::from_bool(true), types::boolean);
+  return contains_subquery(*definition)
+             ? make_expression(
+                   ExpressionKind::coalesce, types::boolean,
+                   {guard, make_expression(ExpressionKind::is_null, types::boolean, {definition})})
+             : guard;
 }
 
 }  // namespace
@@ -233,7 +244,12 @@ PlanNodePtr QueryLowering::define_derived_table(
     // Outer joins and grouping sets assign NULL to single slots, so a column of an outer query, or
     // a repeated one, needs a slot of its own.
     ExpressionPtr& column = query.columns[index];
-    range.definitions.push_back(is_simple && is_movable_column(*column) ? column : nullptr);
+    const bool is_movable = is_simple && is_movable_column(*column);
+    range.definitions.push_back(is_movable ? column : nullptr);
+    range.definition_guards.push_back(
+        is_movable ? assign_to_new_slot(make_definition_guard(column), projection.assignments,
+                                        fmt::format("{}.*", get_alias(item)))
+                   : nullptr);
     if (!column->is_slot() || !query.root->produced_slots.contains(column->index) ||
         used_slots.contains(column->index)) {
       column = assign_to_new_slot(column, projection.assignments,

@@ -32,6 +32,7 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
     target.node.actions.push_back(lower_action(modification.actions[0], target));
   }
   LoweredQuery query{make_node(std::move(target.node), {std::move(input)})};
+  const ScopedAssignment definitions(level_->uses_definitions, true);
   for (const NamedValue& column : level_->query.targets) {
     query.columns.push_back(lower_expression(*column.value));
   }
@@ -87,6 +88,7 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
 PlanNodePtr QueryLowering::lower_merge(const Modification& modification, ModifyTarget& target) {
   const PlanNodePtr source = lower_from_clause();
   JoinNode join{.conditions = lower_conjuncts(level_->query.where)};
+  const ScopedAssignment definitions(level_->uses_definitions, true);
   for (const ResolvedAction& action : modification.actions) {
     ExpressionList conditions = {
         make_expression(action.is_matched ? ExpressionKind::is_not_null : ExpressionKind::is_null,

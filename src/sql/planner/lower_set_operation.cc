@@ -8,39 +8,51 @@
 namespace quorate::sql {
 namespace {
 
-// Whether `query` certainly lowers only one reference to its WITH query `table`. It may lower the
-// subquery of an expression twice, and a walk does not enter a modification.
-bool is_lowered_once(RangeId table, const ResolvedQuery& query) {
+std::size_t count_references(RangeId table, const ResolvedQuery& query) {
   struct ReferenceCounter final : TreeVisitor {
-    bool visit_expression(const ResolvedExpression& expression, std::size_t /*depth*/) override {
-      if (expression.query != nullptr && !is_in_expression) {
-        const ScopedAssignment scope(is_in_expression, true);
-        walk_tree(expression, *this);
-        return false;
-      }
+    bool visit_expression(const ResolvedExpression& /*expression*/,
+                          std::size_t /*depth*/) override {
       return true;
     }
     void visit_item(const FromItem& item) override {
       const auto* source = item.find_source<CommonTableSource>();
-      if (source != nullptr && source->table == table) {
-        max_count += is_in_expression ? 2 : 1;
+      count += source != nullptr && source->table == table ? 1 : 0;
+    }
+    // A walk does not enter a modification.
+    void visit_query(const ResolvedQuery& part) override {
+      if (part.modification != nullptr) {
+        for (const ResolvedAction& action : part.modification->actions) {
+          walk_action(action);
+        }
+        if (part.modification->conflict) {
+          walk_action(part.modification->conflict->action);
+        }
       }
     }
-    void visit_query(const ResolvedQuery& part) override {
-      max_count += part.modification != nullptr ? 2 : 0;
+    void walk_action(const ResolvedAction& action) {
+      const auto walk_value = [this](const auto& value) {
+        if (value != nullptr) {
+          walk_tree(*value, *this);
+        }
+      };
+      walk_value(action.condition);
+      std::ranges::for_each(action.sources, walk_value);
+      for (const ResolvedList& row : action.rows) {
+        std::ranges::for_each(row, walk_value);
+      }
+      for (const ColumnAssignment& assignment : action.assignments) {
+        walk_value(assignment.value);
+        walk_value(assignment.position);
+      }
     }
 
     RangeId table{};
-    bool is_in_expression = false;
-    std::size_t max_count = 0;
+    std::size_t count = 0;
   } counter;
   counter.table = table;
   walk_tree(query, counter);
-  return counter.max_count == 1;
+  return counter.count;
 }
-
-}  // namespace
-namespace {
 
 // The inputs of an unmodified UNION ALL become inputs of the enclosing one, so that a long chain is
 // one node.
@@ -128,8 +140,10 @@ void QueryLowering::lower_common_tables() {
                                                [](const ExpressionPtr& column) {
                                                  return is_movable_column(*column);
                                                }) &&
-                           is_lowered_once(definition.id, level_->query);
-    ranges_[definition.id] = {.common_table = std::move(table), .is_merged = is_merged};
+                           count_references(definition.id, level_->query) == 1;
+    ranges_[definition.id] = {.level = level_,
+                              .common_table = std::move(table),
+                              .merged_query = is_merged ? definition.query.get() : nullptr};
   }
 }
 
@@ -174,12 +188,21 @@ LoweredQuery QueryLowering::lower_recursive_query(const CommonTableDefinition& d
   return assign_start_markers(std::move(result));
 }
 
+LoweredQuery QueryLowering::take_merged_query(RangeId table) {
+  LoweredRange& definition = ranges_[table];
+  if (const std::shared_ptr<CommonTable> unused = std::exchange(definition.common_table, nullptr)) {
+    return {unused->root, unused->outputs};
+  }
+  // The subquery of an expression may be lowered again, and then needs other slots.
+  const ScopedAssignment defining_level(level_, definition.level);
+  return lower_query(*definition.merged_query);
+}
+
 PlanNodePtr QueryLowering::lower_common_table_scan(const FromItem& item,
                                                    const CommonTableSource& source) {
-  if (const LoweredRange& definition = ranges_[source.table]; definition.is_merged) {
-    const CommonTable& table = *definition.common_table;
+  if (ranges_[source.table].merged_query != nullptr) {
     return define_derived_table(
-        item, {table.root, table.outputs}, /*is_lateral=*/false, /*is_simple=*/true,
+        item, take_merged_query(source.table), /*is_lateral=*/false, /*is_simple=*/true,
         [&](std::size_t index) -> std::string_view { return item.column_names[index]; });
   }
   std::vector<Slot> slots;

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "sql/analysis/grouping.h"
@@ -29,7 +30,11 @@ struct LoweredRange {
   // For a simple subquery or view: the expressions of those columns that `level` may compute where
   // it uses them, and otherwise null.
   ExpressionList definitions;
-  const QueryLevel* level = nullptr;
+  // For each of those: a slot that is true in the range's rows. A condition that reads it is
+  // evaluated no earlier than one that reads the column's own slot.
+  ExpressionList definition_guards;
+  // The level whose FROM or WITH has the range.
+  QueryLevel* level = nullptr;
   // On the nullable side of an outer join: false for the row of NULLs.
   ExpressionPtr presence_test;
   // The target of a modification needs the SELECT privilege only if it is read.
@@ -37,8 +42,8 @@ struct LoweredRange {
   // For the identifier of a WITH query: the table, or the work table within its recursive term.
   std::shared_ptr<CommonTable> common_table;
   const WorkTableScanNode* work_table = nullptr;
-  // That WITH query is simple, and its only reference takes it as a subquery.
-  bool is_merged = false;
+  // Set if that WITH query is simple, and its only reference takes it as a subquery.
+  const ResolvedQuery* merged_query = nullptr;
 
   [[nodiscard]] ExpressionPtr get_column(std::size_t index) const {
     return table != nullptr ? make_slot_reference(table->first_slot + static_cast<Slot>(index),
@@ -101,6 +106,8 @@ struct QueryLevel {
   std::vector<Assignment> start_markers;
   // The WHERE or ON that is being lowered.
   const ResolvedExpression* join_condition = nullptr;
+  // Its columns that a CASE or COALESCE may skip, which therefore use their definitions.
+  std::set<const ResolvedExpression*> skippable_columns;
 };
 
 }  // namespace quorate::sql

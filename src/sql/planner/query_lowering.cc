@@ -2,10 +2,34 @@
 
 #include <algorithm>
 
+#include "sql/analysis/tree_traversal.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/constant_folding.h"
 
 namespace quorate::sql {
+namespace {
+
+std::set<const ResolvedExpression*> collect_skippable_columns(const ResolvedExpression& root) {
+  std::set<const ResolvedExpression*> columns;
+  const auto add_column = [&](const ResolvedExpression& node, std::size_t /*depth*/) {
+    if (node.kind == ResolvedKind::column) {
+      columns.insert(&node);
+    }
+    return true;
+  };
+  walk_expressions(root, [&](const ResolvedExpression& node, std::size_t /*depth*/) {
+    if (node.kind == ResolvedKind::searched_case || node.kind == ResolvedKind::simple_case ||
+        node.kind == ResolvedKind::coalesce) {
+      for (const ResolvedPtr& argument : std::span(node.arguments).subspan(1)) {
+        walk_expressions(*argument, add_column);
+      }
+    }
+    return true;
+  });
+  return columns;
+}
+
+}  // namespace
 
 void throw_view_recursion(const Relation& view) {
   throw_sql_error(SqlState::invalid_object_definition,
@@ -65,8 +89,10 @@ ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& referenc
     require_privilege(*range.relation, Privilege::select, get_reading_role());
   }
   const bool is_column = reference.kind == ResolvedKind::column;
-  if (is_column && (range.level != level_ || range.definitions.empty() ||
-                    !level_->uses_definitions || range.definitions[reference.index] == nullptr)) {
+  const bool has_definition =
+      is_column && !range.definitions.empty() && range.definitions[reference.index] != nullptr;
+  const bool is_skippable = has_definition && range.level->skippable_columns.contains(&reference);
+  if (is_column && !is_skippable && !(has_definition && range.level->uses_definitions)) {
     return relabel_expression(range.get_column(reference.index), reference.type);
   }
   ExpressionPtr value =
@@ -77,11 +103,13 @@ ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& referenc
           ? make_relation_row(*range.relation,
                               [&](ColumnIndex index) { return range.get_column(index); })
           : make_row(lower_expressions(reference.arguments), reference.record_shape);
-  if (range.presence_test == nullptr) {
+  const ExpressionPtr& guard =
+      is_skippable ? range.definition_guards[reference.index] : range.presence_test;
+  if (guard == nullptr) {
     return value;
   }
   return finish_expression(ExpressionKind::case_when, reference.type,
-                           {range.presence_test, value, make_constant({}, reference.type)});
+                           {guard, value, make_constant({}, reference.type)});
 }
 
 ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expression) {
@@ -125,6 +153,8 @@ ExpressionList QueryLowering::lower_conjuncts(const ResolvedPtr& condition) {
   ExpressionList conjuncts;
   if (condition != nullptr) {
     const ScopedAssignment join_condition(level_->join_condition, condition.get());
+    const ScopedAssignment skippable_columns(level_->skippable_columns,
+                                             collect_skippable_columns(*condition));
     append_conjuncts(conjuncts, lower_clause(condition));
   }
   return conjuncts;

@@ -163,6 +163,7 @@ class QueryLowering final : public ExpressionLowering {
   void add_start_marker(CommonTable& table);
   LoweredQuery assign_start_markers(LoweredQuery query);
   LoweredQuery lower_recursive_query(const CommonTableDefinition& definition);
+  LoweredQuery take_merged_query(RangeId table);
   PlanNodePtr lower_common_table_scan(const FromItem& item, const CommonTableSource& source);
 
   // lower_modification.cc

@@ -50,18 +50,33 @@ def connections(compared_connections):
         f"{WITH}, q AS (SELECT sum(price) FILTER (WHERE quantity <> 0) FROM p) TABLE q",
         "WITH p AS (SELECT id + 1 AS n FROM items)"
         " SELECT 2 BETWEEN SYMMETRIC 1 AND (SELECT max(n) FROM p)",
-        pytest.param(
-            f"""{WITH} UPDATE kinds SET name = CASE WHEN quantity <> 0 THEN price END FROM p
-                WHERE kinds.id = quantity + 1 RETURNING name""",
-            marks=pytest.mark.known_bug("the references of a modification are not counted"),
-        ),
-        pytest.param(
-            f"SELECT kind FROM {INTEGERS} AND CASE name WHEN 'integer' THEN number > 0 END"
-            " OR name IS NULL",
-            marks=pytest.mark.known_bug(
-                "a join's condition reads a column that is computed before"
-            ),
-        ),
+        f"""{WITH} UPDATE kinds SET name = CASE WHEN quantity <> 0 THEN price END FROM p
+            WHERE kinds.id = quantity + 1 RETURNING name""",
+        f"""{WITH} INSERT INTO kinds SELECT quantity + 10, CASE WHEN quantity <> 0 THEN price END
+            FROM p RETURNING *""",
+        f"""{WITH} UPDATE kinds SET name = (SELECT max(price) FILTER (WHERE quantity <> 0) FROM p)
+            RETURNING name""",
+        """WITH p AS (SELECT id + 1 AS n FROM items)
+           UPDATE kinds SET name = (SELECT sum(n) FROM p) FROM p WHERE n = id RETURNING name""",
+        f"{WITH} SELECT (SELECT sum(price) FILTER (WHERE quantity <> 0) FROM p)",
+        f"""{WITH} SELECT (SELECT sum(price) FILTER (WHERE quantity <> 0) FROM p) + id
+            FROM kinds GROUP BY ROLLUP (id), 1""",
+        """SELECT (WITH p AS (SELECT id + max(kinds.id) AS n FROM items)
+           SELECT 5 BETWEEN SYMMETRIC 1 AND (SELECT max(n) FROM p)) FROM kinds""",
+        "DELETE FROM kinds USING prices WHERE kinds.id = kind AND name = 'integer'"
+        " RETURNING number",
+        """MERGE INTO kinds USING prices ON kinds.id = prices.id
+           WHEN MATCHED AND quantity <> 0 THEN UPDATE SET name = unit_price""",
+        f"SELECT kind FROM {INTEGERS} AND CASE name WHEN 'integer' THEN number > 0 END"
+        " OR name IS NULL",
+        f"SELECT kind FROM {OUTER_JOIN} AND CASE name WHEN 'text' THEN only_id > 0 END",
+        f"SELECT name FROM {OUTER_JOIN} WHERE coalesce(nullif(length(name), 7), number) > 4",
+        f"SELECT name FROM {OUTER_JOIN} WHERE CASE WHEN name > '' THEN next_total END IS NULL",
+        """SELECT name FROM kinds JOIN prices
+           ON CASE WHEN quantity > kinds.id THEN EXISTS (SELECT WHERE unit_price > 3) END""",
+        f"SELECT (SELECT count(*) FROM items WHERE total > number) FROM {INTEGERS}",
+        "SELECT CASE WHEN quantity <> 0 THEN (SELECT unit_price) END FROM prices",
+        f"SELECT name, (SELECT next_total) FROM {OUTER_JOIN}",
     ],
 )
 def test_unused_value_of_view_raises_no_error(connections, query):
