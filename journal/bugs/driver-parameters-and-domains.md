@@ -5,16 +5,14 @@ All were found by independent testing of clients (a model). The tests are in `te
 | Symptom | Cause | Fix |
 |---|---|---|
 | pgJDBC's `CallableStatement` got 42883 | The driver passes each output as a parameter of type `void` | A function call omits such an argument, and `CALL` infers its type |
-| A pgJDBC batch with an array of a domain broke its connection | The description replaced the declared type by its base | It repeats a declared domain. The plan keeps the base type, so a conversion to the domain still checks its constraints |
+| A pgJDBC batch with an array of a domain broke its connection | The description replaced the declared type by its base | It repeats a declared domain, which [the parameter also has](domain-parameters-were-unchecked.md) |
 | asyncpg could not read a composite value with a field of a domain | The binary row had the base type's OID, and `pg_attribute` the domain's | A composite value names the domain. An anonymous record keeps the base type, because asyncpg has no codec for a domain there |
 | `ON CONFLICT ... WHERE status = $1`, as SQLAlchemy sends it, got 42P10 | The index was chosen before the parameters were bound | Each execution chooses among the indexes with those keys. Unlike in PostgreSQL, that also works in a generic plan |
 | `WHERE is_open = $1` still missed an index with `WHERE is_open` | Only a comparison could be implied | An equality also implies a Boolean column, or its negation |
 
 Independent testing of that fix (a model) found that it evaluated an unreached branch of `CASE`. Those now stay as they are written.
 
-**Still open:** a parameter that is declared with a domain is checked only where it is converted to one, so `SELECT $1` returns any value of the base type.
-
-**Also open:** asyncpg's binary `COPY` after a description from an old snapshot. The driver sends the same Parse and Describe before a query and before a `COPY`, and replaces a cached description only after an execution of it has failed. The query needs the snapshot's types, and the `COPY` the current ones.
+**Still open:** asyncpg's binary `COPY` after a description from an old snapshot. The driver sends the same Parse and Describe before a query and before a `COPY`, and replaces a cached description only after an execution of it has failed. The query needs the snapshot's types, and the `COPY` the current ones.
 
 | Option | Why it was rejected |
 |---|---|

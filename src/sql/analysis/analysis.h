@@ -3,6 +3,7 @@
 // Resolves the names, types and overloads of a parse tree. Uses the catalog, functions, evaluation
 // and search path of the context. The results do not refer to the parse tree. Throws SqlError.
 
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -80,6 +81,7 @@ struct AnalyzedStatement {
   QueryPtr query;
   // See Plan.
   std::vector<Type> parameter_types;
+  std::map<std::size_t, Type> parameter_domains;
   std::vector<Type> literal_input_types;
   bool has_session_literals = false;
   // The schemas of the types and constants that it names. A role needs USAGE on them.

@@ -261,8 +261,9 @@ ResolvedPtr ExpressionAnalyzer::compare_with_subquery(SubqueryForm form, std::st
   }
   ResolvedList columns;
   for (const NamedValue& column : query->get_columns()) {
-    coercer_.require_comparable_rows(*operands[columns.size()], *column.value);
-    columns.push_back(make_placeholder(columns.size(), column.value->type));
+    ResolvedExpression placeholder = *make_placeholder(columns.size(), column.value->type);
+    placeholder.record_shape = column.value->record_shape;
+    columns.push_back(make_resolved(std::move(placeholder)));
   }
   const bool is_quantified = form != SubqueryForm::row_comparison;
   if (is_quantified && operands.size() == 1) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analysis/query_analyzer.h"
+#include "sql/types/comparison.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,7 +55,10 @@ void QueryAnalyzer::combine_queries(const PgQuery__SelectStmt& select, const Mut
     }
     if (operation.set_operator != SetOperator::set_union || !operation.keeps_duplicates) {
       coercer_.require_comparable_type(type, "equality");
-      coercer_.require_comparable_rows(*left_value, *right_value);
+      // A hash table would not compare the rows that differ in those fields.
+      if (const auto field_types = coercer_.find_dissimilar_fields(*left_value, *right_value)) {
+        require_similar_fields(field_types->first, field_types->second);
+      }
     }
     columns.push_back({left->targets[index].name, type});
   }

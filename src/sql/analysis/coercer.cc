@@ -13,6 +13,7 @@
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/comparison.h"
+#include "sql/types/field_similarity.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
@@ -73,10 +74,13 @@ void validate_explicit_collations(const ResolvedList& arguments) {
 Coercer::Coercer(StatementContext& context, const AnalysisOptions& options)
     : context_(context), options_(options) {
   for (const Type hint : options.parameter_type_hints) {
-    const std::optional<Type> type =
-        hint.is_user_defined() ? context.catalog->find_type(hint.oid) : hint;
+    const Oid oid = options.variables != nullptr ? hint.oid : hint.get_declared_oid();
+    const std::optional<Type> type = oid >= first_user_oid ? context.catalog->find_type(oid) : hint;
     if (!type) {
-      throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", hint.oid);
+      throw_sql_error(SqlState::undefined_object, "type with OID {} does not exist", oid);
+    }
+    if (type->domain_oid != 0 && options.variables == nullptr) {
+      result_.parameter_domains[result_.parameter_types.size()] = *type;
     }
     result_.parameter_types.push_back(hint.oid == 0 ? types::unknown : type->get_base_type());
   }
@@ -117,8 +121,11 @@ ResolvedPtr Coercer::make_parameter(const PgQuery__ParamRef& reference) {
   if (index >= result_.parameter_types.size()) {
     result_.parameter_types.resize(index + 1, types::unknown);
   }
+  const auto domain = result_.parameter_domains.find(index);
+  const Type type =
+      domain != result_.parameter_domains.end() ? domain->second : result_.parameter_types[index];
   ResolvedPtr parameter = make_resolved({.kind = ResolvedKind::parameter,
-                                         .type = result_.parameter_types[index],
+                                         .type = type,
                                          .index = index,
                                          .location = reference.location});
   if (parameter->type.is(types::unknown)) {
@@ -409,11 +416,11 @@ Type Coercer::resolve_stacked_type(Type element_type) const {
   return get_stacked_type(stacks_base_type ? element_type.get_base_type() : element_type);
 }
 
-void Coercer::require_comparable_rows(const ResolvedExpression& left,
-                                      const ResolvedExpression& right) const {
+std::optional<std::pair<Type, Type>> Coercer::find_dissimilar_fields(
+    const ResolvedExpression& left, const ResolvedExpression& right) const {
   if (!is_row_type(left.type) || !is_row_type(right.type) ||
       options_.stored_text_rules != nullptr) {
-    return;
+    return std::nullopt;
   }
   const auto find_shape = [this](const ResolvedExpression& row) {
     return is_composite_type(row.type) ? get_type_catalog()->find_record_shape(row.type.oid)
@@ -422,11 +429,15 @@ void Coercer::require_comparable_rows(const ResolvedExpression& left,
   const RecordShape left_shape = find_shape(left);
   const RecordShape right_shape = find_shape(right);
   if (left_shape == nullptr || right_shape == nullptr) {
-    return;
+    return std::nullopt;
   }
   for (std::size_t index = 0; index < std::min(left_shape->size(), right_shape->size()); ++index) {
-    require_similar_fields((*left_shape)[index].type, (*right_shape)[index].type);
+    const std::pair field_types((*left_shape)[index].type, (*right_shape)[index].type);
+    if (!are_field_types_similar(field_types.first, field_types.second)) {
+      return field_types;
+    }
   }
+  return std::nullopt;
 }
 
 void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
@@ -439,9 +450,16 @@ void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& 
       arguments[index] = coerce(arguments[index], function.argument_types[index].drop_typmod());
     }
   }
-  if (function.definition->comparison && arguments.size() == 2) {
-    require_comparable_rows(*arguments[0], *arguments[1]);
-  }
+}
+
+ResolvedPtr Coercer::make_operator_call(ResolvedKind kind, ResolvedFunction function,
+                                        ResolvedList arguments) {
+  coerce_arguments(arguments, function);
+  const bool has_dissimilar_rows = kind == ResolvedKind::operator_call &&
+                                   function.definition->comparison &&
+                                   find_dissimilar_fields(*arguments[0], *arguments[1]);
+  return make_resolved_call(kind, {std::move(function)}, std::move(arguments),
+                            has_dissimilar_rows ? dissimilar_rows_index : 0);
 }
 
 ResolvedFunction Coercer::resolve_call(std::string_view name, ResolvedList& arguments) {
@@ -459,16 +477,13 @@ ResolvedFunction Coercer::resolve_call(std::string_view name, ResolvedList& argu
 ResolvedPtr Coercer::make_operator(std::string_view name, ResolvedList arguments) {
   ResolvedFunction function =
       context_.functions->resolve_operator(name, get_types(arguments), get_type_catalog());
-  coerce_arguments(arguments, function);
-  return make_resolved_call(ResolvedKind::operator_call, {std::move(function)},
-                            std::move(arguments));
+  return make_operator_call(ResolvedKind::operator_call, std::move(function), std::move(arguments));
 }
 
 ResolvedPtr Coercer::make_predicate(ResolvedKind kind, std::string_view name,
                                     ResolvedList arguments) {
   ResolvedFunction function = resolve_predicate(name, arguments[0]->type, arguments[1]->type);
-  coerce_arguments(arguments, function);
-  return make_resolved_call(kind, {std::move(function)}, std::move(arguments));
+  return make_operator_call(kind, std::move(function), std::move(arguments));
 }
 
 ResolvedFunction Coercer::resolve_predicate(std::string_view name, Type left, Type right) const {

@@ -52,16 +52,18 @@ class Coercer {
   [[nodiscard]] Type resolve_stacked_type(Type element_type) const;
 
   void require_comparable_type(Type type, std::string_view operator_kind) const;
-  // Throws 42804 for two rows whose fields are known to be dissimilar. Joins, set operations and
-  // indexes compare encoded keys, which have no types.
-  void require_comparable_rows(const ResolvedExpression& left,
-                               const ResolvedExpression& right) const;
+  // For two rows, the types of the first fields that are known to be dissimilar.
+  [[nodiscard]] std::optional<std::pair<Type, Type>> find_dissimilar_fields(
+      const ResolvedExpression& left, const ResolvedExpression& right) const;
   [[nodiscard]] std::string describe_type(Type type) const;
   [[nodiscard]] const TypeCatalog* get_type_catalog() const { return context_.evaluation->catalog; }
   // Does nothing if the error has a position.
   void set_error_position(SqlError& error, int location) const;
 
  private:
+  // Converts `arguments`.
+  ResolvedPtr make_operator_call(ResolvedKind kind, ResolvedFunction function,
+                                 ResolvedList arguments);
   ResolvedPtr infer_parameter_type(const ResolvedPtr& parameter, Type type);
   // Reads an untyped value with the modifier of the domain `type`, or of an array of one, and never
   // truncates it. Null if the usual conversion to the base type applies.

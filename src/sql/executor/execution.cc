@@ -6,6 +6,7 @@
 #include "sql/catalog/privileges.h"
 #include "sql/executor/plan_instance.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/user_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -31,6 +32,10 @@ Execution::Execution(std::shared_ptr<const Plan> plan, std::span<const Value> pa
                     body.command == CommandKind::select && body.common_tables.empty()
                         ? "SELECT FOR UPDATE"
                         : get_command_name(body.command));
+  }
+  for (const auto& [index, domain] : plan_->parameter_domains) {
+    const EvaluationScope scope(*context.evaluation);
+    check_domain_constraints(parameters[index], domain, *context.evaluation);
   }
   instance_.reset(static_cast<PlanInstance*>(body.instance_pool.take_instance().release()));
   if (instance_ == nullptr) {

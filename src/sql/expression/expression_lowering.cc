@@ -5,6 +5,8 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/types/comparison.h"
+#include "sql/types/field_similarity.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -86,6 +88,7 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::collation:
       return lower_expression(*expression.arguments[0]);
     case ResolvedKind::operator_call:
+      return apply_operator(expression, expression.call->function, lower_arguments(expression));
     case ResolvedKind::function_call:
       return make_call(expression.call->function, lower_arguments(expression));
     case ResolvedKind::value_function:
@@ -139,6 +142,22 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     default:
       return lower_reference(expression);
   }
+}
+
+ExpressionPtr ExpressionLowering::apply_operator(const ResolvedExpression& call,
+                                                 ResolvedFunction function,
+                                                 ExpressionList operands) {
+  if (call.index != dissimilar_rows_index) [[likely]] {
+    return make_call(std::move(function), std::move(operands));
+  }
+  static const FunctionDefinition definition{
+      .name = "compare_rows", .scalar_function = [](const FunctionCall& rows) {
+        return Value::from_integer(compare_values(rows[0], rows[1]));
+      }};
+  return make_builtin_call(
+      function.definition->name,
+      {make_call({.definition = &definition, .result_type = types::int4}, std::move(operands)),
+       make_constant(Value::from_integer(0), types::int4)});
 }
 
 ExpressionPtr ExpressionLowering::lower_cast(const ResolvedExpression& cast) {
@@ -218,8 +237,9 @@ ExpressionPtr ExpressionLowering::lower_row_comparison(const ResolvedList& compa
   }
   const std::string_view name = comparisons[0]->get_overload().name;
   const auto compare_field = [&](std::string_view field_operator, std::size_t index) {
-    return make_call(replace_operator(comparisons[index]->call->function, field_operator),
-                     operands[index]);
+    return apply_operator(*comparisons[index],
+                          replace_operator(comparisons[index]->call->function, field_operator),
+                          operands[index]);
   };
   if (name == "=" || name == "<>" || operands.size() == 1) {
     ExpressionList conditions;

@@ -70,6 +70,9 @@ class ExpressionLowering {
  private:
   ExpressionPtr dispatch_expression(const ResolvedExpression& expression);
   ExpressionPtr lower_default_argument(Oid routine_oid, std::size_t position, Type type);
+  // `function` is the operator of `call`, or another comparison of the same types.
+  ExpressionPtr apply_operator(const ResolvedExpression& call, ResolvedFunction function,
+                               ExpressionList operands);
   ExpressionPtr lower_cast(const ResolvedExpression& cast);
   ExpressionPtr lower_value_test(const ResolvedExpression& test);
   ExpressionPtr lower_simple_case(const ResolvedExpression& expression);

@@ -76,6 +76,7 @@ class IndexMatcher {
 
   IndexMatch match_index() && {
     match_range();
+    restore_row_conditions();
     std::erase_if(remaining_conditions_, [&](const ExpressionPtr& condition) {
       return find_expression(scan_.index->predicate_conjuncts, *condition).has_value();
     });
@@ -136,6 +137,23 @@ class IndexMatcher {
     if (position < range_key_count_) {
       add_exact_bounds(*keys_[position].expression);
       add_wider_bounds(*keys_[position].expression);
+    }
+  }
+
+  // The key of a row has no field types, so it also matches a row whose fields are dissimilar. Only
+  // a comparison of the values refuses that.
+  void restore_row_conditions() {
+    for (const ExpressionPtr& condition : scan_.index_conditions) {
+      bool has_row = false;
+      visit_expression(*condition, [&](const Expression& part) {
+        has_row |= is_row_type(get_scalar_type(part.type)) &&
+                   std::ranges::any_of(keys_, [&](const SortKey& key) {
+                     return are_expressions_equal(part, *key.expression);
+                   });
+      });
+      if (has_row && std::ranges::count(remaining_conditions_, condition) == 0) {
+        remaining_conditions_.push_back(condition);
+      }
     }
   }
 

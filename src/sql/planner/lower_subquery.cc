@@ -2,6 +2,7 @@
 
 #include "sql/analysis/tree_traversal.h"
 #include "sql/planner/query_lowering.h"
+#include "sql/types/field_similarity.h"
 
 namespace quorate::sql {
 namespace {
@@ -47,6 +48,7 @@ bool is_comparison_like(const ResolvedPtr& comparison, const ResolvedPtr& first)
              node.get_overload().options.volatility == Volatility::volatile_call));
   };
   return (type.is(first_type) || (is_integer_type(type) && is_integer_type(first_type))) &&
+         comparison->index == first->index &&
          are_equivalent(*comparison->arguments[0], *first->arguments[0]) &&
          !contains_node(*comparison->arguments[1], varies_by_row);
 }
@@ -138,7 +140,8 @@ ExpressionPtr QueryLowering::make_quantified_subquery(const ResolvedList& compar
     const ResolvedFunction& function = comparison->call->function;
     operands.push_back(lower_argument(*comparison, 0));
     subquery.operators.push_back(is_negated ? replace_operator(function, "=") : function);
-    subquery.is_hashable &= subquery.operators.back().definition->comparison == Comparison::equal;
+    subquery.is_hashable &= subquery.operators.back().definition->comparison == Comparison::equal &&
+                            comparison->index != dissimilar_rows_index;
   }
   const ExpressionPtr test =
       make_subquery(std::move(subquery), types::boolean, std::move(operands));

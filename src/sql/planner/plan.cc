@@ -130,12 +130,14 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
        .bound_names =
            options.variables != nullptr ? options.variables->bound_names.get() : nullptr});
   plan->parameter_types = std::move(analyzed.parameter_types);
+  plan->parameter_domains = std::move(analyzed.parameter_domains);
   plan->has_session_literals = analyzed.has_session_literals;
   plan->literal_input_types = std::move(analyzed.literal_input_types);
   body->used_schema_oids = std::move(analyzed.used_schema_oids);
 
   QueryLowering lowering(context, *body, options.source_text);
   LoweredQuery query = lowering.lower_query(*analyzed.query);
+  body->calls_routine |= !plan->parameter_domains.empty();
   body->root = std::move(query.root);
   body->outputs = std::move(query.columns);
   body->assumptions.is_writing = lowering.is_writing();

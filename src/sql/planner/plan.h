@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -38,6 +39,9 @@ struct Plan {
   CommandKind command = CommandKind::select;
   // One per parameter, with every type inferred.
   std::vector<Type> parameter_types;
+  // By index, the parameters that the client declared with a domain or an array of one. Their
+  // parameter_types are the base types. Each execution checks their values before anything else.
+  std::map<std::size_t, Type> parameter_domains;
   // False for INSERT, UPDATE and DELETE without RETURNING: Describe answers NoData.
   bool returns_rows = false;
   std::vector<ResultColumn> columns;

@@ -7,6 +7,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "sql/types/field_similarity.h"
 #include "sql/types/floating_point.h"
 #include "sql/types/interval.h"
 #include "sql/types/key_encoding.h"
@@ -58,18 +59,22 @@ std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
 
 }  // namespace
 
-void require_similar_fields(Type left, Type right) {
+bool are_field_types_similar(Type left, Type right) {
   if (left.is(right)) [[likely]] {
-    return;
+    return true;
   }
   if (is_array_type(left) && is_array_type(right)) {
-    return require_similar_fields(get_element_type(left), get_element_type(right));
+    return are_field_types_similar(get_element_type(left), get_element_type(right));
   }
   const auto is_string = [](Type type) {
     return type.is(types::unknown) || get_type_category(type) == TypeCategory::string;
   };
-  if (!is_string(left) && !is_string(right) && !(is_integer_type(left) && is_integer_type(right)) &&
-      !(is_row_type(left) && is_row_type(right))) {
+  return is_string(left) || is_string(right) || (is_integer_type(left) && is_integer_type(right)) ||
+         (is_row_type(left) && is_row_type(right));
+}
+
+void require_similar_fields(Type left, Type right) {
+  if (!are_field_types_similar(left, right)) {
     throw_sql_error(SqlState::datatype_mismatch, "cannot compare dissimilar column types {} and {}",
                     format_type(left), format_type(right));
   }

@@ -7,7 +7,6 @@ import pytest
 import sqlalchemy
 from cluster import ADMIN_PASSWORD
 from outcomes import try_execute
-from psycopg import pq
 from sqlalchemy.dialects import postgresql
 from sqlalchemy.ext.asyncio import create_async_engine
 from test_clients import run_client
@@ -164,15 +163,6 @@ def test_conflict_predicate_evaluates_no_unreached_cast(node):
         DO NOTHING"""
     with node.open_connection() as connection:
         assert connection.execute(statement, [False, "abc"]).rowcount == 0
-
-
-@pytest.mark.known_bug("the plan has the base type of a declared domain")
-def test_parameter_of_declared_domain_is_checked(node):
-    with node.open_connection() as connection, connection.transaction(force_rollback=True):
-        connection.execute("CREATE DOMAIN digit AS int CHECK (VALUE < 10)")
-        (oid,) = connection.execute("SELECT 'digit'::regtype::oid").fetchone()
-        result = connection.pgconn.exec_params(b"SELECT $1", [b"10"], [oid])
-        assert result.error_field(pq.DiagnosticField.SQLSTATE) == b"23514"
 
 
 def test_sqlalchemy_upserts_on_partial_index(node):

@@ -1,9 +1,14 @@
 """Anonymous records with different field types are ordered or refused as in PostgreSQL 15."""
 
 import pytest
-from outcomes import try_execute
+from outcomes import SUCCESS, try_execute
 
 DATE = "date '2000-01-02'"
+SCHEMA = """
+CREATE TYPE counted AS (id int, amount int);
+CREATE TABLE counts (id int, c counted PRIMARY KEY);
+INSERT INTO counts SELECT id, ROW(id, 0)::counted FROM generate_series(1, 50) id
+"""
 RECORDS = {
     "date": ["ROW(1)", f"ROW({DATE})"],
     "numeric": ["ROW(1)", "ROW(0.5)"],
@@ -38,8 +43,60 @@ def test_order_of_records_agrees_with_postgres(compared_connections, query, case
     assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
 
 
-@pytest.mark.known_bug("the analysis refuses the comparison, because an index would compare keys")
-def test_comparison_that_reaches_no_dissimilar_field_succeeds(compared_connections):
-    query = "SELECT p = q FROM (SELECT ROW(1, 1) p, ROW(2, 1.0) q) s"
+@pytest.fixture(scope="module")
+def connections(compared_connections):
+    for connection in compared_connections:
+        connection.execute(SCHEMA)
+    return compared_connections
+
+
+@pytest.mark.parametrize("offset", [0, pytest.param(1000, id="unreached")])
+@pytest.mark.parametrize("is_view", [False, True])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT p = q AS a, p < q AS b, (p, 1) >= (q, 2) AS c FROM {0} WHERE id = n % 1000",
+        "SELECT p IS DISTINCT FROM q AS a, nullif(p, q) IS NULL AS b FROM {0}",
+        "SELECT count(*) FROM {0} WHERE p = q",
+        "SELECT count(*) FROM {0} WHERE (p, 1) = (q, 1)",
+        "SELECT count(*) FROM {0} WHERE c = q",
+        "SELECT count(*) FROM {0} WHERE id = 1 AND c > q",
+        "SELECT count(*) FROM {1} WHERE q IN (SELECT c FROM counts)",
+        "SELECT count(*) FROM counts WHERE c < ANY (SELECT q FROM {1})",
+    ],
+)
+def test_comparison_fails_only_at_dissimilar_field(connections, query, is_view, offset):
+    dates = f"(SELECT id + {offset} n, ROW(id + {offset}, {DATE}) q FROM counts OFFSET 0) r"
+    query = query.format(f"(SELECT *, ROW(id, 0) p FROM counts OFFSET 0) l, {dates}", dates)
+    outcomes = []
+    for connection in connections:
+        with connection.transaction(force_rollback=True):
+            if is_view:
+                connection.execute(f"CREATE VIEW comparisons AS {query}")
+            outcome = try_execute(connection, "TABLE comparisons" if is_view else query)
+        outcomes.append((outcome.sqlstate, sorted(outcome.rows or [])))
+    assert outcomes[0] == outcomes[1]
+    assert outcomes[0][0] == (SUCCESS if offset else "42804")
+
+
+@pytest.mark.parametrize("field", ["date '2000-01-01'", "0"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "c = ANY (ARRAY[ROW(1, {})])",
+        "c = (ARRAY[ROW(1, {})])[1]",
+        "c IN (SELECT unnest(ARRAY[ROW(1, {})]))",
+    ],
+)
+def test_index_matches_no_dissimilar_field(connections, condition, field):
+    # The key of the date is that of the integer 0.
+    query = f"SELECT id FROM counts WHERE {condition.format(field)}"
+    actual, expected = (try_execute(connection, query) for connection in connections)
+    assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
+
+
+@pytest.mark.known_bug("a hash table would not compare the rows that differ in such a field")
+def test_union_that_reaches_no_dissimilar_field_succeeds(compared_connections):
+    query = "SELECT count(*) FROM (SELECT ROW(1, 1) UNION SELECT ROW(2, 1.0)) s"
     actual, expected = (try_execute(connection, query).rows for connection in compared_connections)
     assert actual == expected

@@ -108,13 +108,12 @@ bool SharedCharge::try_charge(QueryMemoryPool& pool, std::size_t byte_count) {
 }
 
 std::vector<Type> CompiledStatement::list_client_parameter_types() const {
-  const std::span<const Type> planned_types = get_parameter_types();
-  std::vector<Type> types(planned_types.begin(), planned_types.end());
-  for (std::size_t index = 0; index < std::min(types.size(), type_hints.size()); ++index) {
-    if (const Oid oid = type_hints[index].get_declared_oid();
-        oid >= first_user_oid && oid != types[index].oid) {
-      types[index].domain_oid = oid;
-    }
+  if (!plan) {
+    return type_hints;
+  }
+  std::vector<Type> types = plan->parameter_types;
+  for (const auto& [index, domain] : plan->parameter_domains) {
+    types[index] = domain;
   }
   return types;
 }

@@ -47,8 +47,8 @@ std::string run_prepare_command(SessionState& session, const ParsedStatement& pa
     std::vector<Type> type_hints;
     for (const Node* type_name : QUORATE_NODES(command, argtypes)) {
       require_type_usage(*type_name->type_name, environment.get_context());
-      type_hints.push_back(
-          resolve_type_name(*type_name->type_name, environment.get_context()).drop_typmod());
+      const Type type = resolve_type_name(*type_name->type_name, environment.get_context());
+      type_hints.push_back(type.domain_oid != 0 ? type : type.drop_typmod());
     }
     statement = classify_statement(query, text, type_hints);
     environment.plan_named_statement(statement);

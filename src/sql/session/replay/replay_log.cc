@@ -36,7 +36,9 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   const bool has_room =
       entries_.size() < max_entry_count && portal.statement->text.size() <= max_replay_size &&
       values_.size() + estimate_encoded_size(portal.parameters) <= max_replay_size;
-  const CommandId command = has_room && !portal.statement->literal_context
+  // A request has neither a preparation time nor the domains of parameters.
+  const CommandId command = has_room && !portal.statement->literal_context &&
+                                    portal.statement->plan->parameter_domains.empty()
                                 ? transaction.begin_traced_command()
                                 : no_command;
   if (command == no_command) {
