@@ -43,6 +43,7 @@ def get_outcome(result):
         "UPDATE digits SET id = $1 WHERE id = 7",
         "DECLARE numbers CURSOR FOR SELECT $1",
         "CALL accept_number($1)",
+        "CREATE TABLE copies AS SELECT $1 AS id",
     ],
 )
 def test_bound_value_is_checked(connections, statement, value):
