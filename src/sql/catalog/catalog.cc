@@ -320,12 +320,15 @@ const Routine& Catalog::resolve_routine(Oid oid) const {
 std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
                                                    SearchPath search_path) const {
   reject_other_temporary_schema(name.schema, search_path);
-  if (observer_ != nullptr) {
+  static const std::set<Oid> no_oids;
+  const std::set<Oid>* found = contents_->routine_oids_by_name.find_value(std::string(name.name));
+  const std::set<Oid>& oids = found != nullptr ? *found : no_oids;
+  // Earlier releases write one key for all schemas, and none for a move to another schema.
+  if (observer_ != nullptr && !has_version_5_rules()) {
     observer_->record_read(make_name_key({NameKind::routine, 0, name.name}));
-  }
-  const std::set<Oid>* oids = contents_->routine_oids_by_name.find_value(std::string(name.name));
-  if (oids == nullptr) {
-    return {};
+    for (const Oid oid : oids) {
+      report_descriptor_read(oid);
+    }
   }
   std::vector<const Routine*> routines;
   std::set<std::vector<Oid>> signatures;
@@ -337,9 +340,14 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
       continue;
     }
     const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
-    for (const Oid oid : *oids) {
-      const Routine* routine = find_routine(oid);
-      if (routine->schema_oid == schema_oid &&
+    if (observer_ != nullptr && schema_oid != 0 && schema_oid != pg_catalog_schema_oid) {
+      observer_->record_read(make_name_key({NameKind::routine, schema_oid, name.name}));
+    }
+    for (const Oid oid : oids) {
+      if ((*contents_->routines.find_value(oid))->schema_oid != schema_oid) {
+        continue;
+      }
+      if (const Routine* routine = find_routine(oid);
           signatures.insert(routine->list_input_type_oids()).second) {
         routines.push_back(routine);
       }
@@ -389,6 +397,10 @@ std::vector<CatalogName> Catalog::list_names(Oid oid) const {
   report_descriptor_read(oid);
   std::vector<CatalogName> names;
   contents_->visit_names_of(oid, [&](const CatalogName& name, Oid) { names.push_back(name); });
+  // list_routines() certifies this name, in place of the one for all schemas.
+  if (const Routine* routine = find_routine(oid); routine != nullptr && has_version_5_rules()) {
+    names.push_back({NameKind::routine, routine->schema_oid, routine->name});
+  }
   return names;
 }
 
