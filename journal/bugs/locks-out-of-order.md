@@ -3,7 +3,7 @@
 - **Found by:** Independent testing of isolation, certification and routines (models).
 - **Symptom:** Deadlocks that PostgreSQL does not have, even between a one-row `DELETE` and an upsert. A migration also got 40001 for the
   rows of the block for which its `ALTER TABLE` had waited.
-- **Tests:** `tests/cluster/locks/test_lock_order.py`.
+- **Tests:** `tests/cluster/locks/test_lock_order.py`. `test_lock_order_limits.py` has the expected failures beyond the limits.
 
 | A statement waited while it held | Fix |
 |---|---|

@@ -22,5 +22,14 @@
 - **Still open:** A trigger, or a function that a write calls, keeps that write's snapshot: the write validates its keys from that snapshot, and reads constraints in the transaction's.
   If it loops without writing while its rows change, the statement runs again, after a time that doubles. That ends a polling loop, unless it waits for a value to differ from its first read.
   Its statement also gets 40001 if it waits after 4 MiB of notices. The two pins above have the same effect. The expected failures are in `test_trigger_snapshots.py` and `test_routine_snapshots.py`.
+- **Why a trigger's queries get no snapshot of their own:** A view can already have its own snapshot, so that was designed, but not built. Each variant gives a wrong result where there is now an old one:
+  - The trigger's writes and the statement's foreign keys must stay on the statement's snapshot. A trigger that has just seen a new row would fail to update it, or get 23503 for referencing it.
+    Validating those reads in every run instead would make a statement on a busy table run 64 times.
+  - Reads under a lock, and all reads of an implicit transaction, are validated by comparing two snapshots. A row that a later view has seen, and that is deleted again before the validation, is in neither.
+  - Plans use the statement's catalog, and a later snapshot may have rewritten their tables.
+
+  A fix needs writes that are validated from several snapshots in one statement.
+- **Checked:** `validate_statements` took a group of writes for undone if its last write was. Only the pin of a block with handlers kept a rollback from ending within a group, so no statement was found that committed a stale read.
+  It now examines every write, which `UnlockedKeyIsValidatedUnlessItsWholeStatementIsUndone` tests.
 - **Cost:** Such a routine pays a round trip for each writing statement, and one barrier. Its reads of earlier snapshots count if the block later changes the schema or loses a lock.
 - **Tests:** `test_routine_snapshots.py` and `test_routines_beside_writers.py` in `tests/cluster/locks`.

@@ -5,10 +5,9 @@
 - **Cause:** The search of `SKIP LOCKED` is recorded only under a lock. An implicit transaction leaves `READ COMMITTED` at its first write or row lock, and a block at a schema change.
   Its views then never counted as under a lock, and its writes wait for a holder only at the commit.
 - **Fix after a lock:** In such a transaction, the commit certifies a search whose snapshot precedes a grant.
-- **Fix after a write:** `SearchWriteLocks` locks the written keys, the parents and the rows of running `BEFORE` triggers before the search, and the commit depends on those locks.
+- **Fix after a write:** `DeferredWriteLocks` locks the written keys, the parents and the rows of running `BEFORE` triggers before the search, and the commit depends on those locks.
   If a key can have had a holder since the snapshot, the statement runs again. The search is certified only if that is impossible, or beyond the limit on locked keys.
   These locks are apart from the others, because a rollback to a savepoint between the write and the search must keep them.
-  A transaction that returns to write locks for a routine (`RetryReason::unlocked_writes`) takes them too.
 - **After a lost lock:** In a block, a search that followed its lock's grant was in no read-set, so a row that another holder added during a failover went unnoticed.
   `ReadIntent::skipping_search` now records it with the block's queries. A transaction that has left the level does not take a lock from before a search again.
 - **Failed attempt:** Certifying a routine's search after any unlocked write. The skipped rows belong to other workers, so six workers completed a quarter of their jobs, or got 40001 for 80% of them once a result had been sent.

@@ -51,6 +51,7 @@ void Transaction::State::set_isolation_level(IsolationLevel level) {
   writes.hide_undone_keys(is_read_committed());
   if (is_read_committed() && !read_committed) {
     read_committed = std::make_unique<ReadCommittedState>(writes);
+    has_been_read_committed = true;
   }
 }
 

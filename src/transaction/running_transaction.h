@@ -52,13 +52,14 @@ struct RunningTransaction : Workspace {
   TransactionClient* client;
   IsolationLevel isolation_level;
   bool is_replay;
+  bool has_been_read_committed = false;
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool lacks_grants = false;
   // The same, except for the locks that are known to have had no holder since the snapshot.
   bool lacks_holder_commits = false;
-  // A LockClient::get_release_position() from before the snapshot. It stays zero unless the level
-  // has been READ COMMITTED.
+  // A LockClient::get_release_position() from before the snapshot. It stays zero unless
+  // has_been_read_committed.
   std::uint64_t release_position = 0;
   PendingRefresh pending_refresh = PendingRefresh::none;
 };

@@ -370,6 +370,9 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   QUORATE_ASSERT(!state.is_finished && !state.is_replay,
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
+  if (!state.writes.is_empty()) {
+    state.locks.lock_unchanged_rows();
+  }
   state.locks.acquire_deferred_exclusions();
   state.locks.throw_if_lock_lost();
   if (state.writes.is_empty() && !state.requires_certification) {

@@ -309,8 +309,6 @@ class FrameRunner final : public RetryController {
       take_current_catalog();
     } else {
       if (reason == RetryReason::unlocked_writes) {
-        // From here on, every write counts as locked, also those of earlier statements.
-        get_attempt().get_locks().lock_unlocked_writes();
         get_attempt().set_isolation_level(IsolationLevel::read_committed);
         get_attempt().enable_write_locks(true);
       }

@@ -116,6 +116,8 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
   }
   if (dependencies != nullptr && mode == LockMode::exclusive) {
     dependencies->require_lock(key, mode);
+  } else if (mode == LockMode::exclusive) {
+    locks.record_unchanged_row(key, mode);
   }
   return false;
 }

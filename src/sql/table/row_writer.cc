@@ -225,6 +225,9 @@ void RowWriter::retain_row(std::span<const Value> row) {
   std::ignore = context_->transaction->contains(row_key_, constraint_read_mode);
   if (dependencies_ != nullptr) {
     dependencies_->add_unchanged_key(row_key_);
+  } else {
+    context_->transaction->get_locks().record_unchanged_row(row_key_,
+                                                            LockMode::share_row_exclusive);
   }
 }
 

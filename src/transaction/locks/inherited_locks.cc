@@ -23,6 +23,9 @@ void TransactionLocks::mark_unused_after(std::uint64_t position) {
   retry_position_ = position;
   ++retry_count_;
   held_locks_.mark_unused_after(position);
+  if (deferred_write_locks_) {
+    deferred_write_locks_->roll_back_unchanged_rows(position);
+  }
   for (const auto& [key, count] : std::exchange(session_acquisitions_, {})) {
     requester_.get_session().advisory_locks_.at(key).acquisition_count -= count;
   }

@@ -42,8 +42,8 @@ void TransactionLocks::visit_required_locks(absl::FunctionRef<void(LockHandle&)>
   for (const auto& [position, lock] : held_locks_.get_locks()) {
     visit(*lock.handle);
   }
-  if (search_write_locks_) [[unlikely]] {
-    for (const auto& [position, lock] : search_write_locks_->get_locks()) {
+  if (deferred_write_locks_) [[unlikely]] {
+    for (const auto& [position, lock] : deferred_write_locks_->get_locks()) {
       visit(*lock.handle);
     }
   }
@@ -67,7 +67,7 @@ void TransactionLocks::throw_if_lock_lost() {
 
 bool TransactionLocks::reacquire_lost_locks() {
   if (has_unrecorded_search_ ||
-      (search_write_locks_ && !search_write_locks_->get_locks().empty())) {
+      (deferred_write_locks_ && !deferred_write_locks_->get_locks().empty())) {
     return false;
   }
   // The locks of a discarded run protect nothing, and would precede older ones in the lock order.
@@ -276,6 +276,9 @@ void TransactionLocks::request_due_locks() {
 }
 
 void TransactionLocks::lock_due_writes() {
+  if (find_write_dependencies() == nullptr) {
+    lock_unchanged_rows(/*may_precede_search=*/true);
+  }
   if (find_write_dependencies() != nullptr && has_due_write_locks() &&
       due_request_count_ < max_due_request_count) {
     try {
@@ -292,6 +295,17 @@ void TransactionLocks::lock_due_writes() {
   }
   // The writes may precede the innermost savepoint.
   held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
+}
+
+void TransactionLocks::lock_routine_writes() {
+  if (find_write_dependencies() != nullptr) {
+    lock_due_writes();
+  } else if (transaction_.has_been_read_committed && !transaction_.is_replay &&
+             due_request_count_ < max_due_request_count) {
+    const std::size_t previous_count = get_request_count();
+    lock_unlocked_writes(/*may_precede_search=*/true);
+    due_request_count_ += static_cast<int>(get_request_count() - previous_count);
+  }
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
@@ -328,34 +342,52 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   return has_grant ? WriteLockResult::granted : WriteLockResult::already_held;
 }
 
-void TransactionLocks::lock_unlocked_writes() {
-  if (!search_write_locks_) {
-    search_write_locks_ = std::make_unique<SearchWriteLocks>(transaction_, requester_,
-                                                             implicit_locks_.get_referenced_rows());
+DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
+  if (!deferred_write_locks_) {
+    deferred_write_locks_ = std::make_unique<DeferredWriteLocks>(
+        transaction_, requester_, implicit_locks_.get_referenced_rows());
   }
-  search_write_locks_->lock_writes(
-      write_dependencies_ ? write_dependencies_->get_start() : WritePosition(), changing_rows_);
+  return *deferred_write_locks_;
+}
+
+void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode) {
+  if (transaction_.has_been_read_committed && !transaction_.is_replay) {
+    get_deferred_write_locks().add_unchanged_row(key, mode);
+  }
+}
+
+void TransactionLocks::lock_unchanged_rows(bool may_precede_search) {
+  if (deferred_write_locks_ && deferred_write_locks_->has_unchanged_rows()) [[unlikely]] {
+    // The commit could otherwise wait for a written key while it holds these rows.
+    lock_unlocked_writes(may_precede_search);
+  }
+}
+
+void TransactionLocks::lock_unlocked_writes(bool may_precede_search) {
+  get_deferred_write_locks().lock_writes(
+      write_dependencies_ ? write_dependencies_->get_start() : WritePosition(), changing_rows_,
+      may_precede_search);
   // The earlier locks may have ended during the wait.
   throw_if_lock_lost();
 }
 
 bool TransactionLocks::lock_writes_before_search() {
   has_unrecorded_search_ |= get_request_count() > 0;
-  lock_unlocked_writes();
-  if (search_write_locks_->is_incomplete()) {
+  lock_unlocked_writes(/*may_precede_search=*/true);
+  if (deferred_write_locks_->is_incomplete()) {
     return false;
   }
-  if (search_write_locks_->lacks_holder_commits() && retry_count_ < max_search_retry_count) {
+  if (deferred_write_locks_->lacks_holder_commits() && retry_count_ < max_search_retry_count) {
     transaction_.request_retry(RetryReason::changed_rows);
   }
-  return !search_write_locks_->lacks_holder_commits();
+  return !deferred_write_locks_->lacks_holder_commits();
 }
 
-void TransactionLocks::release_search_write_locks() {
-  if (search_write_locks_ && !search_write_locks_->get_locks().empty()) {
+void TransactionLocks::release_deferred_write_locks() {
+  if (deferred_write_locks_ && !deferred_write_locks_->get_locks().empty()) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
-  search_write_locks_.reset();
+  deferred_write_locks_.reset();
 }
 
 void TransactionLocks::prepare_view_change() {
@@ -401,7 +433,7 @@ void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
   std::erase_if(row_lock_announcements_, is_later);
-  if (search_write_locks_ && search_write_locks_->release_undone_locks(position)) {
+  if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
   if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
@@ -759,7 +791,7 @@ void TransactionLocks::wait_for_grants() {
 void TransactionLocks::finish_commit() {
   visit_required_locks([](LockHandle& handle) { handle.mark_released(); });
   held_locks_.erase_locks_after(0);
-  search_write_locks_.reset();
+  deferred_write_locks_.reset();
   for (LockHandle* handle : reference_locks_.list_handles()) {
     handle->mark_released();
   }

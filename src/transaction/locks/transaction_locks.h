@@ -15,10 +15,10 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "transaction/locks/deferred_write_locks.h"
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/implicit_locks.h"
 #include "transaction/locks/reference_locks.h"
-#include "transaction/locks/search_write_locks.h"
 #include "transaction/locks/write_dependencies.h"
 
 namespace quorate {
@@ -53,7 +53,7 @@ class TransactionLocks {
   TransactionLocks(RunningTransaction& transaction, SessionLocks* session)
       : transaction_(transaction), requester_(transaction, session) {}
   ~TransactionLocks() {
-    release_search_write_locks();
+    release_deferred_write_locks();
     roll_back_locks(0);
     finish_retry();
   }
@@ -107,6 +107,8 @@ class TransactionLocks {
     changing_rows_.emplace_back(std::move(key), mode);
   }
   void end_row_change() { changing_rows_.pop_back(); }
+  // Call if there are no WriteDependencies and a write leaves the existing row `key` unchanged.
+  void record_unchanged_row(std::string_view key, LockMode mode);
   // The statement fails or skips a row because `key` exists.
   void record_conflicting_key(std::string_view key);
   // At READ COMMITTED, call after the statement's barrier. If another block has removed one of
@@ -120,12 +122,15 @@ class TransactionLocks {
   // is that of the statement's actions. If those writes may precede a handler's savepoint, its
   // rollback keeps the lock, and lock_statement_writes() repeats an error that it has caught.
   void lock_due_writes();
+  // The same, but also after the transaction has left READ COMMITTED. For a routine that must
+  // receive the errors of these waits.
+  void lock_routine_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request. Within a statement, their locks may follow a
   // savepoint that the writes precede. A rollback must then keep the locks so far.
   [[nodiscard]] WriteLockResult lock_statement_writes();
   // After the transaction has left READ COMMITTED: locks what it has written and referenced since.
-  void lock_unlocked_writes();
+  void lock_unlocked_writes(bool may_precede_search = false);
   // Does so before a SKIP LOCKED search, and retries the statement if its snapshot may lack an
   // earlier holder's commit. Returns false if the search must be certified instead.
   [[nodiscard]] bool lock_writes_before_search();
@@ -143,7 +148,7 @@ class TransactionLocks {
   [[nodiscard]] std::uint64_t get_position() const {
     return std::max({held_locks_.get_position(), reference_locks_.get_position(),
                      table_key_position_,
-                     search_write_locks_ ? search_write_locks_->get_position() : 0});
+                     deferred_write_locks_ ? deferred_write_locks_->get_position() : 0});
   }
   void release_locks_after(std::uint64_t position);
   // For the retry of a statement: these locks, and those that it has taken for its session, end at
@@ -168,7 +173,10 @@ class TransactionLocks {
     shared_error_ = nullptr;
     removed_key_.reset();
   }
-  void record_savepoint() { has_write_before_savepoint_ |= has_due_write_locks(); }
+  void record_savepoint() {
+    has_write_before_savepoint_ |=
+        has_due_write_locks() && write_dependencies_->has_due_locks(changing_rows_);
+  }
   [[nodiscard]] ReferenceLocks& get_reference_locks() { return reference_locks_; }
   [[nodiscard]] bool has_due_write_locks() const {
     return write_dependencies_ && write_dependencies_->has_table_keys();
@@ -180,7 +188,7 @@ class TransactionLocks {
   }
   [[nodiscard]] std::size_t get_request_count() const {
     return held_locks_.get_locks().size() +
-           (search_write_locks_ ? search_write_locks_->get_locks().size() : 0);
+           (deferred_write_locks_ ? deferred_write_locks_->get_locks().size() : 0);
   }
   [[nodiscard]] std::size_t get_memory_size() {
     return implicit_locks_.get_referenced_rows().get_memory_size() +
@@ -194,6 +202,9 @@ class TransactionLocks {
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
+  // Call before a commit with writes, as lock_due_writes() does before another lock. Locks the rows
+  // of record_unchanged_row().
+  void lock_unchanged_rows(bool may_precede_search = false);
   // Call before the commit. Acquires the exclusions of mode online_at_commit.
   void acquire_deferred_exclusions();
   // Whether a commit depends on a lock of the transaction or its session.
@@ -214,6 +225,7 @@ class TransactionLocks {
 
   [[nodiscard]] TableKeyLock make_table_key_lock(std::shared_ptr<LockHandle> handle);
   [[nodiscard]] WriteDependencies& get_write_dependencies();
+  [[nodiscard]] DeferredWriteLocks& get_deferred_write_locks();
   [[nodiscard]] KeyVersions read_latest_versions(const LockRequest& request) const;
   void add_row_lock(std::unique_ptr<LockHandle> handle, LockRequest request);
   // Returns null if the lock is unavailable.
@@ -233,9 +245,9 @@ class TransactionLocks {
   void record_earlier_holder();
   void request_due_locks();
   void roll_back_locks(std::uint64_t position);
-  void release_search_write_locks();
+  void release_deferred_write_locks();
   void wait_for_removed_key();
-  // Those of held_locks_ and of search_write_locks_, which the commit depends on.
+  // Those of held_locks_ and of deferred_write_locks_, which the commit depends on.
   void visit_required_locks(absl::FunctionRef<void(LockHandle&)> visit) const;
 
   // These are in inherited_locks.cc.
@@ -258,7 +270,7 @@ class TransactionLocks {
   std::unique_ptr<WriteDependencies> write_dependencies_;
   ReferenceLocks reference_locks_{transaction_, requester_, held_locks_,
                                   implicit_locks_.get_referenced_rows()};
-  std::unique_ptr<SearchWriteLocks> search_write_locks_;
+  std::unique_ptr<DeferredWriteLocks> deferred_write_locks_;
   ChangingRows changing_rows_;
   std::map<std::string, TableKeyLock> writer_exclusions_;
   std::map<std::string, TableKeyLock> row_lock_announcements_;

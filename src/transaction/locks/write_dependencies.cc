@@ -37,6 +37,18 @@ void check_interrupts(TransactionClient* client) {
   throw_if_interrupted(client);
 }
 
+// Whether the statement has writes, and all of them are rolled back.
+bool is_undone(const WriteBuffer& writes, const WriteDependencies::Statement& statement) {
+  for (const BufferedWrite* write = writes.load_write(statement.last_write);
+       write != nullptr && write->position >= statement.start.write_count;
+       write = writes.load_write(write->previous_write)) {
+    if (writes.find(write->mutation.key, {write->position + 1}) == write) {
+      return false;
+    }
+  }
+  return statement.last_write != nullptr;
+}
+
 }  // namespace
 
 void WriteDependencies::IntervalCollector::add_interval(KeyInterval interval) {
@@ -195,6 +207,14 @@ bool WriteDependencies::make_request(Statement& statement, LockRequest& request)
   return is_exact;
 }
 
+bool WriteDependencies::has_due_locks(const ChangingRows& changing_rows) const {
+  return due_position_.write_count != transaction_.writes.get_position().write_count ||
+         !required_locks_.empty() || held_locks_.has_pending_keys() ||
+         !std::ranges::all_of(changing_rows, [this](const auto& row) {
+           return held_locks_.has_confirmed_lock(row.first, row.second);
+         });
+}
+
 bool WriteDependencies::take_due_locks(const ChangingRows& changing_rows, LockRequest& request) {
   for (const auto& [key, mode] : changing_rows) {
     require_lock(key, mode);
@@ -302,11 +322,9 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
-    const BufferedWrite* write = transaction_.writes.load_write(statement.last_write);
-    const bool is_undone =
-        write != nullptr &&
-        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
-    if (!(is_undone ? includes_undone : includes_locked || statement.has_unlocked_keys)) {
+    if (!(is_undone(transaction_.writes, statement)
+              ? includes_undone
+              : includes_locked || statement.has_unlocked_keys)) {
       continue;
     }
     if (auto key = find_changed_key(statement, later,

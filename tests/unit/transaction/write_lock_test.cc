@@ -107,5 +107,16 @@ TEST_F(WriteLockTest, LargeInsertLocksNothing) {
   EXPECT_THROW(block->commit(), ConflictError);
 }
 
+TEST_F(WriteLockTest, UnlockedKeyIsValidatedUnlessItsWholeStatementIsUndone) {
+  begin_block().declare_index("g", IndexLocking::existing_keys);
+  block->put("g000000", "");
+  const Savepoint savepoint = block->create_savepoint();
+  block->put("g000001", "");
+  EXPECT_EQ(lock_writes(), already_held);
+  block->roll_back_to(savepoint);
+  commit_keys('g', 1);
+  EXPECT_THROW(block->commit(), ConflictError);
+}
+
 }  // namespace
 }  // namespace quorate

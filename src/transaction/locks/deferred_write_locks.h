@@ -1,8 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <string>
+#include <string_view>
+#include <vector>
 
 #include "transaction/locks/held_locks.h"
 #include "transaction/locks/lock_requester.h"
@@ -12,19 +16,28 @@
 namespace quorate {
 
 // A transaction that has left READ COMMITTED writes without locks, and the commit certifies its
-// reads instead. It does not certify a SKIP LOCKED search, so the writes before such a search are
-// locked after all. Each lock lasts as long as one of its writes, whatever savepoints lie between
-// them. See journal/bugs/skip-locked-missed-lock-holder.md. Not thread-safe.
-class SearchWriteLocks {
+// reads instead. It neither certifies a SKIP LOCKED search, nor waits for a row that a write has
+// left unchanged. So the writes are locked before such a search or commit. Each lock lasts as long
+// as one of its writes, whatever savepoints lie between them. See
+// journal/bugs/skip-locked-missed-lock-holder.md. Not thread-safe.
+class DeferredWriteLocks {
  public:
   // The arguments must outlive the object.
-  SearchWriteLocks(RunningTransaction& transaction, LockRequester& requester,
-                   const ReferencedRows& parents)
+  DeferredWriteLocks(RunningTransaction& transaction, LockRequester& requester,
+                     const ReferencedRows& parents)
       : transaction_(transaction), requester_(requester), parents_(parents) {}
 
-  // Locks `changing_rows`, the parents, and the keys that were written from `start` on. May wait,
-  // and throws as TransactionLocks does.
-  void lock_writes(WritePosition start, const ChangingRows& changing_rows);
+  void add_unchanged_row(std::string_view key, LockMode mode);
+  // Forgets the rows that were added after the lock position `position`.
+  void roll_back_unchanged_rows(std::uint64_t position);
+  // Whether lock_writes() has yet to lock one of them.
+  [[nodiscard]] bool has_unchanged_rows() const {
+    return !unchanged_rows_.empty() && !is_incomplete_;
+  }
+  // Locks those rows, `changing_rows`, the parents, and the keys that were written from `start` on.
+  // Only a call with `may_precede_search` affects lacks_holder_commits(). May wait, and throws as
+  // TransactionLocks does.
+  void lock_writes(WritePosition start, const ChangingRows& changing_rows, bool may_precede_search);
   // Whether the keys have exceeded a limit, so that some are not locked.
   [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
   // Whether the transaction's snapshot may lack the commit of an earlier holder of a locked key.
@@ -34,7 +47,10 @@ class SearchWriteLocks {
   // Call after the writes have been rolled back to a savepoint with the lock position `position`.
   // Returns whether it has released a lock.
   bool release_undone_locks(std::uint64_t position);
-  [[nodiscard]] std::uint64_t get_position() const { return held_locks_.get_position(); }
+  [[nodiscard]] std::uint64_t get_position() const {
+    return std::max(held_locks_.get_position(),
+                    unchanged_rows_.empty() ? 0 : unchanged_rows_.back().position);
+  }
   [[nodiscard]] const HeldLocks::LockMap& get_locks() const { return held_locks_.get_locks(); }
 
  private:
@@ -43,15 +59,23 @@ class SearchWriteLocks {
     WritePosition write_position;
     std::size_t parent_count = 0;
   };
+  struct UnchangedRow {
+    std::string key;
+    LockMode mode;
+    std::uint64_t position;
+  };
 
-  [[nodiscard]] bool may_have_earlier_holder(const LockRequest& request) const;
+  [[nodiscard]] bool may_have_earlier_holder(const LockRequest& request);
 
   RunningTransaction& transaction_;
   LockRequester& requester_;
   const ReferencedRows& parents_;
   HeldLocks held_locks_;
+  // Those that are not locked yet. A rollback does not release the locks of the others.
+  std::vector<UnchangedRow> unchanged_rows_;
+  std::size_t unchanged_key_size_ = 0;
   Progress progress_;
-  // By the position of each lock: the progress before it.
+  // By the position of each lock that a rollback can release: the progress before it.
   std::map<std::uint64_t, Progress> previous_progress_;
   // What this node had applied after the latest grant that may have followed another holder.
   SequenceNumber contended_sequence_number_;

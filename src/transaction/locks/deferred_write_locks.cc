@@ -1,4 +1,4 @@
-#include "transaction/locks/search_write_locks.h"
+#include "transaction/locks/deferred_write_locks.h"
 
 #include <algorithm>
 #include <memory>
@@ -9,10 +9,32 @@ namespace {
 
 // Each request reads the log since the snapshot. Later ones assume an earlier holder instead.
 constexpr int max_examined_request_count = 32;
+// A request cannot have more without ranges.
+constexpr std::size_t max_unchanged_key_size = std::size_t{256} << 10U;
 
 }  // namespace
 
-void SearchWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows) {
+void DeferredWriteLocks::add_unchanged_row(std::string_view key, LockMode mode) {
+  is_incomplete_ |=
+      unchanged_rows_.size() > max_locked_row_count || unchanged_key_size_ > max_unchanged_key_size;
+  const bool is_repeated = !unchanged_rows_.empty() && unchanged_rows_.back().key == key &&
+                           unchanged_rows_.back().mode >= mode;
+  if (!is_incomplete_ && !is_repeated) {
+    unchanged_rows_.push_back(
+        {std::string(key), mode, transaction_.services.lock_client.reserve_number()});
+    unchanged_key_size_ += key.size();
+  }
+}
+
+void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
+  for (; !unchanged_rows_.empty() && unchanged_rows_.back().position > position;
+       unchanged_rows_.pop_back()) {
+    unchanged_key_size_ -= unchanged_rows_.back().key.size();
+  }
+}
+
+void DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
+                                     bool may_precede_search) {
   is_incomplete_ |= parents_.is_large();
   if (is_incomplete_) {
     return;
@@ -21,6 +43,9 @@ void SearchWriteLocks::lock_writes(WritePosition start, const ChangingRows& chan
   WriteDependencies dependencies(transaction_, held_locks_, start);
   for (const std::string& key : parents_.get_ordered_keys()) {
     dependencies.require_lock(key, LockMode::row_share);
+  }
+  for (const UnchangedRow& row : unchanged_rows_) {
+    dependencies.require_lock(row.key, row.mode);
   }
   LockRequest request;
   if (!dependencies.take_due_locks(changing_rows, request)) {
@@ -31,20 +56,27 @@ void SearchWriteLocks::lock_writes(WritePosition start, const ChangingRows& chan
   if (!request.intervals.empty()) {
     std::unique_ptr<LockHandle> handle = requester_.submit_request({request});
     throw_if_lock_failed(requester_.wait_for_decision(*handle));
-    const SequenceNumber snapshot = transaction_.snapshot->get_sequence_number();
-    request_count_ =
-        std::exchange(counted_sequence_number_, snapshot) == snapshot ? request_count_ + 1 : 1;
-    if (request_count_ > max_examined_request_count || may_have_earlier_holder(request)) {
+    if (may_precede_search && may_have_earlier_holder(request)) {
       contended_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
     }
     previous_progress_[handle->get_number()] = {start, progress_.parent_count};
     held_locks_.add_lock({std::move(handle), std::move(request)});
   }
+  if (!unchanged_rows_.empty()) {
+    // The locks that cover them are permanent.
+    previous_progress_.clear();
+    unchanged_rows_.clear();
+    unchanged_key_size_ = 0;
+  }
   progress_ = {transaction_.writes.get_position(), parents_.get_ordered_keys().size()};
 }
 
-bool SearchWriteLocks::may_have_earlier_holder(const LockRequest& request) const {
-  if (transaction_.services.lock_client.has_released_conflict(request,
+bool DeferredWriteLocks::may_have_earlier_holder(const LockRequest& request) {
+  const SequenceNumber snapshot = transaction_.snapshot->get_sequence_number();
+  request_count_ =
+      std::exchange(counted_sequence_number_, snapshot) == snapshot ? request_count_ + 1 : 1;
+  if (request_count_ > max_examined_request_count ||
+      transaction_.services.lock_client.has_released_conflict(request,
                                                               transaction_.release_position)) {
     return true;
   }
@@ -58,7 +90,8 @@ bool SearchWriteLocks::may_have_earlier_holder(const LockRequest& request) const
   return transaction_.may_follow_unlocked_holder();
 }
 
-bool SearchWriteLocks::release_undone_locks(std::uint64_t position) {
+bool DeferredWriteLocks::release_undone_locks(std::uint64_t position) {
+  roll_back_unchanged_rows(position);
   const BufferedWrite* last_write = transaction_.writes.get_last_write();
   const std::size_t parent_count = parents_.get_ordered_keys().size();
   progress_.parent_count = std::min(progress_.parent_count, parent_count);

@@ -1,0 +1,75 @@
+"""At READ COMMITTED, a write that leaves its row unchanged waits for the row's holder."""
+
+import pytest
+from outcomes import SUCCESS, try_execute
+
+READ_COMMITTED = "SET default_transaction_isolation = 'read committed'"
+SCHEMA = """
+    CREATE TABLE series (id int PRIMARY KEY, n int); INSERT INTO series VALUES (1, 0);
+    CREATE TABLE invoices (number bigint);
+    CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+    CREATE TRIGGER skip_row BEFORE UPDATE OR DELETE ON series
+      FOR EACH ROW EXECUTE FUNCTION skip_row();"""
+ISSUE_INVOICE = "INSERT INTO invoices SELECT count(*) + 1 FROM invoices"
+WRITES = {
+    "upsert": "INSERT INTO series VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE false",
+    "update": "UPDATE series SET n = 0",
+    "delete": "DELETE FROM series",
+}
+
+
+@pytest.mark.parametrize("form", ["{}", "DO 'BEGIN {}; END'"], ids=["statements", "routine"])
+@pytest.mark.parametrize("write", WRITES)
+def test_implicit_transaction_waits_for_holder(sessions, write, form):
+    sessions.create_schema(SCHEMA)
+    statements = form.format(f"{WRITES[write]}; {ISSUE_INVOICE}")
+    holder = sessions.begin_block(0, statements)
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    call = sessions.start_blocked_statement(caller, statements, holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_search_sees_job_of_holder(sessions, write):
+    sessions.create_schema(f"{SCHEMA} CREATE TABLE jobs (id int)")
+    holder = sessions.begin_block(0, f"{WRITES[write]}; INSERT INTO jobs VALUES (1)")
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    search = "INSERT INTO invoices SELECT id FROM jobs FOR UPDATE SKIP LOCKED"
+    call = sessions.start_blocked_statement(caller, f"{WRITES[write]}; {search}", holder)
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices") == [(1,)]
+
+
+def test_unchanged_row_is_locked_before_later_lock(sessions):
+    sessions.create_schema(SCHEMA)
+    last_statements = f"SELECT pg_advisory_xact_lock(1); {ISSUE_INVOICE}"
+    holder = sessions.begin_block(0, WRITES["upsert"])
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    call = sessions.start_blocked_statement(
+        caller, f"{WRITES['upsert']}; {last_statements}", holder
+    )
+    holder.execute(f"{last_statements}; COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
+
+
+def test_undone_write_does_not_wait(sessions):
+    sessions.create_schema(SCHEMA)
+    sessions.begin_block(0, WRITES["upsert"])
+    block = f"""DO $$ BEGIN
+                  BEGIN {WRITES["upsert"]}; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+                  {ISSUE_INVOICE};
+                END $$"""
+    assert try_execute(sessions.open_connection(1, READ_COMMITTED), block).sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("more unchanged rows than a transaction can lock are only certified")
+@pytest.mark.parametrize("row_count", [pytest.param(1000, id="control"), 17000])
+def test_write_of_many_unchanged_rows_waits_for_holder(sessions, row_count):
+    sessions.create_schema(f"{SCHEMA} INSERT INTO series SELECT generate_series(2, {row_count}), 0")
+    sessions.begin_block(0, "SELECT FROM series WHERE id = 1 FOR UPDATE")
+    caller = sessions.open_connection(1, f"{READ_COMMITTED}; SET lock_timeout = '100ms'")
+    assert try_execute(caller, f"{WRITES['update']}; {ISSUE_INVOICE}").sqlstate == "55P03"
