@@ -14,12 +14,12 @@ namespace quorate {
 namespace {
 
 // Throws ConflictError if a schema object, sequence or deadline that the transaction has used
-// differs in `latest`.
-void validate_lasting_reads(const Transaction::State& state, const Snapshot& latest) {
+// differs in `latest`. `deadline` is the earliest one of the running statement.
+void validate_lasting_reads(const Transaction::State& state, const Snapshot& latest,
+                            WallTime deadline) {
   const ReadCommittedState& read_committed = *state.read_committed;
   state.validate_certified_reads(latest);
-  if (latest.get_timestamp() >= std::min(read_committed.write_reads.get_earliest_expiry(),
-                                         read_committed.locked_reads.get_earliest_expiry())) {
+  if (latest.get_timestamp() >= deadline) {
     throw ConflictError({}, {}, state.snapshot->get_sequence_number());
   }
   std::string encoded_reads;
@@ -122,7 +122,7 @@ bool Transaction::refresh_within_statement(StatementValidation validation) {
   }
   try {
     if (latest->get_sequence_number() != state.snapshot->get_sequence_number()) {
-      validate_lasting_reads(state, *latest);
+      validate_lasting_reads(state, *latest, read_committed.write_deadlines.get_earliest_expiry());
     }
   } catch (const ConflictError&) {
     if (!state.requires_certification && state.writes.is_empty()) {
@@ -132,6 +132,10 @@ bool Transaction::refresh_within_statement(StatementValidation validation) {
     state.request_retry(RetryReason::changed_rows);
     throw;
   }
+  // From here on, the rows of the finished queries may change, and so they may expire.
+  read_committed.locked_reads.clear_expiries();
+  read_committed.write_reads.clear_expiries();
+  read_committed.write_reads.add_expiries(read_committed.write_deadlines);
   state.move_within_statement(std::move(latest), may_lag);
   state.release_position = release_position;
   read_committed.locked_position = state.writes.get_position();
@@ -155,7 +159,9 @@ bool Transaction::has_stale_reads() {
   try {
     const std::shared_ptr<const Snapshot> latest = state_->get_latest_snapshot();
     if (is_read_committed()) {
-      validate_lasting_reads(*state_, *latest);
+      validate_lasting_reads(*state_, *latest,
+                             std::min(state_->read_committed->write_reads.get_earliest_expiry(),
+                                      state_->read_committed->locked_reads.get_earliest_expiry()));
       std::string encoded_reads;
       state_->read_committed->write_reads.append_recorded_reads(encoded_reads);
       SnapshotComparison(*state_, *latest).validate_reads(encoded_reads);

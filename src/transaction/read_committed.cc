@@ -153,6 +153,7 @@ void Transaction::State::finish_write_reads(bool is_discarded) {
     reads.add_expiries(write_reads);
   }
   write_reads.clear();
+  read_committed->write_deadlines.clear();
 }
 
 void Transaction::State::leave_snapshot(const Snapshot& latest) {
@@ -207,6 +208,7 @@ void Transaction::State::keep_snapshot() {
   finish_locked_reads();
   reads.add_all(write_reads);
   write_reads.clear();
+  read_committed->write_deadlines.clear();
   redirect_cursors(write_reads, &reads);
   set_isolation_level(IsolationLevel::snapshot);
 }

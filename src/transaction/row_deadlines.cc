@@ -41,6 +41,10 @@ RowVersion RowDeadlines::observe_deadline(std::string_view key, RowVersion versi
   const bool is_own_write = version.sequence_number == uncommitted_version;
   if (!is_own_write || !deferral_position_) {
     certify_expiry(*transaction_.snapshot, version.expiry, read_set, is_own_write);
+    if (read_set != nullptr && transaction_.is_read_committed() && transaction_.is_in_write()) {
+      certify_expiry(*transaction_.snapshot, version.expiry,
+                     &transaction_.read_committed->write_deadlines, is_own_write);
+    }
   }
   // change_ttl() has converted the transaction's own rows.
   if (!version.is_present() || is_own_write) {

@@ -41,6 +41,7 @@ StatementFrame::StatementFrame(Transaction& transaction, const ReadView* view,
   }
   if (transaction_->is_in_statement()) {
     outermost_ = parent_->outermost_;
+    is_in_write_ = parent_->is_in_write_ || view == nullptr;
     retried_ = controller != nullptr ? this : parent_->retried_;
   } else {
     transaction_->begin_statement_reads();

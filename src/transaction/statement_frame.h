@@ -91,6 +91,9 @@ class StatementFrame {
   // Visibility::statement_start sees the writes before it.
   WritePosition write_position_;
   EffectSet effects_;
+  // This frame or an enclosing one runs a plan that writes or locks, or a routine's utility
+  // statement.
+  bool is_in_write_ = false;
 };
 
 // A frame with a new view, for a query that runs to its end at once.

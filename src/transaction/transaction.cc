@@ -346,6 +346,7 @@ void Transaction::require_certification() {
   }
   state_->requires_certification = true;
   state_->record_effect(Effect::write);
+  state_->begin_write();
   // A query has called a function that writes. Its reads are not kept apart from earlier ones.
   if (std::exchange(state_->has_statement_queried, false) && !is_read_committed()) [[unlikely]] {
     state_->reads.add_all(state_->query_reads);

@@ -34,7 +34,7 @@ struct UnvalidatedViewReads : DetachedReadSet {
 // What a transaction has once its level has been READ COMMITTED.
 struct ReadCommittedState {
   explicit ReadCommittedState(const WriteBuffer& writes)
-      : write_reads(writes), locked_reads(writes) {
+      : write_reads(writes), locked_reads(writes), write_deadlines(writes) {
     locked_reads.set_copy(write_reads);
   }
 
@@ -42,6 +42,8 @@ struct ReadCommittedState {
   ReadSet write_reads;
   // Those of them that a view has read under a lock whose grant follows its snapshot.
   ReadSet locked_reads;
+  // The deadlines in both sets, except those that only a routine's queries have read.
+  ReadSet write_deadlines;
   EarlierReads earlier_reads;
   // Of the running statement.
   std::list<UnvalidatedViewReads> view_reads;
@@ -127,6 +129,7 @@ struct Transaction::State final : RunningTransaction {
     if (read_committed) {
       read_committed->write_reads.record_undone_write();
       read_committed->locked_reads.record_undone_write();
+      read_committed->write_deadlines.record_undone_write();
     }
   }
   // The cursors that record their ranges in `source` use `target` instead, which may be null.
@@ -163,6 +166,9 @@ struct Transaction::State final : RunningTransaction {
 
   [[nodiscard]] bool is_in_statement() const override { return frame != &root_frame; }
   [[nodiscard]] bool is_in_nested_frame() const { return frame != frame->outermost_; }
+  // Holds until the innermost frame ends.
+  void begin_write() const { frame->is_in_write_ = true; }
+  [[nodiscard]] bool is_in_write() const { return frame->is_in_write_; }
   [[nodiscard]] bool has_statement_written() const {
     const auto write_count = writes.get_position().write_count;
     return is_in_statement() &&

@@ -179,9 +179,8 @@ void ReadSet::remove_key(std::string_view key) {
 void ReadSet::clear() {
   reads_.clear();
   invalidate_offsets();
-  earliest_expiry_ = write_expiry_ = no_expiry;
+  clear_expiries();
   latest_version_ = {};
-  has_undone_write_ = false;
 }
 
 void ReadSet::discard_after(ReadSetPosition position) {

@@ -53,6 +53,10 @@ class ReadSet {
     add_write_expiry(other.write_expiry_);
     has_undone_write_ |= other.has_undone_write_;
   }
+  void clear_expiries() {
+    earliest_expiry_ = write_expiry_ = no_expiry;
+    has_undone_write_ = false;
+  }
   void add_expiry(WallTime expiry) { earliest_expiry_ = std::min(earliest_expiry_, expiry); }
   // As add_expiry(), for the deadline of a row in the write buffer.
   void add_write_expiry(WallTime expiry) { write_expiry_ = std::min(write_expiry_, expiry); }
