@@ -125,7 +125,7 @@ def repeat_transfer(options, cluster, joiner, directory_copy=None):
 
 
 def measure_catch_up(options):
-    """T7: a node misses --backlog entries."""
+    """T7: a node misses --backlog entries. One log retains them at first, and then none does."""
     with measure.create_cluster(options, ["east-2"]) as cluster:
         joiner, donor = cluster.nodes[:2]
         measure.collect_report(
@@ -143,6 +143,16 @@ def measure_catch_up(options):
                 timeout=3000,
             )
             load.process.kill()
+            repeat_transfer(options, cluster, joiner, directory_copy)
+        donor.stop_process()
+        del donor.settings["log_retention_size"]
+        cluster.write_configuration()
+        cluster.start_nodes([donor])
+        wait_until(
+            lambda: donor.get_status()["first_retained_sequence_number"] > options.backlog // 2,
+            "the donor has evicted the start of the backlog",
+        )
+        with exclude_clients(cluster, [joiner]):
             repeat_transfer(options, cluster, joiner, directory_copy)
 
 
