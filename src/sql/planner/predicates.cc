@@ -44,9 +44,36 @@ ExpressionList list_in_values(const Expression& condition, const Expression& col
   return values;
 }
 
+// For `b = true`, `false <> b` and the like, returns `b` or `NOT b`. Otherwise returns null.
+ExpressionPtr simplify_boolean_comparison(const Expression& test) {
+  const bool is_equality = test.comparison == Comparison::equal;
+  if (test.kind != ExpressionKind::comparison ||
+      (!is_equality && test.comparison != Comparison::not_equal)) {
+    return nullptr;
+  }
+  for (const std::size_t side : {0, 1}) {
+    const Expression& constant = *test.arguments[side];
+    if (constant.is_constant() && constant.type.is(types::boolean) && !constant.value.is_null()) {
+      const ExpressionPtr& operand = test.arguments[1 - side];
+      return constant.value.get_bool() == is_equality
+                 ? operand
+                 : make_expression(ExpressionKind::logical_not, types::boolean, {operand});
+    }
+  }
+  return nullptr;
+}
+
 bool does_condition_imply(const Expression& condition, const ExpressionPtr& consequence,
                           ConditionTest is_known_true) {
   if (are_expressions_equal(condition, *consequence)) {
+    return true;
+  }
+  const ExpressionPtr simple_condition = simplify_boolean_comparison(condition);
+  const ExpressionPtr simple_consequence = simplify_boolean_comparison(*consequence);
+  if ((simple_condition != nullptr || simple_consequence != nullptr) &&
+      does_condition_imply(simple_condition != nullptr ? *simple_condition : condition,
+                           simple_consequence != nullptr ? simple_consequence : consequence,
+                           is_known_true)) {
     return true;
   }
   if (consequence->kind == ExpressionKind::logical_or) {
