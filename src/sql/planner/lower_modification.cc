@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/catalog/domain.h"
 #include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/table/row_codec.h"
@@ -51,6 +52,12 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
   for (const ResolvedList& row : action.rows) {
     const ScopedAssignment placeholders(placeholders_, source.columns);
     rows.push_back(lower_insert_row(row, table, columns, action.overriding));
+    for (std::size_t position = 0; position < row.size(); ++position) {
+      if (const auto entry = target.view_defaults.find(columns[position]);
+          row[position] == nullptr && entry != target.view_defaults.end()) {
+        rows.back()[position] = lower_default_value(*entry->second.first, entry->second.second);
+      }
+    }
   }
   LoweredQuery input = rows.size() > 1 ? make_values(rows)
                                        : LoweredQuery{add_set_function_nodes(source.root), rows[0]};
@@ -62,6 +69,13 @@ PlanNodePtr QueryLowering::lower_insert(const Modification& modification, Modify
     }
   }
   target.node.actions.push_back(make_insert_action(table, columns, input.columns));
+  const std::span given_columns = std::span(columns).first(input.columns.size());
+  for (const auto& [column, view_column] : target.view_defaults) {
+    if (std::ranges::count(given_columns, column) == 0) {
+      target.node.actions.back().values[column] =
+          lower_default_value(*view_column.first, view_column.second);
+    }
+  }
   // An error in a constant must not consume a value of a sequence.
   if (body_.has_nextval_call) {
     for (const ExpressionList& row : rows) {
@@ -207,6 +221,13 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   if (command != CommandKind::remove &&
       table_columns == std::vector<std::optional<ColumnIndex>>(table_columns.size())) {
     throw_not_updatable("None of its columns is a column of its table.");
+  }
+  for (ColumnIndex index = 0; index < table_columns.size(); ++index) {
+    const Domain* domain = context_.catalog->find_domain(view.columns[index].type.domain_oid);
+    if (table_columns[index] && domain != nullptr && !domain->default_expression.empty() &&
+        target.node.table->columns[*table_columns[index]].generation != ColumnGeneration::stored) {
+      target.view_defaults[*table_columns[index]] = {&view, index};
+    }
   }
   target.table_columns = std::move(table_columns);
   // The old row is last, because the view's condition reads it too.

@@ -65,6 +65,8 @@ class QueryLowering final : public ExpressionLowering {
     // The table's column for each column of the rows; nullopt for a computed column of a view.
     std::vector<std::optional<ColumnIndex>> table_columns;
     ExpressionList view_conditions;
+    // By the table's column: a view's column whose domain has a default, which INSERT prefers.
+    std::map<ColumnIndex, std::pair<const Relation*, ColumnIndex>> view_defaults;
     // Assigns the old rows of a view that has INSTEAD OF triggers. Null for a table.
     PlanNodePtr view_rows;
     // The views and the table, each with the role whose privileges it needs.
