@@ -222,11 +222,11 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
       table_columns == std::vector<std::optional<ColumnIndex>>(table_columns.size())) {
     throw_not_updatable("None of its columns is a column of its table.");
   }
-  for (ColumnIndex index = 0; index < table_columns.size(); ++index) {
+  for (std::size_t index = 0; index < table_columns.size(); ++index) {
     const Domain* domain = context_.catalog->find_domain(view.columns[index].type.domain_oid);
     if (table_columns[index] && domain != nullptr && !domain->default_expression.empty() &&
         target.node.table->columns[*table_columns[index]].generation != ColumnGeneration::stored) {
-      target.view_defaults[*table_columns[index]] = {&view, index};
+      target.view_defaults[*table_columns[index]] = {&view, static_cast<ColumnIndex>(index)};
     }
   }
   target.table_columns = std::move(table_columns);
