@@ -11,7 +11,7 @@
 | A write costs | No round trip | A commit |
 | Creation conflicts with | Nothing | Every concurrent schema change |
 
-The second was chosen because it leaves the commit path unchanged. Its weakness is the last row: clients that create lasting objects run one after another, and each creation empties the plan caches. That workload needs the local store.
+The second was chosen because it leaves the commit path unchanged. Its weakness is the last row: many clients that each create a table with `ON COMMIT DROP` per request run one after another, and each creation empties the plan caches. That workload needs the local store.
 
 ## Decisions
 
@@ -20,18 +20,17 @@ The second was chosen because it leaves the commit path unchanged. Its weakness 
 - **Removal.** The name contains the node's index. Each node drops those of its schemas that no session of the running process has reserved. One rule thus covers disconnection, `DISCARD ALL` and crashes, and closing a connection waits for no commit. A lock held by the session would also cover nodes that never return, but a node that was briefly cut off would lose the tables of live sessions.
 - **`ON COMMIT DELETE ROWS`** removes the keys instead of truncating, because truncation is a schema change.
 
-## Objects that end with their transaction
+## Functions that end with their transaction
 
-Sequelize's `findOrCreate` creates and drops a function in each block, and `ON COMMIT DROP` does so with a table. Such a transaction leaves the catalog as it was, so its commit omits the catalog's keys and the rows of those tables. The session's schema is omitted too if that transaction created it.
+Sequelize's `findOrCreate` creates and drops a function in each block. Such a transaction leaves the catalog as it was, so its commit omits the catalog's keys. The session's schema is omitted too if that transaction created it.
 
-- **The header stays a certified read.** A schema change reports no look-ups, and the transaction has used identifiers that it has not reserved. So a real schema change still aborts it, but it aborts nobody.
-- **The omission is a filter on the index of the writes.** Every reader of the write-set passes there: direct and staged commits, revalidation and the read-set. Rebuilding the buffer would copy the permanent rows.
-- **The discarded ranges say what to omit.** Their identifiers are reused, so a discard that remained would delete a later table's data. A first version omitted only the new storage, and so never applied to a table with a key, whose creation discards a progress key. A system key outside those ranges, as of a load's reservation, makes it an ordinary schema change.
-- **Left:** concurrent blocks use the same storage identifiers, so explicit locks on their temporary tables conflict.
+- **The header stays a certified read.** A schema change reports no look-ups, so a real one still aborts the transaction. It aborts nobody.
+- **The omission is a filter on the index of the writes.** Every reader of the write-set passes there: direct and staged commits, revalidation and the read-set. Rebuilding the buffer would copy the rows.
+- **Tables and types do not qualify.** That [was tried](bugs/transient-routines-conflicted.md). The omitted header frees their OIDs, to which values and descriptions still refer.
 
-## Concurrent creation of lasting objects (open)
+## Concurrent creation of other objects (open)
 
-Two blocks that create temporary objects and keep them conflict, because both write the catalog's header and allocate the same OIDs. Two fixes were examined, and neither was built:
+Two blocks that create other temporary objects conflict, because both write the catalog's header and allocate the same OIDs. Two fixes were examined, and neither was built:
 
 - **A lock on the header** turns the 40001 into a wait. But a block that holds a temporary table for an hour would then stop every other session's temporary tables, and all migrations.
 - **Merging the header at the commit** needs identifiers that are reserved beforehand, a write that certification disregards, and an editor that reports its look-ups instead of depending on the header. A migration would have to merge in the same way, or keep losing to those blocks. That is about as much as the session-local store above, which also ends the other costs.

@@ -6,17 +6,16 @@
 
 namespace quorate {
 
-void Transaction::visit_system_writes(const std::function<void(const Mutation&)>& visit) const {
+void Transaction::visit_catalog_writes(const std::function<void(const Mutation&)>& visit) const {
   const WriteBuffer& writes = state_->writes;
   for (auto reader = writes.get_index().read_entries(); const auto entry = reader.read_next();) {
-    if (entry->key >= first_row_key) {
+    if (!entry->key.starts_with(catalog_key_prefix)) {
       break;
     }
     if (entry->latest_write != nullptr) {
       visit(entry->get_mutation());
     }
   }
-  writes.visit_discards(visit);
 }
 
 void Transaction::omit_writes(KeyIntervalSet keys) {

@@ -260,10 +260,10 @@ class Transaction {
   void waive_certification();
   // Waits until this node has applied every commit acknowledged so far. The snapshot stays.
   void wait_for_barrier();
-  // Calls `visit` with each discard, and with the last write of each key below first_row_key.
-  void visit_system_writes(const std::function<void(const Mutation&)>& visit) const;
-  // Leaves the writes of `keys`, and the discards that begin there, out of the commit, and does not
-  // certify them. Only certify_key() may follow before commit().
+  // Calls `visit` with the last write of each key under catalog_key_prefix.
+  void visit_catalog_writes(const std::function<void(const Mutation&)>& visit) const;
+  // Leaves the writes of `keys` out of the commit, and does not certify them. Only certify_key()
+  // may follow before commit().
   void omit_writes(KeyIntervalSet keys);
   // Waits until the commit is stable and visible on this node, and returns its sequence number.
   // Returns zero at once if there is nothing to certify and no lock to confirm. The transaction is

@@ -13,7 +13,7 @@ constexpr ReadMode catalog_read_mode{ReadIntent::uncertified, Visibility::latest
 }  // namespace
 
 std::string make_sequence_counter_key(const SequenceOptions& sequence) {
-  std::string key(sequence_key_prefix);
+  std::string key = "\x01s";
   Encoder(key).write_fixed(sequence.counter_id);
   return key;
 }

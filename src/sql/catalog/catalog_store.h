@@ -21,7 +21,6 @@ using StoredDescriptor = std::variant<Schema, Relation, EnumDescriptor, Role, Ro
 
 // See write_catalog_change().
 inline constexpr std::string_view recent_changes_key = "\001c";
-inline constexpr std::string_view sequence_key_prefix = "\x01s";
 
 // These are outside the catalog's prefix, because writing them is not a schema change.
 [[nodiscard]] std::string make_sequence_counter_key(const SequenceOptions& sequence);

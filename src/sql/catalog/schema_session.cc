@@ -215,12 +215,9 @@ void SchemaSession::finish_rollback() {
     post_commit_tasks_ = TaskList();
   }
   sequence_reset_counts.clear();
+  has_put_type_or_role = false;
   constraint_timing.defers_all.reset();
   constraint_timing.defers_named.clear();
-  forget_uncommitted_oids();
-}
-
-void SchemaSession::forget_uncommitted_oids() {
   if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
     forget_freed_oids(*first_oid);
   }

@@ -89,8 +89,6 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // SqlError if one fails, after undoing the statement that started it.
   void finish_commit();
   void finish_rollback();
-  // Part of finish_rollback(). Later objects reuse the OIDs that the transaction has allocated.
-  void forget_uncommitted_oids();
   // Call after the transaction has returned to `savepoint`, and after refresh_catalog().
   void finish_rollback_to(WritePosition savepoint);
 
@@ -142,6 +140,9 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // The session restores both before finish_rollback_to().
   ConstraintTiming constraint_timing;
   std::uint64_t fired_trigger_count = 0;
+  // Whether the transaction has put a descriptor other than a routine's or a schema's, even before
+  // a rollback to a savepoint.
+  bool has_put_type_or_role = false;
   // Whether routines and the constraints of domains may run.
   bool allows_user_code = true;
   // False while the index entry of a stored row is computed again.

@@ -176,6 +176,8 @@ StorageId CatalogEditor::allocate_storage_id() {
 }
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
+  SchemaSession::from_context(context_).has_put_type_or_role |=
+      !std::holds_alternative<Routine>(descriptor) && !std::holds_alternative<Schema>(descriptor);
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
     if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
       throw_sql_error(SqlState::program_limit_exceeded,

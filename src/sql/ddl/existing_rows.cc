@@ -344,7 +344,7 @@ std::size_t measure_table(StatementContext& context, const Relation& table, std:
 
 void lock_nonempty_table(StatementContext& context, const Relation& table) {
   if (measure_table(context, table, 0) > 0) {
-    lock_out_writers(context, table);
+    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
   }
 }
 

@@ -67,7 +67,7 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
     transaction.certify_queries();
   }
   require_assumed_role(context);
-  lock_out_writers(context, table);
+  lock_table(transaction, table, LockMode::share_row_exclusive);
   return is_empty_table(transaction, table, ReadIntent::certified);
 }
 

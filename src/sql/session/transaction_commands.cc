@@ -1,7 +1,7 @@
 #include "sql/session/transaction_commands.h"
 
 #include "sql/ddl/temporary_objects.h"
-#include "sql/ddl/transient_objects.h"
+#include "sql/ddl/transient_routines.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
@@ -130,7 +130,7 @@ void commit_transaction(SessionState& session) {
       if (has_commit_actions(context)) {
         run_with_snapshot(session, /*is_for_write=*/true, [&] { run_commit_actions(context); });
       }
-      omit_transient_objects(*session.transaction.find_attempt(), context);
+      omit_transient_routines(*session.transaction.find_attempt(), context);
     }
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));

@@ -5,7 +5,6 @@
 
 #include "common/codec.h"
 #include "sql/catalog/schema_session.h"
-#include "sql/catalog/temporary_schema.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
 #include "transaction/locks/transaction_locks.h"
@@ -21,14 +20,6 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
   transaction.get_locks().lock_range(
       {prefix, mode >= LockMode::share ? get_prefix_end(prefix) : prefix + '\0'},
       make_table_key(table.oid), mode, policy);
-}
-
-// A temporary table has no other writer. Until its commit, another session's may have its storage
-// identifier, and so its lock.
-inline void lock_out_writers(const StatementContext& context, const Relation& table) {
-  if (!is_temporary_schema(*context.catalog, table.schema_oid)) {
-    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
-  }
 }
 
 // Call before committing a change of these tables' definitions, which would abort the READ

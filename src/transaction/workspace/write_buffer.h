@@ -69,7 +69,7 @@ class WriteBuffer {
   [[nodiscard]] bool has_catalog_writes() const { return catalog_write_count_ > 0; }
   // See WriteIndex.
   void hide_undone_keys(bool are_hidden) { index_.hide_undone_keys(are_hidden); }
-  // Also applies to the discards that begin within `keys`. Takes time linear in the writes.
+  // See WriteIndex. Takes time linear in the writes.
   void omit_keys(KeyIntervalSet keys);
   // Both include a key whose writes were all rolled back, unless such keys are hidden.
   [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;
@@ -90,10 +90,7 @@ class WriteBuffer {
     for (std::int64_t remaining_count = discard_count_; remaining_count > 0;
          write = write->previous_write) {
       if (read_write_header(arena_, write).mutation.kind == MutationKind::discard_range) {
-        if (const Mutation discard = read_write_mutation(arena_, write);
-            !index_.is_key_omitted(discard.key)) {
-          visit(discard);
-        }
+        visit(read_write_mutation(arena_, write));
         --remaining_count;
       }
     }

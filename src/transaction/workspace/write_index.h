@@ -114,9 +114,6 @@ class WriteIndex {
   void omit_keys(KeyIntervalSet keys) {
     omitted_keys_ = std::make_unique<const KeyIntervalSet>(std::move(keys));
   }
-  [[nodiscard]] bool is_key_omitted(std::string_view key) const {
-    return omitted_keys_ != nullptr && omitted_keys_->contains(key);
-  }
 
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key) const;
   // Forward from the first key that is not less than `bound`, or in reverse from the last that is.
@@ -148,8 +145,8 @@ class WriteIndex {
   };
 
   [[nodiscard]] bool is_hidden(const std::optional<WriteIndexEntry>& entry) const {
-    return entry &&
-           ((hides_undone_keys_ && entry->latest_write == nullptr) || is_key_omitted(entry->key));
+    return entry && ((hides_undone_keys_ && entry->latest_write == nullptr) ||
+                     (omitted_keys_ != nullptr && omitted_keys_->contains(entry->key)));
   }
   // Nullopt for a forgotten key.
   [[nodiscard]] std::optional<WriteIndexEntry> read_node(const Tree::value_type& node) const;
