@@ -12,7 +12,8 @@ A difference may stay only if PostgreSQL's manual does not specify PostgreSQL's 
 | A volatile subquery in `FROM` under a join | Usually runs once | Once, or for each outer row, by its plan | No count is given. "`WITH` Queries" recommends `WITH` to prevent repeated side effects, and that runs once here |
 | A `DELETE` whose trigger changes another of its rows | 27000, unless that row is already deleted | The same | The order of rows is unspecified, and here it is that of the primary key. PostgreSQL succeeds too if the rows were inserted in that order |
 | A deferred trigger of rows that `ON DELETE SET NULL` updates | In the order of the index | In the order of its plan | No order of rows is given. The results are equal once its plan uses the same index |
-| A deferred foreign key and a deferred trigger that would both fail | Either error | Either error | No order is given among the checks at a commit. Here, a check that passes at its statement's end is not repeated, and one whose row is updated again keeps its turn |
+| A deferred foreign key that is violated, beside a deferred trigger that fails or repairs it | Checked in the turn of the first change that violated it | Checked in the turn of each change whose row version is still current | No order is given among the events of a commit. Neither commits a violation |
+| A failing expression of a routine's variables, in a statement that finds no row | Always fails | Fails only until it adopts a generic plan | "Expression Evaluation Rules" leaves open when constant parts are evaluated |
 | `SET CONSTRAINTS` in a savepoint that is released, and then a rollback to an earlier one | Undone | Stays | "`ROLLBACK TO SAVEPOINT`" undoes every later command |
 | `WHERE a = 3 GROUP BY ROLLUP (a)`, under `ORDER BY a` or `DISTINCT ON (a)` | NULL is a value of its own | Takes `a` for a constant, and neither sorts by it nor keeps both rows | It contradicts "Sorting Rows" and "`DISTINCT`". With `a + 0 = 3`, PostgreSQL gives Quorate's result |
 

@@ -138,7 +138,9 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
   }
   if (!is_deferred) {
     session.run_selected_checks([&](const DeferredCheck& check) {
-      return named_oids.empty() || named_oids.contains(check.constraint_oid);
+      // A trigger that has run meanwhile may have deferred the constraint again.
+      return (named_oids.empty() || named_oids.contains(check.constraint_oid)) &&
+             !timing.is_deferred(Constraint{.oid = check.constraint_oid});
     });
   }
 }
