@@ -1,10 +1,12 @@
 #include "common/assert.h"
 
+#include <cerrno>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 
 #include <absl/status/status.h>
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
 namespace quorate {
@@ -37,7 +39,10 @@ void absl::Status::UnrefNonInlined(std::uintptr_t rep) {
     delete state;
   }
 }
-// For the same reason, ThreadSanitizer cannot see that spdlog creates its logger only once.
+// For the same reason, ThreadSanitizer cannot see that the libraries create these only once.
+[[maybe_unused]] static const bool has_error_texts_before_threads =
+    !absl::ErrnoToStatus(ENOENT, "").ok();
+[[maybe_unused]] static const absl::TimeZone utc_created_before_threads = absl::UTCTimeZone();
 [[maybe_unused]] static const auto* const logger_created_before_threads =
     spdlog::default_logger_raw();
 #endif
