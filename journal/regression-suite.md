@@ -1,8 +1,8 @@
 # Differences in PostgreSQL's regression suite
 
 The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
-the other. 32,901 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
-a feature that gives 0A000. This entry explains the 635 different values, the 11 different orders and the 62 statements that only
+the other. 32,902 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
+a feature that gives 0A000. This entry explains the 635 different values, the 11 different orders and the 61 statements that only
 PostgreSQL refused.
 
 ## Different values
