@@ -372,7 +372,7 @@ CommitResult Transaction::commit(const CommitOptions& options) {
                  "commit() with is_finished={}, is_replay={}", state.is_finished, state.is_replay);
   state.is_finished = true;
   if (!state.writes.is_empty()) {
-    state.locks.lock_unchanged_rows();
+    state.locks.lock_unchanged_rows(/*is_for_commit=*/true);
   }
   state.locks.acquire_deferred_exclusions();
   state.locks.throw_if_lock_lost();

@@ -227,16 +227,6 @@ void Activation::refresh_snapshot(bool is_wait_boundary) {
   }
 }
 
-void Activation::lock_handled_writes() {
-  if (!is_volatile_ || !wait_behavior_.is_observable()) [[likely]] {
-    return;
-  }
-  if (const TransactionClient* client = context_->transaction->get_client();
-      client != nullptr && wait_behavior_.handles_wait_errors(client->get_lock_timeout())) {
-    context_->transaction->get_locks().lock_routine_writes();
-  }
-}
-
 bool Activation::try_enter_handler(const SqlError& error) {
   // What a table stores must not depend on the free memory or stack of one evaluation.
   const bool lacks_resources = format_sqlstate(error.sqlstate).starts_with("53") ||
@@ -321,7 +311,6 @@ void Activation::execute(const instructions::JumpUnless& jump) {
 void Activation::execute(const instructions::EnterBlock& block) {
   // Writes that are still unlocked would keep the snapshot from moving within the block.
   refresh_snapshot();
-  lock_handled_writes();
   scopes_.push_back({ProtectedBlock{&block, runtime_->host->create_savepoint()}});
 }
 

@@ -95,9 +95,6 @@ class Activation {
   void run_instructions();
   // Call before planning a statement, or an expression that reads rows. See RoutineHost.
   void refresh_snapshot(bool is_wait_boundary = false);
-  // If a handler can catch the error of a wait, locks the writes so far, also where the snapshot
-  // cannot move.
-  void lock_handled_writes();
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
   // undone_labels.cc: throws 55P04 if a value has an enum label that a rollback has removed.

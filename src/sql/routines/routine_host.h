@@ -7,7 +7,6 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "common/time.h"
 #include "sql/catalog/routine_runner.h"
 #include "sql/planner/plan.h"
 #include "sql/routines/program.h"
@@ -23,9 +22,6 @@ struct WaitBehavior {
 
   [[nodiscard]] bool is_observable() const {
     return controls_waits || handles_lock_timeout || handles_deadlock;
-  }
-  [[nodiscard]] bool handles_wait_errors(Duration lock_timeout) const {
-    return handles_deadlock || (handles_lock_timeout && lock_timeout > Duration::zero());
   }
   friend WaitBehavior operator|(WaitBehavior left, WaitBehavior right) {
     return {left.controls_waits || right.controls_waits,

@@ -36,7 +36,6 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
       refresh_snapshot(std::ranges::binary_search(routine_->sleeping_fragments, query.fragment));
       const PreparedPointer prepared = prepare();
       visit_statement({fragment, prepared, collect_parameters(*prepared, values)});
-      lock_handled_writes();
     } catch (SqlError& error) {
       if (routine_->routine.language != RoutineLanguage::sql) {
         append_error_context(error, fmt::format("SQL statement \"{}\"", fragment.parsed.text));

@@ -33,11 +33,11 @@ void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
   }
 }
 
-void DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
-                                     bool may_precede_search) {
+bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
+                                     bool is_for_commit) {
   is_incomplete_ |= parents_.is_large();
   if (is_incomplete_) {
-    return;
+    return false;
   }
   start.write_count = std::max(start.write_count, progress_.write_position.write_count);
   WriteDependencies dependencies(transaction_, held_locks_, start);
@@ -51,12 +51,16 @@ void DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
   if (!dependencies.take_due_locks(changing_rows, request)) {
     // A range could block the writers of unrelated tables.
     is_incomplete_ = true;
-    return;
+    return false;
   }
   if (!request.intervals.empty()) {
     std::unique_ptr<LockHandle> handle = requester_.submit_request({request});
-    throw_if_lock_failed(requester_.wait_for_decision(*handle));
-    if (may_precede_search && may_have_earlier_holder(request)) {
+    const LockState state = requester_.wait_for_decision(*handle);
+    if (state != LockState::granted && !is_for_commit) {
+      return false;
+    }
+    throw_if_lock_failed(state);
+    if (!is_for_commit && may_have_earlier_holder(request)) {
       contended_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
     }
     previous_progress_[handle->get_number()] = {start, progress_.parent_count};
@@ -69,6 +73,7 @@ void DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
     unchanged_key_size_ = 0;
   }
   progress_ = {transaction_.writes.get_position(), parents_.get_ordered_keys().size()};
+  return true;
 }
 
 bool DeferredWriteLocks::may_have_earlier_holder(const LockRequest& request) {

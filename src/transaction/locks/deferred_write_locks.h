@@ -35,11 +35,11 @@ class DeferredWriteLocks {
     return !unchanged_rows_.empty() && !is_incomplete_;
   }
   // Locks those rows, `changing_rows`, the parents, and the keys that were written from `start` on.
-  // Only a call with `may_precede_search` affects lacks_holder_commits(). May wait, and throws as
-  // TransactionLocks does.
-  void lock_writes(WritePosition start, const ChangingRows& changing_rows, bool may_precede_search);
-  // Whether the keys have exceeded a limit, so that some are not locked.
-  [[nodiscard]] bool is_incomplete() const { return is_incomplete_; }
+  // May wait. Returns false if they exceed a limit, or if the request fails within a statement,
+  // whose lock_timeout and handlers may not be those of the writes. With `is_for_commit`, that
+  // throws instead, and lacks_holder_commits() is not updated.
+  [[nodiscard]] bool lock_writes(WritePosition start, const ChangingRows& changing_rows,
+                                 bool is_for_commit);
   // Whether the transaction's snapshot may lack the commit of an earlier holder of a locked key.
   [[nodiscard]] bool lacks_holder_commits() const {
     return transaction_.snapshot->get_sequence_number() < contended_sequence_number_;
@@ -82,6 +82,7 @@ class DeferredWriteLocks {
   // The number of requests on the snapshot with that sequence number.
   SequenceNumber counted_sequence_number_;
   int request_count_ = 0;
+  // The keys have exceeded a limit.
   bool is_incomplete_ = false;
 };
 

@@ -277,7 +277,7 @@ void TransactionLocks::request_due_locks() {
 
 void TransactionLocks::lock_due_writes() {
   if (find_write_dependencies() == nullptr) {
-    lock_unchanged_rows(/*may_precede_search=*/true);
+    lock_unchanged_rows(/*is_for_commit=*/false);
   }
   if (find_write_dependencies() != nullptr && has_due_write_locks() &&
       due_request_count_ < max_due_request_count) {
@@ -295,17 +295,6 @@ void TransactionLocks::lock_due_writes() {
   }
   // The writes may precede the innermost savepoint.
   held_locks_.confirm_pending_keys(HeldLocks::permanent_use);
-}
-
-void TransactionLocks::lock_routine_writes() {
-  if (find_write_dependencies() != nullptr) {
-    lock_due_writes();
-  } else if (transaction_.has_been_read_committed && !transaction_.is_replay &&
-             due_request_count_ < max_due_request_count) {
-    const std::size_t previous_count = get_request_count();
-    lock_unlocked_writes(/*may_precede_search=*/true);
-    due_request_count_ += static_cast<int>(get_request_count() - previous_count);
-  }
 }
 
 WriteLockResult TransactionLocks::lock_statement_writes() {
@@ -356,25 +345,25 @@ void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode)
   }
 }
 
-void TransactionLocks::lock_unchanged_rows(bool may_precede_search) {
+void TransactionLocks::lock_unchanged_rows(bool is_for_commit) {
   if (deferred_write_locks_ && deferred_write_locks_->has_unchanged_rows()) [[unlikely]] {
     // The commit could otherwise wait for a written key while it holds these rows.
-    lock_unlocked_writes(may_precede_search);
+    lock_unlocked_writes(is_for_commit);
   }
 }
 
-void TransactionLocks::lock_unlocked_writes(bool may_precede_search) {
-  get_deferred_write_locks().lock_writes(
+bool TransactionLocks::lock_unlocked_writes(bool is_for_commit) {
+  const bool is_locked = get_deferred_write_locks().lock_writes(
       write_dependencies_ ? write_dependencies_->get_start() : WritePosition(), changing_rows_,
-      may_precede_search);
+      is_for_commit);
   // The earlier locks may have ended during the wait.
   throw_if_lock_lost();
+  return is_locked;
 }
 
 bool TransactionLocks::lock_writes_before_search() {
   has_unrecorded_search_ |= get_request_count() > 0;
-  lock_unlocked_writes(/*may_precede_search=*/true);
-  if (deferred_write_locks_->is_incomplete()) {
+  if (!lock_unlocked_writes(/*is_for_commit=*/false)) {
     return false;
   }
   if (deferred_write_locks_->lacks_holder_commits() && retry_count_ < max_search_retry_count) {

@@ -122,17 +122,13 @@ class TransactionLocks {
   // is that of the statement's actions. If those writes may precede a handler's savepoint, its
   // rollback keeps the lock, and lock_statement_writes() repeats an error that it has caught.
   void lock_due_writes();
-  // The same, but also after the transaction has left READ COMMITTED. For a routine that must
-  // receive the errors of these waits.
-  void lock_routine_writes();
   // At READ COMMITTED, call after each run of a statement that writes, also if it has failed. Locks
   // its WriteDependencies with one request. Within a statement, their locks may follow a
   // savepoint that the writes precede. A rollback must then keep the locks so far.
   [[nodiscard]] WriteLockResult lock_statement_writes();
-  // After the transaction has left READ COMMITTED: locks what it has written and referenced since.
-  void lock_unlocked_writes(bool may_precede_search = false);
-  // Does so before a SKIP LOCKED search, and retries the statement if its snapshot may lack an
-  // earlier holder's commit. Returns false if the search must be certified instead.
+  // Call before a SKIP LOCKED search after the transaction has left READ COMMITTED. Locks what it
+  // has written and referenced since, and retries the statement if its snapshot may lack an earlier
+  // holder's commit. Returns false if the search must be certified instead.
   [[nodiscard]] bool lock_writes_before_search();
   // Whether the transaction has written `key`, which its snapshot lacks and a later commit has
   // added.
@@ -173,10 +169,7 @@ class TransactionLocks {
     shared_error_ = nullptr;
     removed_key_.reset();
   }
-  void record_savepoint() {
-    has_write_before_savepoint_ |=
-        has_due_write_locks() && write_dependencies_->has_due_locks(changing_rows_);
-  }
+  void record_savepoint() { has_write_before_savepoint_ |= has_due_write_locks(); }
   [[nodiscard]] ReferenceLocks& get_reference_locks() { return reference_locks_; }
   [[nodiscard]] bool has_due_write_locks() const {
     return write_dependencies_ && write_dependencies_->has_table_keys();
@@ -204,7 +197,7 @@ class TransactionLocks {
   void validate_unlocked_writes() const;
   // Call before a commit with writes, as lock_due_writes() does before another lock. Locks the rows
   // of record_unchanged_row().
-  void lock_unchanged_rows(bool may_precede_search = false);
+  void lock_unchanged_rows(bool is_for_commit);
   // Call before the commit. Acquires the exclusions of mode online_at_commit.
   void acquire_deferred_exclusions();
   // Whether a commit depends on a lock of the transaction or its session.
@@ -245,6 +238,8 @@ class TransactionLocks {
   void record_earlier_holder();
   void request_due_locks();
   void roll_back_locks(std::uint64_t position);
+  // See DeferredWriteLocks::lock_writes().
+  bool lock_unlocked_writes(bool is_for_commit);
   void release_deferred_write_locks();
   void wait_for_removed_key();
   // Those of held_locks_ and of deferred_write_locks_, which the commit depends on.

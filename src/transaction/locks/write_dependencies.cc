@@ -207,14 +207,6 @@ bool WriteDependencies::make_request(Statement& statement, LockRequest& request)
   return is_exact;
 }
 
-bool WriteDependencies::has_due_locks(const ChangingRows& changing_rows) const {
-  return due_position_.write_count != transaction_.writes.get_position().write_count ||
-         !required_locks_.empty() || held_locks_.has_pending_keys() ||
-         !std::ranges::all_of(changing_rows, [this](const auto& row) {
-           return held_locks_.has_confirmed_lock(row.first, row.second);
-         });
-}
-
 bool WriteDependencies::take_due_locks(const ChangingRows& changing_rows, LockRequest& request) {
   for (const auto& [key, mode] : changing_rows) {
     require_lock(key, mode);

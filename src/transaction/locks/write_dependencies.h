@@ -86,8 +86,6 @@ class WriteDependencies {
   // take_statement() asks again only for the written keys, so the others must stay locked while
   // their writes remain. Returns false if `request` has been widened.
   [[nodiscard]] bool take_due_locks(const ChangingRows& changing_rows, LockRequest& request);
-  // Whether take_due_locks() has something new to examine.
-  [[nodiscard]] bool has_due_locks(const ChangingRows& changing_rows) const;
   // take_statement() has returned the earlier writes.
   [[nodiscard]] WritePosition get_start() const { return start_; }
   // Whether a request of the running statement includes a key that its snapshot has.

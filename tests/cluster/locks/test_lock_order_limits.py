@@ -77,15 +77,19 @@ def test_unlocked_write_is_locked_before_later_lock(sessions, write_count):
 
 @pytest.mark.known_bug("one request locks the writes before and after the handler's savepoint")
 @pytest.mark.parametrize(
-    "handler", [pytest.param("raise_exception OR deadlock_detected", id="control"), "OTHERS"]
+    "statement",
+    [
+        pytest.param("SELECT run_body()", id="control"),
+        pytest.param("INSERT INTO scans SELECT run_body()", id="called_by_write"),
+    ],
 )
-def test_handler_releases_lock_of_undone_write(sessions, handler):
+def test_handler_releases_lock_of_undone_write(sessions, statement):
     body = f"""UPDATE counters SET n = 0 WHERE id = 1;
                BEGIN
                  UPDATE counters SET n = 0 WHERE id = 2; PERFORM {LOCK_ROW.format(3)}; RAISE 'undo';
-               EXCEPTION WHEN {handler} THEN END"""
+               EXCEPTION WHEN raise_exception OR deadlock_detected THEN END"""
     sessions.create_schema(COUNTERS + define_function(body))
-    sessions.begin_block(0, "INSERT INTO scans SELECT run_body()")
+    sessions.begin_block(0, statement)
     other = sessions.begin_block(1)
     assert try_execute(other, f"SELECT {LOCK_ROW.format(2)} NOWAIT").sqlstate == SUCCESS
     assert try_execute(other, f"SELECT {LOCK_ROW.format(1)} NOWAIT").sqlstate == "55P03"

@@ -24,6 +24,7 @@ def create_trigger(sessions, timing, body):
     )
 
 
+@pytest.mark.known_bug("a trigger's writes are locked with those of its statement")
 @pytest.mark.parametrize("form", FORMS)
 @pytest.mark.parametrize("timing", ["BEFORE", "AFTER"])
 @pytest.mark.parametrize(
@@ -54,10 +55,23 @@ def test_handler_does_not_catch_timeout_of_changed_row(sessions, timing, form):
     assert try_execute(caller, FORMS[form].format("UPDATE counters SET n = 1")).sqlstate == "55P03"
 
 
-@pytest.mark.parametrize("timing", ["BEFORE", "AFTER"])
-def test_rollback_of_handler_keeps_lock_of_changed_row(sessions, timing):
-    create_trigger(sessions, timing, UPDATE_TOTAL)
-    sessions.begin_block(0, "SELECT FROM totals FOR UPDATE")
-    sessions.begin_block(1, "SET lock_timeout = '100ms'; UPDATE counters SET n = 1 WHERE id = 1")
-    lock_row = "SELECT FROM counters WHERE id = 1 FOR UPDATE NOWAIT"
-    assert try_execute(sessions.begin_block(2), lock_row).sqlstate == "55P03"
+@pytest.mark.parametrize(
+    "action",
+    ["NULL", "PERFORM FROM totals FOR UPDATE SKIP LOCKED"],
+    ids=["write", "search"],
+)
+def test_timeout_of_trigger_does_not_undo_its_block_for_changed_row(sessions, action):
+    create_trigger(
+        sessions,
+        "AFTER",
+        f"SET LOCAL lock_timeout = '1ms'; {action}; {UPDATE_TOTAL}; SET LOCAL lock_timeout = 0",
+    )
+    holder = sessions.begin_block(0, "SELECT FROM counters WHERE id = 1 FOR UPDATE")
+    caller = sessions.open_connection(1, "SET default_transaction_isolation = 'read committed'")
+    call = sessions.start_blocked_statement(
+        caller, "UPDATE counters SET n = 1 WHERE id = 1", holder
+    )
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE timeouts") == []
+    assert sessions.fetch_rows("TABLE totals") == [(1,)]

@@ -156,7 +156,9 @@ bool RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boun
   }
   const bool is_required =
       (behavior.controls_waits && run_.separate_write_count < max_separate_write_count) ||
-      behavior.handles_wait_errors(session_.environment.get_settings().lock_timeout) ||
+      behavior.handles_deadlock ||
+      (behavior.handles_lock_timeout &&
+       session_.environment.get_settings().lock_timeout > Duration::zero()) ||
       run_.requires_statement_snapshots || session_.statement_retry_count >= max_shared_retry_count;
   run_.has_statement_snapshot = false;
   if (!run_.pinning_block.expired() || run_.has_outdated_catalog) {
