@@ -24,9 +24,7 @@ class ClockHistory {
       record_excluded_batch(batch);
       return;
     }
-    const Duration step = read_clock_step(batch);
-    possible_lead_ = std::max(possible_lead_ + step, Duration::zero());
-    possible_lag_ = std::max(possible_lag_ - step, Duration::zero());
+    earlier_step_sum_ += read_clock_step(batch);
     last_included_time_ = std::max(last_included_time_, batch.get_header().timestamp);
     last_included_entry_ = batch.get_last_position().sequence_number;
   }
@@ -57,11 +55,6 @@ class ClockHistory {
       step_description_ = describe_step(timestamp, time, step);
     }
     first_excluded_time_ = first_excluded_time_.value_or(timestamp);
-    // Clocks that step ahead while they are behind the timestamp had fallen behind.
-    if (step > Duration::zero() && time - step < last_excluded_time_) {
-      last_earlier_entry_.reset();
-    }
-    last_excluded_time_ = timestamp;
     if (time <= target_time_) {
       last_earlier_entry_ = batch.get_last_position().sequence_number;
     } else if (has_timestamp_gap() && time < *first_excluded_time_) {
@@ -77,18 +70,18 @@ class ClockHistory {
 
   // Of a batch after the target. Empty unless it casts doubt on the clocks at the target.
   [[nodiscard]] std::string describe_step(WallTime timestamp, WallTime time, Duration step) const {
-    if (!first_excluded_time_ && step > Duration::zero() && time - step <= target_time_) {
+    if (step > Duration::zero() && time - step <= target_time_) {
       return fmt::format("stepped over it, from {} to {}", format_time(time - step),
                          format_time(time));
     }
-    if (possible_lead_ > max_unrecorded_clock_step &&
+    if (earlier_step_sum_ > max_unrecorded_clock_step &&
         (step < Duration::zero() || timestamp - time > max_clock_disagreement)) {
       return fmt::format("stepped ahead by {:.1f} s before it, and back to {} after it",
-                         to_seconds(possible_lead_), format_time(time));
+                         to_seconds(earlier_step_sum_), format_time(time));
     }
-    if (possible_lag_ > max_unrecorded_clock_step && step > Duration::zero()) {
+    if (-earlier_step_sum_ > max_unrecorded_clock_step && step > Duration::zero()) {
       return fmt::format("stepped back by {:.1f} s before it, and ahead to {} after it",
-                         to_seconds(possible_lag_), format_time(time));
+                         to_seconds(-earlier_step_sum_), format_time(time));
     }
     return "";
   }
@@ -96,11 +89,9 @@ class ClockHistory {
   WallTime target_time_;
   WallTime last_included_time_;
   SequenceNumber last_included_entry_;
-  // By how much the steps before the target may have put the clocks ahead, or behind.
-  Duration possible_lead_{0};
-  Duration possible_lag_{0};
+  // Of the steps before the target.
+  Duration earlier_step_sum_{0};
   std::optional<WallTime> first_excluded_time_;
-  WallTime last_excluded_time_;
   // The last entry before the target, if the timestamp was ahead of the clocks' later readings.
   std::optional<SequenceNumber> last_earlier_entry_;
   std::string step_description_;

@@ -94,9 +94,7 @@ class GroupMember {
   }
   [[nodiscard]] std::optional<NodeId> find_successor() const { return handover_.find_successor(); }
   [[nodiscard]] ClusterTime estimate_cluster_time() const;
-  [[nodiscard]] std::optional<Duration> estimate_clock_offset() const {
-    return context_.nodes.estimate_clock_offset(context_.get_latest_view(), get_clock_reading());
-  }
+  [[nodiscard]] WallTime get_wall_time() const { return wall_time_; }
   // The highest sequence number that a quorum has applied. A peer that is replacing its storage
   // counts with its log.
   [[nodiscard]] SequenceNumber get_quorum_applied_sequence_number() const;

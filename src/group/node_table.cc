@@ -112,7 +112,7 @@ std::vector<NodeTable::NodeTime> NodeTable::list_clock_times(const View& view,
     }
     ++weighted_count;
     if (node.id == identity_.node) {
-      times.push_back({now.wall_time, now.wall_time});
+      times.push_back({now.wall_time});
       if (reference_offset_) {
         times.back().reference_time =
             WallTime(now.monotonic_time.time_since_epoch() + *reference_offset_);
@@ -121,7 +121,6 @@ std::vector<NodeTable::NodeTime> NodeTable::list_clock_times(const View& view,
                peer != peers_.end() && peer->second.is_reachable() &&
                peer->second.has_answered_since(cutoff_time)) {
       times.push_back({peer->second.estimate_wall_time(now.wall_time, now.monotonic_time),
-                       peer->second.estimate_unqueued_wall_time(now.monotonic_time),
                        peer->second.estimate_reference_time(now.monotonic_time)});
     }
   }
@@ -169,19 +168,6 @@ ClusterTime NodeTable::estimate_cluster_time(const View& view, const ClockReadin
              : ClusterTime{
                    .latest =
                        find_medians(list_clock_times(view, now, MonotonicTime::min())).latest};
-}
-
-std::optional<Duration> NodeTable::estimate_clock_offset(const View& view,
-                                                         const ClockReading& now) const {
-  std::vector times = list_clock_times(view, now, now.min_answered_time);
-  if (times.empty()) {
-    return std::nullopt;
-  }
-  for (NodeTime& node : times) {
-    node.time = node.unqueued_time;
-  }
-  std::ranges::sort(times, {}, &NodeTime::time);
-  return find_medians(times).latest.time_since_epoch() - now.monotonic_time.time_since_epoch();
 }
 
 }  // namespace quorate

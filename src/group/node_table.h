@@ -79,17 +79,12 @@ class NodeTable {
   [[nodiscard]] Quorum collect_acknowledgements(const View& view, Epoch epoch,
                                                 const Acknowledgement& own_acknowledgement) const;
   [[nodiscard]] ClusterTime estimate_cluster_time(const View& view, const ClockReading& now) const;
-  // The upper median of the clocks minus the monotonic time; nullopt without a majority of them.
-  // Unlike the cluster's time, it does not decrease while heartbeats queue.
-  [[nodiscard]] std::optional<Duration> estimate_clock_offset(const View& view,
-                                                              const ClockReading& now) const;
   // Remembers the median while three clocks are reachable, to decide between two later.
   void record_reference_time(const View& view, const ClockReading& now);
 
  private:
   struct NodeTime {
     WallTime time;
-    WallTime unqueued_time;
     // The last median of three or more clocks, advanced by that node's monotonic clock.
     std::optional<WallTime> reference_time;
   };

@@ -58,10 +58,6 @@ class Peer {
   // Adds a heartbeat's transit as far as `own_time` confirms it: up to half the round trip, plus
   // the delay by which it exceeds the shortest transit.
   [[nodiscard]] WallTime estimate_wall_time(WallTime own_time, MonotonicTime current_time) const;
-  // By the heartbeat with the shortest transit, as if that had taken no time.
-  [[nodiscard]] WallTime estimate_unqueued_wall_time(MonotonicTime current_time) const {
-    return WallTime(current_time.time_since_epoch() + highest_wall_time_offset_);
-  }
   // True if the peer has answered a heartbeat that was sent after `time`.
   [[nodiscard]] bool has_answered_since(MonotonicTime time) const {
     return echoed_time_ && *echoed_time_ > time;

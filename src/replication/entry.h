@@ -17,7 +17,8 @@ namespace quorate {
 inline constexpr Duration max_clock_disagreement = std::chrono::seconds(1);
 // Beyond this one, the log records the later time too. Less is the noise of reading two clocks.
 inline constexpr Duration max_unrecorded_clock_difference = std::chrono::milliseconds(1);
-// Beyond this change of the clocks against the sequencer's monotonic one, the log records a step.
+// Beyond this change of the sequencer's wall clock against its monotonic one, the log records a
+// step.
 inline constexpr Duration max_unrecorded_clock_step = std::chrono::milliseconds(100);
 
 enum class EntryKind : std::uint8_t {

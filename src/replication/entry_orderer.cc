@@ -60,7 +60,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
         time.latest - timestamp_ > max_unrecorded_clock_difference ||
         (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
-    record_clock_step(group.estimate_clock_offset(), time.latest);
+    return time;
   };
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
@@ -89,18 +89,25 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                  last_sequence_number_);
   group.order_view_change();
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
-  advance_timestamp();
+  record_clock_step(advance_timestamp(), group.get_wall_time(), current_time);
   return byte_count;
 }
 
-void EntryOrderer::record_clock_step(std::optional<Duration> clock_offset, WallTime latest_time) {
-  if (!clock_offset) {
+// Only this node's two clocks measure a step, so no delay on a link can look like one. The others'
+// clocks must have followed. Two equal readings exclude a pause between the reads of the two.
+void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time,
+                                     MonotonicTime current_time) {
+  const auto is_step = [](Duration change) {
+    return std::chrono::abs(change) > max_unrecorded_clock_step;
+  };
+  const Duration offset = wall_time.time_since_epoch() - current_time.time_since_epoch();
+  if (is_step(offset - std::exchange(last_clock_offset_, offset)) || time.earliest == WallTime() ||
+      is_step(wall_time - time.latest)) {
     return;
   }
-  const Duration step =
-      *clock_offset - std::exchange(clock_offset_, clock_offset).value_or(*clock_offset);
-  if (std::chrono::abs(step) > max_unrecorded_clock_step) {
-    append_to_batch({.kind = EntryKind::barrier, .detail = encode(latest_time)});
+  if (const Duration step = offset - std::exchange(agreed_clock_offset_, offset).value_or(offset);
+      is_step(step)) {
+    append_to_batch({.kind = EntryKind::barrier, .detail = encode(time.latest)});
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(step)});
   }
 }

@@ -66,7 +66,7 @@ class EntryOrderer final : public OrderingService {
   void append_refusal(const Entry& entry);
   // These require mutex_.
   // See read_clock_step(). Precondition: no batch is open.
-  void record_clock_step(std::optional<Duration> clock_offset, WallTime latest_time);
+  void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
@@ -96,8 +96,10 @@ class EntryOrderer final : public OrderingService {
   std::string release_key_;
   // While the clocks disagree, the latest that the time can be; else empty.
   std::string encoded_latest_time_;
-  // The latest result of GroupMember::estimate_clock_offset().
-  std::optional<Duration> clock_offset_;
+  // This node's wall time minus its monotonic time: at the last flush, and when the cluster's time
+  // last agreed with that wall time.
+  Duration last_clock_offset_{0};
+  std::optional<Duration> agreed_clock_offset_;
   std::vector<OpenBatch> open_batches_;
   // Every commit with mutations after discarded_sequence_number_.
   std::deque<OrderedCommit> commits_;

@@ -6,6 +6,14 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from cluster import wait_until
+from node_operations import (
+    get_sequencer_and_followers,
+    restart_node,
+    run_command,
+    signal_until_exit,
+    wait_until_synced,
+)
+from outcomes import SUCCESS, poll_until
 from preload_libraries import compile_library
 from test_wrong_clocks import CLOCK_LIBRARY_SOURCE, set_clock_offset
 
@@ -111,6 +119,8 @@ def test_target_after_the_correction_of_an_unrecorded_lead_is_refused(create_clu
     stepped.step_clocks(0)
     target_time = stepped.insert_row(2)
     stepped.insert_row(3)
+    # A further step, which leaves the clock behind the timestamp, must not hide the first.
+    stepped.step_clocks(STEP_S)
     stepped.archive_through(target_time)
 
     error = stepped.run_restore("--time", target_time.isoformat()).stderr
@@ -130,6 +140,39 @@ def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path
     error = stepped.run_restore("--time", target_time.isoformat()).stderr
 
     assert "stepped back by" in error
+
+
+def test_restarts_behind_slow_links_are_no_clock_steps(start_cluster, tmp_path):
+    """All nodes share one clock, whose estimate depends on which links are in use."""
+    cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
+    backup_directory = tmp_path / "backup"
+    cluster.execute_setup("CREATE TABLE t (id int)")
+    run_command(cluster, "backup", "--directory", backup_directory)
+    cluster.set_network("--round-trip-ms", "230")
+
+    def insert_row(node, row_id):
+        statement = f"INSERT INTO t VALUES ({row_id})"
+        assert poll_until(lambda: cluster.try_execute(node, statement).sqlstate == SUCCESS, 60)
+
+    # A new process has seen no shorter transit.
+    for node in range(3):
+        signal_until_exit(cluster, node)
+    cluster.run_dev("up")
+    sequencer, follower, _ = get_sequencer_and_followers(cluster)
+    insert_row(sequencer, 1)
+    signal_until_exit(cluster, follower)
+    insert_row(sequencer, 2)
+    target_time = datetime.now(UTC)
+    restart_node(cluster, follower)
+    assert wait_until_synced(cluster, range(3), 60)
+    insert_row(sequencer, 3)
+    run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    arguments = ["restore", "--node", cluster.nodes[0]["name"], "--directory", backup_directory]
+
+    # The command checks its target before it finds that the node is running.
+    result = run_command(cluster, *arguments, "--time", target_time.isoformat(), check=False)
+
+    assert "is locked by another process" in result.stderr or "disagreed" in result.stderr
 
 
 @pytest.mark.known_bug("that step may as well correct clocks that were behind", strict=False)

@@ -85,7 +85,8 @@ def test_target_behind_the_timestamp_of_the_log_names_a_sequence_number(start_cl
     assert select_ids(cluster, 0) == [1]
 
 
-def test_clock_that_falls_behind_later_does_not_affect_the_target(start_cluster, tmp_path):
+def test_clock_that_falls_behind_the_target_names_a_sequence_number(start_cluster, tmp_path):
+    """A lead, its correction and another lead would write the same archive."""
     cluster = start_cluster(node_count=1)
     backup_directory = tmp_path / "backup"
     offset_path = offset_wall_clock(cluster, 0, 0)
@@ -97,7 +98,10 @@ def test_clock_that_falls_behind_later_does_not_affect_the_target(start_cluster,
     cluster.execute_setup("INSERT INTO t VALUES (2)")
     set_clock_offset(offset_path, 0)
     run_command(cluster, "archive", "--once", "--directory", backup_directory)
+    arguments = ["restore", "--node", cluster.nodes[0]["name"], "--directory", backup_directory]
 
-    restore_backup(cluster, backup_directory, "--time", target_time.isoformat())
+    result = run_command(cluster, *arguments, "--time", target_time.isoformat(), check=False)
 
+    option = re.search(r"fell behind, with (--sequence-number=\d+)", result.stderr)[1]
+    restore_backup(cluster, backup_directory, option)
     assert select_ids(cluster, 0) == [1]

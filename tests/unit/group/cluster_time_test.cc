@@ -74,23 +74,5 @@ TEST_F(ClusterTimeTest, JumpOfOwnClocksAdvancesNoPeersClock) {
   EXPECT_EQ(nodes.estimate_cluster_time(view, read_clocks()).earliest, WallTime(true_time));
 }
 
-TEST_F(ClusterTimeTest, QueuedHeartbeatsDoNotChangeTheClockOffset) {
-  own_step = -600s;
-  const std::optional<Duration> expected_offset = nodes.estimate_clock_offset(view, read_clocks());
-  ASSERT_TRUE(expected_offset.has_value());
-  const MonotonicTime send_time(true_time);
-  true_time += 300ms;
-  for (auto& [node, peer] : nodes.get_peers()) {
-    peer.handle_heartbeat(BootId{node.value},
-                          {.counter = ++heartbeat_count,
-                           .send_time = send_time,
-                           .wall_time = WallTime(send_time.time_since_epoch()),
-                           .echo = {BootId{1}, send_time}},
-                          BootId{1}, MonotonicTime(true_time));
-  }
-  EXPECT_EQ(nodes.estimate_cluster_time(view, read_clocks()).latest, WallTime(true_time - 300ms));
-  EXPECT_EQ(nodes.estimate_clock_offset(view, read_clocks()), expected_offset);
-}
-
 }  // namespace
 }  // namespace quorate
