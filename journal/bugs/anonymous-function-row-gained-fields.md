@@ -4,5 +4,5 @@
 - **Symptom:** after `ADD ATTRIBUTE`, `SELECT x FROM make_pair() WITH ORDINALITY x` in a view returned `(7,2,,1)` instead of `(7,2,1)`. `ROWS FROM` did the same.
 - **Cause:** `RowTypeAdapter` rebuilt every whole row of a function from the item's current columns. That is right only for a row that has the composite type.
 - **Fix:** an anonymous row keeps the columns that its stored arguments name, at their new positions, and loses the dropped ones.
-- **Left:** SQL text can only say `x.*`, so a restored dump has the added fields, as for the whole row of a join.
+- **Left:** SQL text can only say `x.*`, so a restored dump has the added fields, as for the whole row of a join. PostgreSQL 15's printed definition gains them too.
 - **Test:** `test_anonymous_function_row_in_view_gains_no_field`.

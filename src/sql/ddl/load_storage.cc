@@ -160,6 +160,8 @@ std::vector<RowSegment> LoadStorage::read_written_rows() const {
 }
 
 void LoadStorage::start_batch(std::vector<RowSegment> segments) {
+  // Without the table's lock the load cannot commit, however many batches follow.
+  context_.transaction->get_locks().throw_if_lock_lost();
   lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) {
     // Other threads free what a commit allocates, so it must not add up as the session's.
     const std::int64_t initial_size = get_fiber_allocated_size();
