@@ -198,11 +198,10 @@ void WriteBuffer::roll_back_to(WritePosition position, bool forgets_keys) try {
 
 void WriteBuffer::omit_keys(KeyIntervalSet keys) {
   index_.omit_keys(std::move(keys));
+  // catalog_write_count_ stays, so the commit certifies all the reads that a schema change does.
   encoded_size_ = 0;
-  catalog_write_count_ = 0;
   const auto count_mutation = [this](const Mutation& mutation) {
     encoded_size_ += get_max_encoded_size(mutation);
-    catalog_write_count_ += mutation.key.starts_with(catalog_key_prefix) ? 1 : 0;
   };
   for (WriteIndex::Reader reader = index_.read_entries(); const auto entry = reader.read_next();) {
     if (entry->latest_write != nullptr) {

@@ -56,6 +56,17 @@ def test_block_loses_to_committed_migration(sessions):
     assert sessions.fetch_rows("TABLE later") == [(1,)]
 
 
+@pytest.mark.parametrize("is_query_first", [True, False], ids=["earlier_query", "later_query"])
+def test_read_committed_block_certifies_its_queries(sessions, is_query_first):
+    """The block keeps its snapshot from CREATE FUNCTION on, and takes no write locks."""
+    query = "SELECT count(*) FROM users WHERE name > 'x'"
+    block = sessions.begin_block(0, query if is_query_first else "")
+    block.execute(make_script("a"))
+    sessions.open_connection(1, "INSERT INTO users (name) VALUES ('y')")
+    statement = "COMMIT" if is_query_first else f"{query}; COMMIT"
+    assert try_execute(block, statement).sqlstate == "40001"
+
+
 def test_blocks_conflict_on_rows(sessions):
     blocks = [sessions.open_connection(index, f"BEGIN; {make_script('a')}") for index in (0, 1)]
     assert [try_execute(block, "COMMIT").sqlstate for block in blocks] == [SUCCESS, "40001"]
