@@ -41,7 +41,8 @@ class ReferenceCollector final : public TreeVisitor {
         item != function_columns_.end() && node.reads_range()) {
       if (node.kind == ResolvedKind::whole_row) {
         add_type(node.type);
-        return false;
+        // An outer query selects the fields of an anonymous row by position.
+        return !is_composite_type(node.type);
       }
       if (const RecordField& column = item->second.at(node.index); column.relation_oid != 0) {
         add_column(column.relation_oid, column.column_index);

@@ -72,10 +72,13 @@ def test_dropped_column_shifts_no_returned_field(sessions, body, expected_sqlsta
 @pytest.mark.parametrize(
     ("source", "expected_texts"),
     [
-        ("make_pair() WITH ORDINALITY x", ["(7,2,1)", "(7,2,1)", "(2,1)"]),
-        ("ROWS FROM (make_pair(), abs(-5)) x", ["(7,2,5)", "(7,2,5)", "(2,5)"]),
-        ("ROWS FROM (make_pair(), make_pair()) x (p, q, r)", ["(7,2,7,2)", "(7,2,7,2)", "(2,2)"]),
-        ("make_pair() x", ["(7,2,)", "(7,2,,)", "(2,)"]),
+        ("make_pair() WITH ORDINALITY x", ["(7,2,1)", "(7,2,1)", "(7,2,1)"]),
+        ("ROWS FROM (make_pair(), abs(-5)) x", ["(7,2,5)", "(7,2,5)", "(7,2,5)"]),
+        (
+            "ROWS FROM (make_pair(), make_pair()) x (p, q, r)",
+            ["(7,2,7,2)", "(7,2,7,2)", "(7,2,7,2)"],
+        ),
+        ("make_pair() x", ["(7,2,)", "(7,2,,)", "(7,2,)"]),
     ],
     ids=["ordinality", "rows_from", "aliases", "composite_row"],
 )
@@ -92,8 +95,25 @@ def test_anonymous_function_row_in_view_gains_no_field(sessions, source, expecte
     for change in [
         "ADD ATTRIBUTE c int",
         "ADD ATTRIBUTE d int",
-        "DROP ATTRIBUTE a, DROP ATTRIBUTE c",
+        "DROP ATTRIBUTE c",
     ]:
         connection.execute(f"ALTER TYPE pair {change}")
         texts.append(fetch_value(connection, "TABLE pairs"))
     assert texts == expected_texts
+
+
+@pytest.mark.parametrize(
+    "source", ["list_items() WITH ORDINALITY x", "ROWS FROM (list_items(), abs(-5)) x"]
+)
+def test_view_depends_on_fields_of_anonymous_function_row(sessions, source):
+    sessions.create_schema(
+        f"""CREATE TABLE items AS SELECT 0 AS obsolete, 100 AS price, 3 AS stock;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
+        CREATE VIEW report AS SELECT (x).price FROM (SELECT x FROM {source}) s"""
+    )
+    connection = sessions.open_connection()
+    assert try_execute(connection, "ALTER TABLE items DROP obsolete").sqlstate == "2BP01"
+    assert try_execute(connection, "ALTER TABLE items ALTER price TYPE text").sqlstate == "0A000"
+    assert fetch_value(connection, "TABLE report") == 100
+    connection.execute("ALTER TABLE items DROP obsolete CASCADE")
+    assert try_execute(connection, "TABLE report").sqlstate == "42P01"
