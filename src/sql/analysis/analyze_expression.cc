@@ -430,10 +430,12 @@ ResolvedPtr ExpressionAnalyzer::analyze_array_position(const Node& node) {
 }
 
 void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const Node& base,
-                                       NodeList steps) {
+                                       NodeList steps, StarPosition position) {
   if (const RangeEntry* entry = steps.empty() ? names_.find_record_entry(base) : nullptr) {
-    std::ranges::transform(entry->columns, std::back_inserter(columns),
-                           &ScopeColumn::make_named_reference);
+    std::ranges::transform(names_.counts_unbound_columns(position)
+                               ? names_.list_counted_columns(*entry)
+                               : entry->columns,
+                           std::back_inserter(columns), &ScopeColumn::make_named_reference);
     return;
   }
   const ResolvedPtr record = analyze_indirection(base, steps);
@@ -441,7 +443,7 @@ void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const N
     throw_sql_error(SqlState::wrong_object_type, "type {} is not composite",
                     coercer_.describe_type(record->type));
   }
-  names_.expand_record(columns, record);
+  names_.expand_record(columns, record, position);
 }
 
 void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& columns, const Node& node,
@@ -451,7 +453,7 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
     try {
       if (const ResolvedPtr variable =
               ends_with_star(parts) ? names_.try_resolve_variable(*node.column_ref) : nullptr) {
-        names_.expand_record(columns, variable);
+        names_.expand_record(columns, variable, position);
       } else if (ends_with_star(parts)) {
         names_.expand_star(columns, parts.first(parts.size() - 1), position);
       } else {
@@ -467,7 +469,8 @@ void ExpressionAnalyzer::append_expanded_columns(std::vector<NamedValue>& column
   if (node.node_case == PG_QUERY__NODE__NODE_A_INDIRECTION) {
     const NodeList steps = QUORATE_NODES(*node.a_indirection, indirection);
     if (ends_with_star(steps)) {
-      return expand_record(columns, *node.a_indirection->arg, steps.first(steps.size() - 1));
+      return expand_record(columns, *node.a_indirection->arg, steps.first(steps.size() - 1),
+                           position);
     }
   }
   NamedValue& column =

@@ -387,6 +387,18 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_join(const PgQuery__JoinExpr&
     column.is_unbound =
         keeps_unbound_columns_ && !options_.bound_names->contains_column(column.attribute);
   }
+  if (!keeps_unbound_columns_ && names_.counts_unbound_columns(StarPosition::selected_row)) {
+    const auto merged = std::span(joined.columns).first(source.merged_columns.size());
+    joined.join_columns.assign(merged.begin(), merged.end());
+    // The last entry of an input exposes its columns.
+    for (const AnalyzedItem* input : {&left, &right}) {
+      std::ranges::copy_if(names_.list_counted_columns(input->entries.back()),
+                           std::back_inserter(joined.join_columns), [&](const ScopeColumn& column) {
+                             return std::ranges::count(merged, column.name, &ScopeColumn::name) ==
+                                    0;
+                           });
+    }
+  }
   std::vector<RangeEntry> entries = std::move(left.entries);
   if (join.alias == nullptr || join.quals != nullptr) {
     names_.append_entries(entries, std::move(right.entries));

@@ -91,7 +91,8 @@ class ExpressionAnalyzer {
   // `steps` has the subscript or the slice of each dimension.
   ResolvedPtr analyze_array_subscripts(const ResolvedPtr& array, NodeList steps);
   ResolvedPtr analyze_json_subscript(const Node& node);
-  void expand_record(std::vector<NamedValue>& columns, const Node& base, NodeList steps);
+  void expand_record(std::vector<NamedValue>& columns, const Node& base, NodeList steps,
+                     StarPosition position);
   void require_no_variables(const ResolvedExpression& value, std::string_view clause_name) const;
 
   // analyze_operator.cc

@@ -110,6 +110,21 @@ void NameResolver::hide_uncounted_columns(RangeEntry& entry) const {
   }
 }
 
+bool NameResolver::counts_unbound_columns(StarPosition position) const {
+  return position == StarPosition::selected_row && bound_names_ != nullptr &&
+         !bound_names_->has_discarded_names;
+}
+
+std::vector<ScopeColumn> NameResolver::list_counted_columns(const RangeEntry& entry) const {
+  std::vector<ScopeColumn> columns = !entry.join_columns.empty()  ? entry.join_columns
+                                     : !entry.row_columns.empty() ? entry.row_columns
+                                                                  : entry.columns;
+  std::erase_if(columns, [&](const ScopeColumn& column) {
+    return !bound_names_->counts_column(column.attribute);
+  });
+  return columns;
+}
+
 bool NameResolver::is_later_column(const Relation& relation, std::size_t column_index) const {
   return stored_text_rules_ != nullptr &&
          stored_text_rules_->is_later_column(relation, column_index);
@@ -259,14 +274,9 @@ const ScopeColumn* NameResolver::find_unbound_column(NodeList parts) const {
 void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
                                StarPosition position) const {
   const auto append_entry = [&](const RangeEntry& entry) {
-    // Release 0.4.0 recorded only the selected field of (ROW(t.*, 1)).f2, and counted every column.
-    if (position == StarPosition::selected_row && !entry.row_columns.empty() &&
-        !bound_names_->has_discarded_names) {
-      for (const ScopeColumn& column : entry.row_columns) {
-        if (bound_names_->counts_column(column.attribute)) {
-          columns.push_back(column.make_named_reference());
-        }
-      }
+    if (counts_unbound_columns(position)) {
+      std::ranges::transform(list_counted_columns(entry), std::back_inserter(columns),
+                             &ScopeColumn::make_named_reference);
       return;
     }
     const bool has_hidden_columns =
@@ -422,15 +432,17 @@ ResolvedPtr NameResolver::select_field(const ResolvedPtr& record, std::size_t po
   return make_resolved(std::move(selection));
 }
 
-void NameResolver::expand_record(std::vector<NamedValue>& columns,
-                                 const ResolvedPtr& record) const {
+void NameResolver::expand_record(std::vector<NamedValue>& columns, const ResolvedPtr& record,
+                                 StarPosition star_position) const {
   const auto row = row_relations_.find(record->record_shape);
   const RecordShape shape = find_shape(*record);
   for (std::size_t position = 0; const RecordField& field : *shape) {
     ResolvedPtr value = select_field(record, position++);
-    const bool is_bound = bound_names_ == nullptr || value->kind != ResolvedKind::field_selection ||
-                          bound_names_->contains_column(
-                              {value->relation_oid, static_cast<ColumnIndex>(value->index)});
+    const ColumnOrigin origin{value->relation_oid, static_cast<ColumnIndex>(value->index)};
+    const bool is_bound =
+        bound_names_ == nullptr || value->kind != ResolvedKind::field_selection ||
+        (counts_unbound_columns(star_position) ? bound_names_->counts_column(origin)
+                                               : bound_names_->contains_column(origin));
     if (is_bound && (row == row_relations_.end() || !is_later_column(*row->second, value->index))) {
       columns.push_back({field.name, std::move(value)});
     }

@@ -29,6 +29,10 @@ class NameResolver {
   void hide_unbound_columns(RangeEntry& entry, std::size_t alias_count) const;
   // Removes only those that BoundNames::counts_column() rejects. Precondition: it has bound_names.
   void hide_uncounted_columns(RangeEntry& entry) const;
+  // Release 0.4.0 recorded only the selected field of (ROW(t.*, 1)).f2, and counted every column.
+  [[nodiscard]] bool counts_unbound_columns(StarPosition position) const;
+  // The columns that such a `*` has. Precondition: it has bound_names.
+  [[nodiscard]] std::vector<ScopeColumn> list_counted_columns(const RangeEntry& entry) const;
   // Throws 42712 for a duplicate alias.
   void append_entries(std::vector<RangeEntry>& entries, std::vector<RangeEntry> new_entries) const;
 
@@ -50,7 +54,8 @@ class NameResolver {
   // Precondition: `record` has a shape with that position.
   [[nodiscard]] ResolvedPtr select_field(const ResolvedPtr& record, std::size_t position) const;
   // Appends the columns of `(record).*`.
-  void expand_record(std::vector<NamedValue>& columns, const ResolvedPtr& record) const;
+  void expand_record(std::vector<NamedValue>& columns, const ResolvedPtr& record,
+                     StarPosition star_position) const;
 
  private:
   friend class NestedScope;

@@ -49,6 +49,8 @@ struct RangeEntry {
   Type row_type = types::record;
   // The fields of the whole row, if `columns` omits some.
   std::vector<ScopeColumn> row_columns;
+  // In a body of release 0.4.0, those of a join together with the hidden ones of its inputs.
+  std::vector<ScopeColumn> join_columns;
 
   // Appends a column of the range that has the name, type and origin of `source`.
   void add_column(const NamedValue& source);

@@ -288,6 +288,11 @@ def test_column_added_after_upgrade_moves_no_counted_field(start_cluster):
         "SELECT (ROW(p.*, 3, 4)).f2 FROM (SELECT * FROM parcels) p",
         "SELECT (ROW(v.*, 3, 4)).f2 FROM parcel_view v",
         "SELECT (ROW(r.*, 3, 4)).f2 FROM list_parcels() r",
+        "SELECT (ROW((p).*, 3, 4)).f2 FROM parcels p",
+        "SELECT (ROW((list_parcels()).*, 3, 4)).f2 FROM parcels LIMIT 1",
+        "SELECT (ROW(j.*, 3, 4, 5, 6)).f4 FROM (parcels CROSS JOIN depots) j",
+        "SELECT (ROW(j.*)).f3 FROM (parcels CROSS JOIN depots) j",
+        "SELECT (ROW(j.*)).f3 FROM (parcels JOIN parcel_view USING (id) CROSS JOIN depots) j",
         "SELECT d FROM (parcels JOIN depots ON code > 0 AND size > 0) j (a, b, d)",
         "SELECT d FROM (parcel_view CROSS JOIN depots) j (a, b, d)",
         "SELECT d FROM ((SELECT * FROM parcels) p CROSS JOIN depots) j (a, b, d)",
@@ -310,6 +315,7 @@ def test_column_added_after_upgrade_moves_no_counted_field(start_cluster):
     def fetch_values():
         return [fetch_value(connection, f"SELECT get_{index}()") for index in range(len(queries))]
 
+    assert fetch_values() == [3] * len(queries)
     for change in [
         "ALTER TABLE parcels ADD fee int DEFAULT 9 + 0 * random()",
         "ALTER TABLE parcels ADD tax int DEFAULT 8",
@@ -337,3 +343,17 @@ def test_column_added_before_upgrade_moves_no_counted_field(start_cluster):
     upgrade_with_full_stop(cluster)
     query = "SELECT get_before(), get_after()"
     assert cluster.open_connection().execute(query).fetchone() == (4, 3)
+
+
+@pytest.mark.known_bug("release 0.4.0 stored no reference to the row type of a discarded call")
+def test_later_column_of_discarded_call_moves_no_counted_field(start_cluster):
+    cluster = start_release(start_cluster, 4, node_count=1)
+    cluster.execute_setup(
+        "CREATE TABLE parcels AS SELECT 1 id",
+        "CREATE FUNCTION list_parcels() RETURNS SETOF parcels LANGUAGE sql AS 'TABLE parcels'",
+        "CREATE FUNCTION get_value() RETURNS int RETURN (SELECT (ROW((list_parcels()).*, 3)).f2)",
+    )
+    upgrade_with_full_stop(cluster)
+    wait_for_version_5_rules(cluster)
+    connection = cluster.execute_setup("ALTER TABLE parcels ADD fee int DEFAULT 9")
+    assert fetch_value(connection, "SELECT get_value()") == 3
