@@ -1,6 +1,7 @@
 """At READ COMMITTED, a write that leaves its row unchanged waits for the row's holder."""
 
 import pytest
+from cluster import wait_until
 from outcomes import SUCCESS, try_execute
 
 READ_COMMITTED = "SET default_transaction_isolation = 'read committed'"
@@ -73,3 +74,32 @@ def test_write_of_many_unchanged_rows_waits_for_holder(sessions, row_count):
     sessions.begin_block(0, "SELECT FROM series WHERE id = 1 FOR UPDATE")
     caller = sessions.open_connection(1, f"{READ_COMMITTED}; SET lock_timeout = '100ms'")
     assert try_execute(caller, f"{WRITES['update']}; {ISSUE_INVOICE}").sqlstate == "55P03"
+
+
+@pytest.mark.parametrize(
+    "lock",
+    ["FROM invoices FOR UPDATE SKIP LOCKED", "pg_advisory_xact_lock(1)"],
+    ids=["search", "lock"],
+)
+@pytest.mark.parametrize(
+    "write", [WRITES["upsert"], "INSERT INTO orders VALUES (1)"], ids=["unchanged_row", "parent"]
+)
+def test_later_handler_does_not_catch_timeout_of_earlier_write(sessions, write, lock):
+    sessions.create_schema(
+        f"""{SCHEMA} CREATE TABLE orders (series int REFERENCES series); CREATE SEQUENCE progress"""
+    )
+    holder = sessions.begin_block(0, "SELECT FROM series FOR UPDATE")
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    block = f"""DO $$ BEGIN
+                  {write};
+                  BEGIN
+                    SET LOCAL lock_timeout = '1ms'; PERFORM {lock}; SET LOCAL lock_timeout = 0;
+                    {ISSUE_INVOICE};
+                  EXCEPTION WHEN OTHERS THEN END;
+                  PERFORM nextval('progress');
+                END $$"""
+    call = sessions.submit_call(try_execute, caller, block)
+    wait_until(lambda: sessions.fetch_rows("SELECT is_called FROM progress")[0][0], "it has run")
+    holder.execute("COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices") == [(1,)]
