@@ -9,6 +9,26 @@ namespace {
 
 constexpr std::uint32_t max_substituted_size = 200;
 
+// A CASE whose first condition becomes true is reduced to that result. Thus the guard of a view's
+// column does not prevent the match with an index.
+ExpressionPtr replace_slots(const ExpressionPtr& expression, const SlotSet& slots,
+                            const std::vector<Assignment>& assignments) {
+  const auto find_value = [&](const ExpressionPtr& part) {
+    return part->is_slot() && slots.contains(part->index)
+               ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
+               : nullptr;
+  };
+  return rewrite_expression(expression, [&](const ExpressionPtr& part) {
+    if (part->kind != ExpressionKind::case_when) {
+      return find_value(part);
+    }
+    const ExpressionPtr condition = find_value(part->arguments[0]);
+    return condition != nullptr && condition->is_constant() && condition->value.is_true()
+               ? replace_slots(part->arguments[1], slots, assignments)
+               : nullptr;
+  });
+}
+
 }  // namespace
 
 ExpressionPtr substitute_slots(const ExpressionPtr& expression,
@@ -30,11 +50,7 @@ ExpressionPtr substitute_slots(const ExpressionPtr& expression,
   if (replaced_slots.empty()) {
     return expression;
   }
-  ExpressionPtr result = rewrite_expression(expression, [&](const ExpressionPtr& part) {
-    return part->is_slot() && replaced_slots.contains(part->index)
-               ? std::ranges::find(assignments, part->index, &Assignment::slot)->expression
-               : nullptr;
-  });
+  ExpressionPtr result = replace_slots(expression, replaced_slots, assignments);
   // A subquery would still read the original slot, and repeated substitution must not double the
   // size.
   const bool has_grown =
