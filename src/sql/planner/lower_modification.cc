@@ -3,12 +3,26 @@
 #include <algorithm>
 
 #include "sql/catalog/domain.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/planner/predicates.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/write_plan.h"
 
 namespace quorate::sql {
+namespace {
+
+// As in PostgreSQL, a NULL that needs no conversion is no default.
+bool has_default(const Domain& domain, StatementContext& context) {
+  if (domain.default_expression.empty()) {
+    return false;
+  }
+  const ResolvedPtr value = load_expression(domain.default_expression, {}, {}, context);
+  return !value->is_constant() || !value->value.is_null() || value->type.typmod != -1 ||
+         is_domain_type(value->type);
+}
+
+}  // namespace
 
 LoweredQuery QueryLowering::lower_modification(const Modification& modification) {
   is_writing_ = true;
@@ -224,7 +238,7 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   }
   for (std::size_t index = 0; index < table_columns.size(); ++index) {
     const Domain* domain = context_.catalog->find_domain(view.columns[index].type.domain_oid);
-    if (table_columns[index] && domain != nullptr && !domain->default_expression.empty() &&
+    if (table_columns[index] && domain != nullptr && has_default(*domain, context_) &&
         target.node.table->columns[*table_columns[index]].generation != ColumnGeneration::stored) {
       target.view_defaults[*table_columns[index]] = {&view, static_cast<ColumnIndex>(index)};
     }
