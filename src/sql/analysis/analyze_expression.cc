@@ -432,11 +432,7 @@ ResolvedPtr ExpressionAnalyzer::analyze_array_position(const Node& node) {
 void ExpressionAnalyzer::expand_record(std::vector<NamedValue>& columns, const Node& base,
                                        NodeList steps, StarPosition position) {
   if (const RangeEntry* entry = steps.empty() ? names_.find_record_entry(base) : nullptr) {
-    std::ranges::transform(names_.counts_unbound_columns(position)
-                               ? names_.list_counted_columns(*entry)
-                               : entry->columns,
-                           std::back_inserter(columns), &ScopeColumn::make_named_reference);
-    return;
+    return names_.append_all_columns(columns, *entry, position);
   }
   const ResolvedPtr record = analyze_indirection(base, steps);
   if (names_.find_shape(*record) == nullptr) {

@@ -271,16 +271,29 @@ const ScopeColumn* NameResolver::find_unbound_column(NodeList parts) const {
              : nullptr;
 }
 
+void NameResolver::append_all_columns(std::vector<NamedValue>& columns, const RangeEntry& entry,
+                                      StarPosition position) const {
+  for (const ScopeColumn& column :
+       counts_unbound_columns(position) ? list_counted_columns(entry) : entry.columns) {
+    record_counted_column(column.attribute, position);
+    columns.push_back(column.make_named_reference());
+  }
+}
+
+// Analysis discards the other fields of (ROW(t.*, 1)).f2, but they decide which one is selected.
+void NameResolver::record_counted_column(ColumnOrigin column, StarPosition position) const {
+  if (name_record_ != nullptr && position != StarPosition::select_list) {
+    name_record_->add_column(column);
+  }
+}
+
 void NameResolver::expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
                                StarPosition position) const {
   const auto append_entry = [&](const RangeEntry& entry) {
-    if (counts_unbound_columns(position)) {
-      std::ranges::transform(list_counted_columns(entry), std::back_inserter(columns),
-                             &ScopeColumn::make_named_reference);
-      return;
+    if (position != StarPosition::select_list) {
+      return append_all_columns(columns, entry, position);
     }
-    const bool has_hidden_columns =
-        position == StarPosition::select_list && entry.row_columns.size() > entry.columns.size();
+    const bool has_hidden_columns = entry.row_columns.size() > entry.columns.size();
     const bool is_result_row =
         has_hidden_columns && scope_->parent == nullptr &&
         entry.row_columns.back().attribute.relation_oid == bound_names_->result_relation_oid;
@@ -444,6 +457,7 @@ void NameResolver::expand_record(std::vector<NamedValue>& columns, const Resolve
         (counts_unbound_columns(star_position) ? bound_names_->counts_column(origin)
                                                : bound_names_->contains_column(origin));
     if (is_bound && (row == row_relations_.end() || !is_later_column(*row->second, value->index))) {
+      record_counted_column(origin, star_position);
       columns.push_back({field.name, std::move(value)});
     }
   }

@@ -41,6 +41,9 @@ class NameResolver {
   [[nodiscard]] ResolvedPtr try_resolve_variable(const PgQuery__ColumnRef& reference) const;
   // The result has no name.
   NamedValue resolve_column(const PgQuery__ColumnRef& reference);
+  // Appends the columns of `(alias).*`.
+  void append_all_columns(std::vector<NamedValue>& columns, const RangeEntry& entry,
+                          StarPosition position) const;
   // Appends the columns of `*` or `alias.*`.
   void expand_star(std::vector<NamedValue>& columns, NodeList qualifiers,
                    StarPosition position) const;
@@ -58,6 +61,7 @@ class NameResolver {
                      StarPosition star_position) const;
 
  private:
+  void record_counted_column(ColumnOrigin column, StarPosition position) const;
   friend class NestedScope;
 
   // The item whose whole row `reference` means, or null.

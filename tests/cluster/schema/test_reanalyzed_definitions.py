@@ -117,3 +117,27 @@ def test_view_depends_on_fields_of_anonymous_function_row(sessions, source):
     assert fetch_value(connection, "TABLE report") == 100
     connection.execute("ALTER TABLE items DROP obsolete CASCADE")
     assert try_execute(connection, "TABLE report").sqlstate == "42P01"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (ROW(p.*, 7, 8, 9)).f2 FROM parcels p",
+        "SELECT (ROW(p.*)).f2 FROM parcels p",
+        "SELECT (ROW((p).*, 2, 8, 9)).f3 FROM parcels p",
+        "SELECT (ROW(j.*)).f4 FROM (parcels CROSS JOIN parcels b) j",
+        "SELECT (ROW(r.*, 2, 8, 9)).f3 FROM list_parcels() r",
+        "SELECT (ROW((list_parcels()).*, 2, 8, 9)).f3",
+    ],
+    ids=["constants", "plain", "parenthesized", "join", "function", "call"],
+)
+def test_standard_body_selects_its_field_after_star(sessions, query):
+    sessions.create_schema(
+        f"""CREATE TABLE parcels AS SELECT 1 AS id, 2 AS weight;
+        CREATE FUNCTION list_parcels() RETURNS SETOF parcels LANGUAGE sql AS 'TABLE parcels';
+        CREATE FUNCTION get_value() RETURNS int RETURN ({query})"""
+    )
+    connection = sessions.open_connection()
+    assert fetch_value(connection, "SELECT get_value()") == 2
+    connection.execute("ALTER TABLE parcels ADD fee int DEFAULT 5")
+    assert fetch_value(connection, "SELECT get_value()") == 2
