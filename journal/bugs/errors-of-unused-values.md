@@ -8,5 +8,5 @@
 - **Cost:** as in PostgreSQL, a column that is used twice is computed twice. Sorts, joins and windows hold its inputs instead of its value. `OFFSET 0` prevents both, and `MemoryTest` now needs it to fill the memory.
 - **Second fix:** so do `RETURNING`, the actions of `MERGE`, a subquery in any of these, and a condition where `CASE` or `COALESCE` may skip the column. That condition also reads a marker of the view's rows, so it stays where the optimizer put it before. A `WITH` query is merged in a modification and in an expression's subquery too, and is lowered again if its reference is.
 - **What remains** is the order of conditions, which PostgreSQL's manual leaves open in "Expression Evaluation Rules", with `CASE` as the remedy. A `WITH` query with several references is computed once, even if it is `NOT MATERIALIZED`.
-- **Regression of the second fix,** found by independent testing of it (a model): the marker hid the table's expression index from a `COALESCE` or `CASE`. The optimizer now removes it when it moves the condition into the view (`test_view_expression_indexes.py`).
+- **Regression of the second fix,** found by independent testing of it (a model): the marker hid the table's expression index from a `COALESCE` or `CASE`. The optimizer now removes it when it moves the condition into the view (`test_view_expression_indexes.py`). A marker for each column also halved the number of computed columns that a statement can have (54001), so a view's columns share one.
 - **Tests:** `test_unused_value_of_view_raises_no_error`, `test_unused_argument_of_window_function_does_not_fail`.

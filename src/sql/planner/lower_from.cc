@@ -240,16 +240,25 @@ PlanNodePtr QueryLowering::define_derived_table(
   SlotSet used_slots;
   LoweredRange& range = ranges_[item.range];
   range.level = level_;
+  // The columns without a subquery share one slot.
+  ExpressionPtr constant_guard;
+  const auto get_guard = [&](const ExpressionPtr& definition) {
+    const ExpressionPtr value = make_definition_guard(definition);
+    ExpressionPtr own_guard;
+    ExpressionPtr& guard = value->is_constant() ? constant_guard : own_guard;
+    if (guard == nullptr) {
+      guard =
+          assign_to_new_slot(value, projection.assignments, fmt::format("{}.*", get_alias(item)));
+    }
+    return guard;
+  };
   for (std::size_t index = 0; index < query.columns.size(); ++index) {
     // Outer joins and grouping sets assign NULL to single slots, so a column of an outer query, or
     // a repeated one, needs a slot of its own.
     ExpressionPtr& column = query.columns[index];
     const bool is_movable = is_simple && is_movable_column(*column);
     range.definitions.push_back(is_movable ? column : nullptr);
-    range.definition_guards.push_back(
-        is_movable ? assign_to_new_slot(make_definition_guard(column), projection.assignments,
-                                        fmt::format("{}.*", get_alias(item)))
-                   : nullptr);
+    range.definition_guards.push_back(is_movable ? get_guard(column) : nullptr);
     if (!column->is_slot() || !query.root->produced_slots.contains(column->index) ||
         used_slots.contains(column->index)) {
       column = assign_to_new_slot(column, projection.assignments,

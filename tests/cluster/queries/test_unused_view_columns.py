@@ -87,3 +87,11 @@ def test_unused_value_of_view_raises_no_error(connections, query):
         assert outcome.sqlstate == SUCCESS, outcome
         results.append(sorted(outcome.rows, key=repr))
     assert results[0] == results[1]
+
+
+def test_union_of_many_wide_views_fits_slot_limit(connections):
+    columns = ", ".join(f"id + {number} AS c{number}" for number in range(200))
+    query = " UNION ALL ".join(["TABLE wide"] * 170)
+    for connection in connections:
+        connection.execute(f"CREATE VIEW wide AS SELECT {columns} FROM kinds")
+        assert connection.execute(f"SELECT sum(c1) FROM ({query}) rows").fetchall() == [(1530,)]
