@@ -11,6 +11,9 @@
 namespace quorate {
 namespace {
 
+// An idle cluster orders an entry every second. A longer gap may hide a step that is not recorded.
+constexpr Duration max_idle_timestamp_gap = std::chrono::seconds(2);
+
 // The clock steps and readings of an archive, relative to one target time.
 class ClockHistory {
  public:
@@ -24,7 +27,10 @@ class ClockHistory {
       record_excluded_batch(batch);
       return;
     }
-    earlier_step_sum_ += read_clock_step(batch);
+    const Duration step = read_clock_step(batch);
+    may_be_ahead_ |= step > Duration::zero() ||
+                     batch.get_header().timestamp - last_included_time_ > max_idle_timestamp_gap;
+    may_be_behind_ |= step < Duration::zero();
     last_included_time_ = std::max(last_included_time_, batch.get_header().timestamp);
     last_included_entry_ = batch.get_last_position().sequence_number;
   }
@@ -62,10 +68,9 @@ class ClockHistory {
     }
   }
 
-  // An idle cluster orders an entry every second. No step is recorded across a restart.
   [[nodiscard]] bool has_timestamp_gap() const {
     return first_excluded_time_ &&
-           *first_excluded_time_ - last_included_time_ > 2 * max_clock_disagreement;
+           *first_excluded_time_ - last_included_time_ > max_idle_timestamp_gap;
   }
 
   // Of a batch after the target. Empty unless it casts doubt on the clocks at the target.
@@ -74,14 +79,12 @@ class ClockHistory {
       return fmt::format("stepped over it, from {} to {}", format_time(time - step),
                          format_time(time));
     }
-    if (earlier_step_sum_ > max_unrecorded_clock_step &&
-        (step < Duration::zero() || timestamp - time > max_clock_disagreement)) {
-      return fmt::format("stepped ahead by {:.1f} s before it, and back to {} after it",
-                         to_seconds(earlier_step_sum_), format_time(time));
+    if (may_be_ahead_ && (step < Duration::zero() || timestamp - time > max_clock_disagreement)) {
+      return fmt::format("may have stepped ahead before it, and went back to {} after it",
+                         format_time(time));
     }
-    if (-earlier_step_sum_ > max_unrecorded_clock_step && step > Duration::zero()) {
-      return fmt::format("stepped back by {:.1f} s before it, and ahead to {} after it",
-                         to_seconds(-earlier_step_sum_), format_time(time));
+    if (may_be_behind_ && step > Duration::zero()) {
+      return fmt::format("stepped back before it, and ahead to {} after it", format_time(time));
     }
     return "";
   }
@@ -89,8 +92,9 @@ class ClockHistory {
   WallTime target_time_;
   WallTime last_included_time_;
   SequenceNumber last_included_entry_;
-  // Of the steps before the target.
-  Duration earlier_step_sum_{0};
+  // By the steps and gaps before the target. A later correction does not clear them.
+  bool may_be_ahead_ = false;
+  bool may_be_behind_ = false;
   std::optional<WallTime> first_excluded_time_;
   // The last entry before the target, if the timestamp was ahead of the clocks' later readings.
   std::optional<SequenceNumber> last_earlier_entry_;

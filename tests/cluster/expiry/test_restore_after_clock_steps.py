@@ -129,6 +129,23 @@ def test_target_after_the_correction_of_an_unrecorded_lead_is_refused(create_clu
     assert stepped.read_restored_ids(re.search(r"--sequence-number=\d+", error)[0]) == [1, 2]
 
 
+def test_target_during_a_lead_that_began_at_a_restart_is_refused(create_cluster, tmp_path):
+    """No step ahead is recorded, and the clock steps back to a time after the target."""
+    lead_s = 3
+    stepped = SteppedCluster(create_cluster, tmp_path, node_count=1)
+    stepped.node.stop_process()
+    set_clock_offset(stepped.offset_path, lead_s)
+    stepped.cluster.start_nodes()
+    stepped.archive_through(stepped.insert_row(2) + timedelta(seconds=lead_s))
+    target_time = stepped.insert_row(3)
+    stepped.step_clocks(0)
+    stepped.archive_through(target_time)
+
+    error = stepped.run_restore("--time", target_time.isoformat()).stderr
+
+    assert "--sequence-number=" in error
+
+
 def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path):
     stepped = SteppedCluster(create_cluster, tmp_path, node_count=1)
     stepped.step_clocks(-STEP_S)
@@ -139,7 +156,7 @@ def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path
 
     error = stepped.run_restore("--time", target_time.isoformat()).stderr
 
-    assert "stepped back by" in error
+    assert "stepped back before it" in error
 
 
 def test_restarts_behind_slow_links_are_no_clock_steps(start_cluster, tmp_path):
