@@ -141,3 +141,15 @@ def test_standard_body_selects_its_field_after_star(sessions, query):
     assert fetch_value(connection, "SELECT get_value()") == 2
     connection.execute("ALTER TABLE parcels ADD fee int DEFAULT 5")
     assert fetch_value(connection, "SELECT get_value()") == 2
+
+
+@pytest.mark.known_bug("a function's anonymous whole row in a standard body has later columns")
+def test_anonymous_function_row_in_standard_body_gains_no_field(sessions):
+    sessions.create_schema(
+        """CREATE TABLE items AS SELECT 100 AS price;
+        CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
+        CREATE FUNCTION get_row() RETURNS text
+          RETURN (SELECT x::text FROM list_items() WITH ORDINALITY x);
+        ALTER TABLE items ADD fee int DEFAULT 55"""
+    )
+    assert sessions.fetch_rows("SELECT get_row()") == [("(100,1)",)]
