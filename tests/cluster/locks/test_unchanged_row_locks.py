@@ -90,8 +90,8 @@ def test_later_handler_does_not_catch_timeout_of_earlier_write(sessions, write, 
     )
     holder = sessions.begin_block(0, "SELECT FROM series FOR UPDATE")
     caller = sessions.open_connection(1, READ_COMMITTED)
-    block = f"""DO $$ BEGIN
-                  {write};
+    # A write within the routine could run again with write locks.
+    block = f"""{write}; DO $$ BEGIN
                   BEGIN
                     SET LOCAL lock_timeout = '1ms'; PERFORM {lock}; SET LOCAL lock_timeout = 0;
                     {ISSUE_INVOICE};

@@ -72,12 +72,14 @@ def test_uncontended_lock_before_read_of_busy_row(sessions, kind, pause):
 
 @pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
 def test_cursor_of_statement_that_cannot_run_again(sessions, is_changed):
+    """A write calls the function, which would otherwise take a new snapshot after a long wait."""
     body = """PERFORM pg_advisory_xact_lock(1); PERFORM pg_advisory_unlock_all();
               found_rows := 'listed'; OPEN found_rows FOR SELECT count(*) FROM totals; RETURN ''"""
     sessions.create_schema(SCHEMA + define_function(body))
     holder = sessions.begin_block(1, "SELECT pg_advisory_xact_lock(1)")
     waiter = sessions.begin_block(0)
-    call = sessions.start_blocked_statement(waiter, "SELECT run_body()", holder)
+    insert = "INSERT INTO trailers VALUES (0, length(run_body()))"
+    call = sessions.start_blocked_statement(waiter, insert, holder)
     holder.execute(f"INSERT INTO {'totals' if is_changed else 'scans'} VALUES (1); COMMIT")
     assert call.result().sqlstate == SUCCESS
     outcome = try_execute(waiter, "FETCH listed")
