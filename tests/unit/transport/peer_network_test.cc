@@ -76,22 +76,6 @@ class TestNode {
   void send_message(NodeId destination, Channel channel, std::string message) {
     run_task([&] { network_->send({&destination, 1}, channel, SharedBytes(std::move(message))); });
   }
-  // Returns the last message that `receiver` has then received. Repeats one that the link counts as
-  // dropped, as it does after a busy host has stopped a node for PeerSession::unreachable_timeout.
-  std::pair<NodeId, std::string> deliver_message(TestNode& receiver, const PeerAddress& destination,
-                                                 Channel channel, const std::string& message) {
-    std::optional<std::uint64_t> drop_count;
-    std::vector<std::pair<NodeId, std::string>> messages;
-    EXPECT_TRUE(wait_until([&] {
-      if (const std::uint64_t count = get_link(destination).dropped_message_count;
-          std::exchange(drop_count, count) != count) {
-        send_message(destination.id, channel, message);
-      }
-      messages = receiver.wait_for_messages(0);
-      return !messages.empty();
-    }));
-    return messages.empty() ? std::pair<NodeId, std::string>() : messages.back();
-  }
   void set_cluster_version(ClusterVersion version) {
     run_task([&] { network_->set_cluster_version(version); });
   }
@@ -242,16 +226,40 @@ TEST_F(PeerNetworkTest, ReconnectsToARestartedPeer) {
 }
 
 TEST_F(PeerNetworkTest, StreamMessagesCrossSitesCompressed) {
-  const auto a = start_node(a_, {b_});
-  const auto b = start_node(b_, {a_});
-  ASSERT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
-  const std::pair expected_message(a_.id, std::string(1 << 20, 'x'));
-  // One at a time: compressing all at once could outlast PeerSession::unreachable_timeout.
-  for (int index = 0; index < 50; ++index) {
-    ASSERT_TRUE(a->deliver_message(*b, b_, Channel::stream, expected_message.second) ==
-                expected_message);
+  // A link drops its queue if a busy host stops a node for PeerSession::unreachable_timeout.
+  constexpr int max_attempt_count = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const auto a = start_node(a_, {b_});
+    const auto b = start_node(b_, {a_});
+    ASSERT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
+    const auto has_dropped_message = [&] { return a->get_link(b_).dropped_message_count > 0; };
+    // Lower values are the transport's own tags.
+    char fill_character = 16;
+    const auto deliver_burst = [&](std::size_t message_count, std::size_t byte_count) {
+      std::vector<std::pair<NodeId, std::string>> expected;
+      while (expected.size() < message_count) {
+        expected.emplace_back(a_.id, std::string(byte_count, ++fill_character));
+        a->send_message(b_.id, Channel::stream, expected.back().second);
+      }
+      std::vector<std::pair<NodeId, std::string>> received;
+      return wait_until([&] {
+               std::ranges::move(b->wait_for_messages(0), std::back_inserter(received));
+               return received.size() >= message_count || has_dropped_message();
+             }) &&
+             received == expected;
+    };
+    bool is_delivered = deliver_burst(50, 8 << 10);
+    // One at a time, because compressing all at once could itself outlast that timeout.
+    for (int index = 0; is_delivered && index < 50; ++index) {
+      is_delivered = deliver_burst(1, 1 << 20);
+    }
+    if (is_delivered) {
+      EXPECT_LT(a->get_link(b_).sent_byte_count, 10U << 20U);
+      return;
+    }
+    ASSERT_TRUE(has_dropped_message());
+    ASSERT_LT(attempt_count, max_attempt_count);
   }
-  EXPECT_LT(a->get_link(b_).sent_byte_count, 10U << 20U);
 }
 
 TEST_F(PeerNetworkTest, RelaysToAPeerThatCannotBeDialed) {
