@@ -14,8 +14,8 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import SUCCESS, poll_until
-from preload_libraries import compile_library
-from test_wrong_clocks import CLOCK_LIBRARY_SOURCE, set_clock_offset
+from preload_libraries import CLOCK_LIBRARY_SOURCE, compile_library
+from test_wrong_clocks import set_clock_offset
 
 STEP_S = 1
 

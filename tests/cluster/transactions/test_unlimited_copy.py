@@ -1,11 +1,13 @@
 """One COPY into an empty table that exceeds the limit on a transaction's writes."""
 
 import select
+import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 from cluster import wait_until
+from preload_libraries import CLOCK_LIBRARY_SOURCE, compile_library
 
 ROW_COUNT = 600_000
 CREATE_TABLE = """
@@ -113,6 +115,14 @@ def test_duplicate_of_an_earlier_batch_undoes_the_load(cluster):
     wait_for_reclamation(cluster)
 
 
+def advance_wall_clock(node, offset_s):
+    """Takes effect at the node's next start."""
+    offset_path, library_path = (node.cluster.directory / name for name in ("offset", "clock.so"))
+    offset_path.write_bytes(struct.pack("l", offset_s))
+    compile_library(CLOCK_LIBRARY_SOURCE, library_path, OFFSET_PATH=offset_path)
+    node.environment = {"LD_PRELOAD": str(library_path), "ASAN_OPTIONS": "verify_asan_link_order=0"}
+
+
 def test_crash_leaves_no_rows(cluster):
     node = cluster.nodes[0]
     with (
@@ -124,6 +134,8 @@ def test_crash_leaves_no_rows(cluster):
         wait_for_first_batch(node)
         assert count_stored_keys(cluster) > 10_000
         node.kill_process()
+    # The fragments of a batch that the crash has interrupted expire after an hour.
+    advance_wall_clock(node, 2 * 3600)
     cluster.start_nodes()
     assert count_rows(node) == 0
     wait_for_reclamation(cluster)
