@@ -7,7 +7,7 @@
 - **Fix after a lock:** In such a transaction, the commit certifies a search whose snapshot precedes a grant.
 - **Fix after a write:** `DeferredWriteLocks` locks the written keys, the parents and the rows of running `BEFORE` triggers before the search, and the commit depends on those locks.
   If a key can have had a holder since the snapshot, the statement runs again. The search is certified only if that is impossible, or beyond the limit on locked keys.
-  It is also certified if the request fails: a routine's handler must not catch the timeout of a write that precedes its block.
+  It is also certified if the request fails: a routine's handler must not catch the timeout of a write that precedes its block. Later searches do not repeat that wait.
   These locks are apart from the others, because a rollback to a savepoint between the write and the search must keep them.
 - **After a lost lock:** In a block, a search that followed its lock's grant was in no read-set, so a row that another holder added during a failover went unnoticed.
   `ReadIntent::skipping_search` now records it with the block's queries. A transaction that has left the level does not take a lock from before a search again.

@@ -36,7 +36,7 @@ void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
 bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
                                      bool is_for_commit) {
   is_incomplete_ |= parents_.is_large();
-  if (is_incomplete_) {
+  if (is_incomplete_ || (has_failed_request_ && !is_for_commit)) {
     return false;
   }
   start.write_count = std::max(start.write_count, progress_.write_position.write_count);
@@ -57,6 +57,7 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
     std::unique_ptr<LockHandle> handle = requester_.submit_request({request});
     const LockState state = requester_.wait_for_decision(*handle);
     if (state != LockState::granted && !is_for_commit) {
+      has_failed_request_ = true;
       return false;
     }
     throw_if_lock_failed(state);

@@ -84,6 +84,8 @@ class DeferredWriteLocks {
   int request_count_ = 0;
   // The keys have exceeded a limit.
   bool is_incomplete_ = false;
+  // Only the commit then waits again, so that the timeouts do not add up.
+  bool has_failed_request_ = false;
 };
 
 }  // namespace quorate

@@ -134,3 +134,15 @@ def test_worker_with_earlier_write_ignores_skipped_job(sessions, claim):
     assert fetch_value(second, claim) == 2
     first.execute("COMMIT")
     assert try_execute(second, "COMMIT").sqlstate == SUCCESS
+
+
+def test_searches_do_not_repeat_wait_that_has_timed_out(sessions):
+    """Without a timeout, the second search would wait until the statement's timeout."""
+    sessions.create_schema(SCHEMA)
+    holder = sessions.begin_block(0, f"{LOCK_DEPOT}; {ADD_JOB}")
+    caller = sessions.begin_block(
+        1, f"{SCHEMA_CHANGE}; {UPDATE_DEPOT}; SET lock_timeout = '1ms'; {SEARCH}"
+    )
+    assert try_execute(caller, f"SET lock_timeout = 0; {CLOSE_IF_IDLE}").sqlstate == SUCCESS
+    holder.execute("COMMIT")
+    assert try_execute(caller, "COMMIT").sqlstate == "40001"

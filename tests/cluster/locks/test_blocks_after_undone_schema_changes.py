@@ -1,0 +1,29 @@
+"""A READ COMMITTED block sees a row's previous holder, or fails, after any schema statement."""
+
+import pytest
+from outcomes import SUCCESS, fetch_value, try_execute
+
+LOCK_ROOM = "UPDATE rooms SET id = 1"
+
+
+@pytest.mark.known_bug("the block keeps its snapshot, but has no schema change to certify")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param("CREATE TABLE notes ()", id="control"),
+        pytest.param("CREATE TABLE IF NOT EXISTS rooms ()", id="no_effect"),
+        pytest.param("SAVEPOINT s; CREATE TABLE notes (); ROLLBACK TO s", id="rolled_back"),
+    ],
+)
+def test_room_is_booked_once(sessions, statement):
+    sessions.create_schema(
+        """CREATE TABLE rooms (id int PRIMARY KEY); INSERT INTO rooms VALUES (1);
+        CREATE TABLE bookings (room int)"""
+    )
+    block = sessions.begin_block(0, statement)
+    sessions.begin_block(0, "SELECT FROM rooms FOR UPDATE; INSERT INTO bookings VALUES (1); COMMIT")
+    block.execute(LOCK_ROOM)
+    if fetch_value(block, "SELECT count(*) FROM bookings") == 0:
+        block.execute("INSERT INTO bookings VALUES (1)")
+    assert try_execute(block, "COMMIT").sqlstate in (SUCCESS, "40001")
+    assert sessions.fetch_rows("TABLE bookings") == [(1,)]
