@@ -9,4 +9,5 @@
 - **Still open:** `UNION`, `INTERSECT` and `EXCEPT` are refused by their shapes. They would have to sort both inputs together, since a hash table takes 1 and 1.0 for different values without comparing them.
 - **Sorts** also compare keys, so `count(DISTINCT r)` and `ORDER BY r` still merged such records after `UNION ALL`. `RecordKeyCheck` now sorts the keys' values too, and compares the neighbours: if two rows first differ in dissimilar fields, then so do two neighbours. That doubles the work of a sort by anonymous records, also under a `LIMIT`, unless its key is a row constructor.
 - **Rejected:** remembering only the first row's field types. It would refuse `ROW(1, 2)` beside `ROW(2, date)`, which PostgreSQL sorts.
+- **Open,** found by independent testing of the fix (a model): an index scan that finds no key compares no fields, so it returns no rows instead of 42804 (`test_index_lookup_of_dissimilar_record_fails`).
 - **Test:** `tests/cluster/routines/scripts/record_comparisons.sql`, `test_order_of_records_agrees_with_postgres` and `test_comparison_fails_only_at_dissimilar_field`.

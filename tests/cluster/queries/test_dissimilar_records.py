@@ -95,6 +95,13 @@ def test_index_matches_no_dissimilar_field(connections, condition, field):
     assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
 
 
+@pytest.mark.known_bug("an index scan that finds no key compares no fields")
+@pytest.mark.parametrize("condition", ["c = ROW(4, '0'::text)", "c = ANY (ARRAY[ROW(4, 0.5)])"])
+def test_index_lookup_of_dissimilar_record_fails(connections, condition):
+    query = f"SELECT id FROM counts WHERE {condition}"
+    assert [try_execute(connection, query).sqlstate for connection in connections] == ["42804"] * 2
+
+
 @pytest.mark.known_bug("a hash table would not compare the rows that differ in such a field")
 def test_union_that_reaches_no_dissimilar_field_succeeds(compared_connections):
     query = "SELECT count(*) FROM (SELECT ROW(1, 1) UNION SELECT ROW(2, 1.0)) s"
