@@ -9,5 +9,5 @@
 - **Second fix:** so do `RETURNING`, the actions of `MERGE`, a subquery in any of these, and a condition where `CASE` or `COALESCE` may skip the column. That condition also reads a marker of the view's rows, so it stays where the optimizer put it before. A `WITH` query is merged in a modification and in an expression's subquery too, and is lowered again if its reference is.
 - **What remains** is the order of conditions, which PostgreSQL's manual leaves open in "Expression Evaluation Rules", with `CASE` as the remedy. A `WITH` query with several references is computed once, even if it is `NOT MATERIALIZED`.
 - **Regression of the second fix,** found by independent testing of it (a model): the marker hid the table's expression index from a `COALESCE` or `CASE`. The optimizer now removes it when it moves the condition into the view (`test_view_expression_indexes.py`). A marker for each column also halved the number of computed columns that a statement can have (54001), so a view's columns share one.
-- **Cost of the second fix:** a subquery or a modification repeats a stable function in a view's column for each of its rows, as PostgreSQL does. Some plans changed too. Of about 60,000 generated statements with divisions that PostgreSQL answers, 8 newly raise 22012, beside about 620 that did before. In the four whose plans were compared, conditions or joins run in another order.
+- **Cost of the second fix:** a subquery or a modification repeats a stable function in a view's column for each of its rows, as PostgreSQL does. Some plans changed too. Of about 60,000 generated statements with divisions that PostgreSQL answers, 8 newly raise 22012, beside about 620 that did before. In the three whose plans were compared, conditions or joins run in another order. In a statement of another run, a left join is no longer reduced to an inner join.
 - **Tests:** `test_unused_value_of_view_raises_no_error`, `test_unused_argument_of_window_function_does_not_fail`.
