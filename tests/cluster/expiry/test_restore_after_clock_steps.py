@@ -159,6 +159,23 @@ def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path
     assert "stepped back before it" in error
 
 
+def test_target_before_a_correction_at_a_restart_is_refused(create_cluster, tmp_path):
+    """The clock was behind. Its step ahead shows only as a gap in the log."""
+    lag_s = 3
+    stepped = SteppedCluster(create_cluster, tmp_path, node_count=1)
+    stepped.step_clocks(-lag_s)
+    target_time = stepped.insert_row(2)
+    stepped.archive_through(target_time + timedelta(seconds=lag_s))
+    stepped.node.stop_process()
+    set_clock_offset(stepped.offset_path, 0)
+    stepped.cluster.start_nodes()
+    stepped.archive_through(target_time)
+
+    error = stepped.run_restore("--time", target_time.isoformat()).stderr
+
+    assert "stepped back before it" in error
+
+
 def test_restarts_behind_slow_links_are_no_clock_steps(start_cluster, tmp_path):
     """All nodes share one clock, whose estimate depends on which links are in use."""
     cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
