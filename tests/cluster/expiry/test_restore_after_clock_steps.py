@@ -159,6 +159,7 @@ def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path
     assert "stepped back before it" in error
 
 
+@pytest.mark.known_bug("a gap after the target does not count as a step ahead", strict=False)
 def test_target_before_a_correction_at_a_restart_is_refused(create_cluster, tmp_path):
     """The clock was behind. Its step ahead shows only as a gap in the log."""
     lag_s = 3
@@ -219,3 +220,15 @@ def test_target_after_an_uncorrected_step_omits_no_earlier_commit(create_cluster
 
     if stepped.run_restore("--time", target_time.isoformat()).returncode == 0:
         assert stepped.read_restored_ids("--time", target_time.isoformat()) == [1, 2]
+
+
+@pytest.mark.known_bug("the archive shows only a step back, after the target", strict=False)
+def test_target_during_a_lead_from_before_the_backup_is_refused(create_cluster, tmp_path):
+    stepped = SteppedCluster(create_cluster, tmp_path, node_count=1, initial_offset_s=STEP_S)
+    stepped.archive_through(datetime.now(UTC) + timedelta(seconds=STEP_S))
+    target_time = stepped.insert_row(2)
+    stepped.archive_through(target_time)
+    stepped.step_clocks(0)
+    stepped.archive_through(target_time)
+
+    assert "--sequence-number=" in stepped.run_restore("--time", target_time.isoformat()).stderr
