@@ -19,20 +19,21 @@ class ClockHistory {
  public:
   ClockHistory(const StorageState& base, WallTime target_time)
       : target_time_(target_time),
+        last_timestamp_(base.timestamp),
         last_included_time_(base.timestamp),
         last_included_entry_(base.position.sequence_number) {}
 
   void record_batch(const Batch& batch) {
-    if (first_excluded_time_ || batch.get_header().timestamp > target_time_) {
+    const WallTime timestamp = batch.get_header().timestamp;
+    if (first_excluded_time_ || timestamp > target_time_) {
       record_excluded_batch(batch);
-      return;
+    } else {
+      may_be_ahead_ |= may_follow_step_ahead(batch);
+      may_be_behind_ |= follows_step_back(batch);
+      last_included_time_ = std::max(last_included_time_, timestamp);
+      last_included_entry_ = batch.get_last_position().sequence_number;
     }
-    const Duration step = read_clock_step(batch);
-    may_be_ahead_ |= step > Duration::zero() ||
-                     batch.get_header().timestamp - last_included_time_ > max_idle_timestamp_gap;
-    may_be_behind_ |= step < Duration::zero();
-    last_included_time_ = std::max(last_included_time_, batch.get_header().timestamp);
-    last_included_entry_ = batch.get_last_position().sequence_number;
+    last_timestamp_ = std::max(last_timestamp_, timestamp);
   }
 
   // Empty if the timestamps can be trusted.
@@ -56,9 +57,8 @@ class ClockHistory {
   void record_excluded_batch(const Batch& batch) {
     const WallTime timestamp = batch.get_header().timestamp;
     const WallTime time = read_latest_time(batch);
-    const Duration step = read_clock_step(batch);
     if (step_description_.empty()) {
-      step_description_ = describe_step(timestamp, time, step);
+      step_description_ = describe_step(batch);
     }
     first_excluded_time_ = first_excluded_time_.value_or(timestamp);
     if (time <= target_time_) {
@@ -73,23 +73,37 @@ class ClockHistory {
            *first_excluded_time_ - last_included_time_ > max_idle_timestamp_gap;
   }
 
+  [[nodiscard]] bool may_follow_step_ahead(const Batch& batch) const {
+    return read_clock_step(batch) > Duration::zero() ||
+           batch.get_header().timestamp - last_timestamp_ > max_idle_timestamp_gap;
+  }
+
+  [[nodiscard]] static bool follows_step_back(const Batch& batch) {
+    return read_clock_step(batch) < Duration::zero() ||
+           batch.get_header().timestamp - read_latest_time(batch) > max_clock_disagreement;
+  }
+
   // Of a batch after the target. Empty unless it casts doubt on the clocks at the target.
-  [[nodiscard]] std::string describe_step(WallTime timestamp, WallTime time, Duration step) const {
-    if (step > Duration::zero() && time - step <= target_time_) {
+  [[nodiscard]] std::string describe_step(const Batch& batch) const {
+    const WallTime time = read_latest_time(batch);
+    if (const Duration step = read_clock_step(batch);
+        step > Duration::zero() && time - step <= target_time_) {
       return fmt::format("stepped over it, from {} to {}", format_time(time - step),
                          format_time(time));
     }
-    if (may_be_ahead_ && (step < Duration::zero() || timestamp - time > max_clock_disagreement)) {
+    if (may_be_ahead_ && follows_step_back(batch)) {
       return fmt::format("may have stepped ahead before it, and went back to {} after it",
                          format_time(time));
     }
-    if (may_be_behind_ && step > Duration::zero()) {
-      return fmt::format("stepped back before it, and ahead to {} after it", format_time(time));
+    if (may_be_behind_ && may_follow_step_ahead(batch)) {
+      return fmt::format("stepped back before it, and may have stepped ahead to {} after it",
+                         format_time(time));
     }
     return "";
   }
 
   WallTime target_time_;
+  WallTime last_timestamp_;
   WallTime last_included_time_;
   SequenceNumber last_included_entry_;
   // By the steps and gaps before the target. A later correction does not clear them.

@@ -159,7 +159,6 @@ def test_target_while_the_clocks_were_behind_is_refused(create_cluster, tmp_path
     assert "stepped back before it" in error
 
 
-@pytest.mark.known_bug("a gap after the target does not count as a step ahead", strict=False)
 def test_target_before_a_correction_at_a_restart_is_refused(create_cluster, tmp_path):
     """The clock was behind. Its step ahead shows only as a gap in the log."""
     lag_s = 3
