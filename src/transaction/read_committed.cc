@@ -214,6 +214,7 @@ void Transaction::State::keep_snapshot() {
 }
 
 void Transaction::keep_snapshot() {
+  state_->has_kept_snapshot |= is_read_committed();
   state_->keep_snapshot();
 }
 

@@ -198,9 +198,10 @@ class Transaction {
   void set_isolation_level(IsolationLevel level);
   // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
   [[nodiscard]] bool is_read_committed() const;
-  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
+  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
+  // commit with writes then certifies the queries of that snapshot.
   void keep_snapshot();
-  // Unless `is_enabled`, the first write calls keep_snapshot().
+  // Unless `is_enabled`, the first write ends READ COMMITTED, and certifies no query.
   void enable_write_locks(bool is_enabled);
   [[nodiscard]] bool are_write_locks_enabled() const;
   // At READ COMMITTED, call after a statement that has neither written nor locked.

@@ -229,6 +229,8 @@ struct Transaction::State final : RunningTransaction {
   bool has_uncharged_writes = false;
   // See Transaction::certify_queries().
   bool certifies_queries = false;
+  // A schema statement has ended READ COMMITTED, which no rollback to a savepoint undoes.
+  bool has_kept_snapshot = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
   // A view has been created on `snapshot` while that lacked a grant.

@@ -6,7 +6,6 @@ from outcomes import SUCCESS, fetch_value, try_execute
 LOCK_ROOM = "UPDATE rooms SET id = 1"
 
 
-@pytest.mark.known_bug("the block keeps its snapshot, but has no schema change to certify")
 @pytest.mark.parametrize(
     "statement",
     [

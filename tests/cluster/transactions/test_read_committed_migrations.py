@@ -186,3 +186,28 @@ def test_private_truncation_certifies_no_query(sessions, truncation):
     sessions.open_connection(0, "INSERT INTO old_scans VALUES (2)")
     outcome = try_execute(block, f"{truncation}; INSERT INTO probes VALUES (0); COMMIT")
     assert outcome.sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE IF NOT EXISTS probes ()",
+        "DROP TABLE IF EXISTS missing",
+        "SAVEPOINT s; TRUNCATE old_scans; ROLLBACK TO s",
+        "DO 'BEGIN CREATE TABLE probes (); EXCEPTION WHEN duplicate_table THEN END'",
+    ],
+    ids=["existing", "missing", "rolled_back", "handled"],
+)
+def test_queries_after_schema_statement_without_effect_are_certified(
+    sessions, statement, is_changed
+):
+    """The block has kept its snapshot, so the query misses the other commit."""
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, statement)
+    sessions.open_connection(0, f"INSERT INTO probes SELECT 1 WHERE {is_changed}")
+    block.execute("TABLE probes")
+
+    outcome = try_execute(block, "INSERT INTO new_scans VALUES (0); COMMIT")
+
+    assert outcome.sqlstate == ("40001" if is_changed else SUCCESS)
