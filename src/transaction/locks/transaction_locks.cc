@@ -90,10 +90,18 @@ bool TransactionLocks::reacquire_lost_locks() {
   std::vector<std::unique_ptr<LockHandle>> handles;
   handles.reserve(lost_locks.size());
   for (const HeldLock* lock : lost_locks) {
-    handles.push_back(requester_.submit_request({lock->request}));
+    handles.push_back(requester_.submit_request({lock->request, LockWaitPolicy::no_wait}));
   }
-  for (std::size_t index = 0; index < handles.size(); ++index) {
+  for (std::size_t index = 0; index < lost_locks.size(); ++index) {
     const HeldLock& lock = *lost_locks[index];
+    // A wait under later locks would deadlock with a block that uses the same order.
+    if (index < handles.size() &&
+        requester_.wait_for_decision(*handles[index]) == LockState::unavailable) {
+      handles.resize(index);
+    }
+    if (index == handles.size()) {
+      handles.push_back(requester_.submit_request({lock.request}));
+    }
     // A deadlock, too, means that another transaction has taken one of the rows.
     if (requester_.wait_for_decision(*handles[index]) != LockState::granted ||
         (lock.granted_versions && read_latest_versions(lock.request) != lock.granted_versions)) {

@@ -144,3 +144,25 @@ def test_block_overwrites_no_update_after_lost_lock(sessions):
     sessions.open_connection(1, UPDATE)
     assert try_execute(first, "COMMIT").sqlstate == "40001"
     assert sessions.fetch_rows("SELECT visit_count FROM trailers") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "lock",
+    ["SELECT FROM trailers WHERE id = {} FOR UPDATE", f"{UPDATE} WHERE id = {{}}"],
+    ids=["row_lock", "write_lock"],
+)
+@pytest.mark.parametrize("contended_id", [1, 2])
+def test_reacquisition_keeps_the_order_of_locks(sessions, lock, contended_id):
+    sessions.create_schema(f"{SCHEMA} INSERT INTO trailers VALUES (2, 0), (3, 0)")
+    first = sessions.begin_block(0, "; ".join(map(lock.format, (1, 2, 3))))
+    sessions.end_row_locks()
+    second = sessions.begin_block(0, lock.format(contended_id))
+    reacquisition = sessions.start_blocked_statement(first, COUNT, second)
+
+    assert try_execute(second, f"{lock.format(3)}; ROLLBACK").sqlstate == SUCCESS
+
+    assert reacquisition.result().sqlstate == SUCCESS
+    for row_id in (1, 2, 3):
+        probe = f"SELECT FROM trailers WHERE id = {row_id} FOR UPDATE NOWAIT"
+        assert try_execute(second, probe).sqlstate == "55P03"
+    assert try_execute(first, "COMMIT").message == "COMMIT"
