@@ -4,4 +4,6 @@
 - **Cause:** a block requested all of its lost locks at once. It waited for an earlier row while it held a later one, which that row's new holder requested next. The record does not show the rows of the failed transfer, so this cause is inferred; the test shows the same error.
 - **Fix:** those requests do not wait. At the first refusal, the block releases the later locks, and takes the rest one after another.
 - **Cost:** from that refusal on, a round trip for each lock request.
+- **Checked** by independent testing of failovers (a model): 53 such errors in 4,110 commits before, and none in 9,530 after.
+- **Open:** with a fault every second, that test saw 4 in 12,026 commits, each at a block's first row. The cause is unknown. Deadlock detection treats a session as one owner, so a lock of its previous transaction whose release was lost in the failover could explain it.
 - **Test:** `test_reacquisition_keeps_the_order_of_locks`.

@@ -26,3 +26,11 @@ def test_room_is_booked_once(sessions, statement):
         block.execute("INSERT INTO bookings VALUES (1)")
     assert try_execute(block, "COMMIT").sqlstate in (SUCCESS, "40001")
     assert sessions.fetch_rows("TABLE bookings") == [(1,)]
+
+
+@pytest.mark.known_bug("the commit certifies every query of the kept snapshot", strict=False)
+def test_earlier_query_is_not_certified(sessions):
+    sessions.create_schema("CREATE TABLE rooms (id int); CREATE TABLE bookings (room int)")
+    block = sessions.begin_block(0, "TABLE rooms; CREATE TABLE IF NOT EXISTS bookings ()")
+    sessions.open_connection(0, "INSERT INTO rooms VALUES (1)")
+    assert try_execute(block, "INSERT INTO bookings VALUES (1); COMMIT").sqlstate == SUCCESS

@@ -71,16 +71,19 @@ def test_uncontended_lock_before_read_of_busy_row(sessions, kind, pause):
 
 
 @pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
-def test_cursor_of_statement_that_cannot_run_again(sessions, is_changed):
-    """A write calls the function, which would otherwise take a new snapshot after a long wait."""
+@pytest.mark.parametrize("is_called_by_write", [True, False], ids=["write", "query"])
+def test_cursor_of_statement_that_cannot_run_again(sessions, is_called_by_write, is_changed):
     body = """PERFORM pg_advisory_xact_lock(1); PERFORM pg_advisory_unlock_all();
               found_rows := 'listed'; OPEN found_rows FOR SELECT count(*) FROM totals; RETURN ''"""
     sessions.create_schema(SCHEMA + define_function(body))
     holder = sessions.begin_block(1, "SELECT pg_advisory_xact_lock(1)")
     waiter = sessions.begin_block(0)
     insert = "INSERT INTO trailers VALUES (0, length(run_body()))"
-    call = sessions.start_blocked_statement(waiter, insert, holder)
+    statement = insert if is_called_by_write else "SELECT run_body()"
+    call = sessions.start_blocked_statement(waiter, statement, holder)
     holder.execute(f"INSERT INTO {'totals' if is_changed else 'scans'} VALUES (1); COMMIT")
     assert call.result().sqlstate == SUCCESS
     outcome = try_execute(waiter, "FETCH listed")
-    assert (outcome.rows or outcome.sqlstate) == ("40001" if is_changed else [(1,)])
+    # Under a query, the function takes a new snapshot if its wait was long.
+    results_after_change = ["40001"] if is_called_by_write else ["40001", [(2,)]]
+    assert (outcome.rows or outcome.sqlstate) in (results_after_change if is_changed else [[(1,)]])

@@ -134,10 +134,15 @@ def test_crash_leaves_no_rows(cluster):
         wait_for_first_batch(node)
         assert count_stored_keys(cluster) > 10_000
         node.kill_process()
-    # The fragments of a batch that the crash has interrupted expire after an hour.
-    advance_wall_clock(node, 2 * 3600)
     cluster.start_nodes()
     assert count_rows(node) == 0
+    # A batch has over 8,000 keys of rows, but fewer than 1,000 fragments.
+    wait_until(lambda: count_stored_keys(cluster) < 1000, "the load's rows are discarded")
+
+    # The fragments of a batch that the crash has interrupted expire after an hour.
+    node.stop_process()
+    advance_wall_clock(node, 2 * 3600)
+    cluster.start_nodes()
     wait_for_reclamation(cluster)
 
 
