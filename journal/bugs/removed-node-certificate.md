@@ -9,3 +9,5 @@ Found by reading the manual (a model): one page refused every node outside the c
 **Why the link stays.** A node that [missed a change](missed-node-change.md) cannot tell a removed node from one that was added again under the same name, and its only path to a quorum may be that node. Views do not record removed names either. A modified program with a leaked key is outside the fault model; the remedy is to replace the authority.
 
 **Test.** `test_removed_node_completes_no_quorum_and_reads_nothing`, which passed without a change of the product.
+
+**Open.** `test_node_without_quorum_refuses_certificate_of_removed_node` is an expected failure for the link itself.

@@ -54,3 +54,16 @@ def test_removed_node_completes_no_quorum_and_reads_nothing(
     wait_until(lambda: not is_linked(removed, survivor), "the synced node refuses the certificate")
     assert survivor.execute_sql("TABLE parcels") == [(SECRET,)]
     assert removed.get_status()["durable_sequence_number"] < last_sequence_number
+
+
+@pytest.mark.known_bug("there is no revocation list", strict=False)
+def test_node_without_quorum_refuses_certificate_of_removed_node(create_cluster):
+    cluster = create_cluster().initialize_cluster()
+    survivor, absent, removed = cluster.nodes
+    removed.stop_process()
+    cluster.run_command("node", "remove", "--node", removed.name)
+    absent.kill_process()
+    survivor.wait_for_state("non_primary")
+    removed.start_process()
+    wait_until(removed.has_started, "the removed node has started")
+    assert not poll_until(lambda: is_linked(removed, survivor), 10)
