@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
@@ -94,12 +95,15 @@ std::vector<Constraint> resolve_constraints(QualifiedName name, const StatementC
       name.schema.empty()
           ? context.search_path
           : SearchPath(&catalog.resolve_schema(name.schema, context.search_path).name, 1);
+  // A reported search would conflict with every schema change.
+  const Catalog unobserved_catalog(catalog, /*observer=*/nullptr);
   std::vector<Constraint> constraints;
   for (const std::string& schema_name : schema_names) {
-    for (const auto& [oid, table] : catalog.get_relations()) {
-      if (catalog.get_schema(table->schema_oid).name != schema_name) {
+    for (const auto& [oid, table] : unobserved_catalog.get_relations()) {
+      if (unobserved_catalog.get_schema(table->schema_oid).name != schema_name) {
         continue;
       }
+      const std::size_t previous_count = constraints.size();
       if (const Constraint* constraint = table->find_constraint(name.name)) {
         constraints.push_back(*constraint);
       }
@@ -109,11 +113,16 @@ std::vector<Constraint> resolve_constraints(QualifiedName name, const StatementC
               {.oid = trigger.oid, .name = trigger.name, .is_deferrable = trigger.is_deferrable});
         }
       }
+      if (constraints.size() != previous_count) {
+        std::ignore = catalog.find_relation(oid);
+      }
     }
     if (!constraints.empty()) {
       return constraints;
     }
   }
+  // The absence depends on every table.
+  std::ignore = catalog.get_relations();
   throw_sql_error(SqlState::undefined_object, "constraint \"{}\" does not exist", name.name);
 }
 
