@@ -25,6 +25,7 @@ No message has changed. The sequencer releases only whole requests, so a partly 
 - **Missed at first:** With 32 KiB of written keys for each block, a few hundred open blocks filled the cluster's lock table, and their own locks got 53200. Independent testing of the fix (a model) found that.
   The allowance is now smaller, and shrinks as the table fills.
 - **Missed at first:** A routine that wrote, ran `SET lock_timeout` and then took a lock got 55P03 for the write, which 0.4.0 let wait. Independent testing (a model) found that.
-  The statement that enables the timeout now locks the earlier writes. `set_config` and a change between two timeouts do not; `test_later_lock_timeouts.py` has those expected failures.
+  `set_setting` now locks the earlier writes before it enables or shortens the timeout, which covers `set_config` too.
+  An implicit transaction that has left the level at its write still requests that write's key with its next row lock; `test_later_lock_timeouts.py` has the expected failure.
 - **Cost:** A statement that writes and then locks takes one more round trip each time, up to 1,024. So does a retry that needs a key for which others queue.
   Above `READ COMMITTED`, a row that a block has written before a lock now makes `FOR UPDATE` wait, as in PostgreSQL.

@@ -44,7 +44,6 @@ def test_set_statement_does_not_bound_earlier_write(sessions, form, condition):
     check_write_outlasts_timeout(sessions, form, SET_TIMEOUT, condition)
 
 
-@pytest.mark.known_bug("only a SET statement that enables the timeout locks first", strict=False)
 @pytest.mark.parametrize(
     ("form", "set_timeout"),
     [

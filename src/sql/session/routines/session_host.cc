@@ -20,7 +20,6 @@
 #include "sql/session/statement_runner.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
-#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -122,12 +121,6 @@ class SessionHost final : public SettingsHost {
       case StatementKind::utility:
         return run_utility(command, used_oids);
       case StatementKind::set:
-        // The new timeout must not apply to the earlier writes.
-        if (context_.transaction->is_read_committed() &&
-            convert_to_lower_case(node.variable_set_stmt->name) == "lock_timeout" &&
-            get_settings().lock_timeout == Duration::zero()) {
-          context_.transaction->get_locks().lock_due_writes();
-        }
         std::ignore = run_set_command(session_, *node.variable_set_stmt);
         context_.is_read_only = session_.transaction.is_read_only();
         return 0;

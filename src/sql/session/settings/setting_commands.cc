@@ -15,6 +15,7 @@
 #include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -80,6 +81,21 @@ void prepare_transaction_mode_change(SessionState& session, std::string_view nam
   }
   if (!transaction.has_used_snapshot) {
     transaction.discard_attempt();
+  }
+}
+
+// A stricter lock_timeout must not apply to the earlier writes of the running statement.
+void prepare_lock_timeout_change(SessionState& session, std::string_view value) {
+  Transaction* attempt = session.transaction.find_attempt();
+  if (attempt == nullptr || !attempt->is_read_committed() || !attempt->is_in_statement()) {
+    return;
+  }
+  const Duration current_timeout = session.environment.get_settings().lock_timeout;
+  Settings changed;
+  assign_setting(changed, "lock_timeout", value);
+  if (changed.lock_timeout > Duration::zero() &&
+      (current_timeout == Duration::zero() || changed.lock_timeout < current_timeout)) {
+    attempt->get_locks().lock_due_writes();
   }
 }
 
@@ -218,6 +234,8 @@ void set_setting(SessionState& session, std::string_view setting_name,
   }
   if (access == SettingAccess::transaction) {
     prepare_transaction_mode_change(session, name, canonical_value);
+  } else if (name == "lock_timeout") {
+    prepare_lock_timeout_change(session, canonical_value);
   }
   session.transaction.change_settings(
       is_local, [&](Settings& settings) { assign_setting(settings, name, canonical_value); });
