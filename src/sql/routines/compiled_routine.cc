@@ -1,6 +1,7 @@
 #include "sql/routines/compiled_routine.h"
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include <absl/container/flat_hash_map.h>
@@ -78,12 +79,20 @@ ResolvedFunction make_transition_function(const Relation& table) {
           .overload = &definition};
 }
 
+// A session's advisory lock prevents a retry of the transaction, and its release that of the
+// statement, so the writes around them must be locked.
+bool is_wait_boundary(std::string_view function_name) {
+  return std::ranges::any_of(
+      std::array{"pg_sleep", "pg_advisory_lock", "pg_try_advisory_lock", "pg_advisory_unlock"},
+      [&](const char* prefix) { return function_name.starts_with(prefix); });
+}
+
 std::vector<FragmentIndex> list_sleeping_fragments(const Program& program) {
   std::vector<FragmentIndex> indexes;
   for (FragmentIndex index = 0; index < program.fragments.size(); ++index) {
     visit_nodes(*program.fragments[index].parsed.node, [&](const Node& node) {
       if (node.node_case == PG_QUERY__NODE__NODE_FUNC_CALL &&
-          get_string(*QUORATE_NODES(*node.func_call, funcname).back()).starts_with("pg_sleep")) {
+          is_wait_boundary(get_string(*QUORATE_NODES(*node.func_call, funcname).back()))) {
         indexes.push_back(index);
       }
       return true;

@@ -55,6 +55,7 @@ class CompiledRoutine {
   // These three are set only for a volatile routine.
   WaitBehavior wait_behavior;
   bool sets_lock_timeout = false;
+  // They call pg_sleep, or take or release a session's advisory lock.
   std::vector<FragmentIndex> sleeping_fragments;
   // Set for a RETURN or BEGIN ATOMIC body, except while it is created.
   std::shared_ptr<const BoundNames> bound_names;

@@ -15,7 +15,7 @@ namespace quorate::sql {
 
 // How a volatile routine can observe when its statements take snapshots and lock their writes.
 struct WaitBehavior {
-  // It calls pg_sleep, or has a SET lock_timeout clause.
+  // It calls pg_sleep, uses a session's advisory lock, or has a SET lock_timeout clause.
   bool controls_waits = false;
   bool handles_lock_timeout = false;
   bool handles_deadlock = false;
@@ -61,7 +61,8 @@ class RoutineHost {
 
   // Call before a volatile routine plans a statement, if context.can_refresh_snapshot. Moves the
   // transaction to a new snapshot if that is due.
-  // With `is_wait_boundary`, it is: the statement sleeps, or lock_timeout is about to change.
+  // With `is_wait_boundary`, it is: the statement sleeps or uses a session's advisory lock, or
+  // lock_timeout is about to change.
   // Returns false if the snapshot cannot move now.
   virtual bool refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) = 0;
   // Takes its place in a loop if the snapshot cannot move. Retries the calling statement if the
