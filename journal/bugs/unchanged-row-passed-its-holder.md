@@ -7,6 +7,9 @@
 - **Rejected, without code:**
   - Writing the row again: such upserts exist to avoid that write, and it would abort serializable readers.
   - Naming it in the commit's claim: a reference does not conflict with `FOR NO KEY UPDATE`, and the sequencer of 0.4.0 knows no other kind.
-- **Cost:** One round trip for a transaction that has both unchanged rows and writes.
-- **Still open:** Beyond the limit on locked keys nothing is locked. The transaction knows no table boundaries, so a merged range could block the writers of other tables.
+  - Beyond the limit on locked keys, waiting for the current holders without a lock: the next holder could read before the commit.
+  - Locking only the unchanged rows there: the commit would wait for a written key while it holds them.
+- **Missed at first:** Beyond that limit nothing was locked, because the transaction knows no table boundaries. It needs none: `KeyIntervalSet` merges the neighbours within an index first.
+  The request now has ranges, as that of a block does, of 16 KiB for each mode. They span two tables only if one range for each index is larger.
+- **Cost:** One round trip for a transaction that has both unchanged rows and writes. Beyond the limit it also waits for the holders of rows between its own, and delays their writers until it commits.
 - **Tests:** `tests/cluster/locks/test_unchanged_row_locks.py`.

@@ -15,28 +15,47 @@ constexpr std::size_t max_unchanged_key_size = std::size_t{256} << 10U;
 }  // namespace
 
 void DeferredWriteLocks::add_unchanged_row(std::string_view key, LockMode mode) {
-  is_incomplete_ |=
-      unchanged_rows_.size() > max_locked_row_count || unchanged_key_size_ > max_unchanged_key_size;
-  const bool is_repeated = !unchanged_rows_.empty() && unchanged_rows_.back().key == key &&
-                           unchanged_rows_.back().mode >= mode;
-  if (!is_incomplete_ && !is_repeated) {
-    unchanged_rows_.push_back(
-        {std::string(key), mode, transaction_.services.lock_client.reserve_number()});
-    unchanged_key_size_ += key.size();
+  KeyInterval keys = KeyInterval::from_keys(key, key);
+  if (!unchanged_rows_.empty() && unchanged_rows_.back().keys == keys &&
+      unchanged_rows_.back().mode >= mode) {
+    return;
+  }
+  unchanged_rows_.push_back(
+      {std::move(keys), mode, transaction_.services.lock_client.reserve_number()});
+  unchanged_key_size_ += key.size();
+  if (unchanged_rows_.size() > max_locked_row_count ||
+      unchanged_key_size_ > max_unchanged_key_size) {
+    merge_unchanged_rows();
+  }
+}
+
+void DeferredWriteLocks::merge_unchanged_rows() {
+  const std::uint64_t first_position = unchanged_rows_.front().position;
+  std::map<LockMode, std::vector<KeyInterval>> intervals_by_mode;
+  for (UnchangedRow& row : std::exchange(unchanged_rows_, {})) {
+    intervals_by_mode[row.mode].push_back(std::move(row.keys));
+  }
+  unchanged_key_size_ = 0;
+  for (auto& [mode, intervals] : intervals_by_mode) {
+    const KeyIntervalSet merged(std::move(intervals), undeclared_widened_size);
+    for (const KeyInterval& keys : merged.get_intervals()) {
+      unchanged_rows_.push_back({keys, mode, first_position});
+      unchanged_key_size_ += keys.begin.size();
+    }
   }
 }
 
 void DeferredWriteLocks::roll_back_unchanged_rows(std::uint64_t position) {
   for (; !unchanged_rows_.empty() && unchanged_rows_.back().position > position;
        unchanged_rows_.pop_back()) {
-    unchanged_key_size_ -= unchanged_rows_.back().key.size();
+    unchanged_key_size_ -= unchanged_rows_.back().keys.begin.size();
   }
 }
 
 bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& changing_rows,
                                      bool is_for_commit) {
   is_incomplete_ |= parents_.is_large();
-  if (is_incomplete_ || (has_failed_request_ && !is_for_commit)) {
+  if ((is_incomplete_ && unchanged_rows_.empty()) || (has_failed_request_ && !is_for_commit)) {
     return false;
   }
   start.write_count = std::max(start.write_count, progress_.write_position.write_count);
@@ -45,12 +64,12 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
     dependencies.require_lock(key, LockMode::row_share);
   }
   for (const UnchangedRow& row : unchanged_rows_) {
-    dependencies.require_lock(row.key, row.mode);
+    dependencies.require_interval_lock(row.keys, row.mode);
   }
   LockRequest request;
-  if (!dependencies.take_due_locks(changing_rows, request)) {
-    // A range could block the writers of unrelated tables.
-    is_incomplete_ = true;
+  is_incomplete_ |= !dependencies.take_due_locks(changing_rows, request);
+  // Ranges delay the writers of other rows, and a search can be certified instead.
+  if (is_incomplete_ && unchanged_rows_.empty()) {
     return false;
   }
   if (!request.intervals.empty()) {
@@ -61,7 +80,7 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
       return false;
     }
     throw_if_lock_failed(state);
-    if (!is_for_commit && may_have_earlier_holder(request)) {
+    if (!is_for_commit && !is_incomplete_ && may_have_earlier_holder(request)) {
       contended_sequence_number_ = transaction_.get_latest_snapshot()->get_sequence_number();
     }
     previous_progress_[handle->get_number()] = {start, progress_.parent_count};
@@ -74,7 +93,7 @@ bool DeferredWriteLocks::lock_writes(WritePosition start, const ChangingRows& ch
     unchanged_key_size_ = 0;
   }
   progress_ = {transaction_.writes.get_position(), parents_.get_ordered_keys().size()};
-  return true;
+  return !is_incomplete_;
 }
 
 bool DeferredWriteLocks::may_have_earlier_holder(const LockRequest& request) {

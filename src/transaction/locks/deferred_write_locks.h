@@ -31,13 +31,12 @@ class DeferredWriteLocks {
   // Forgets the rows that were added after the lock position `position`.
   void roll_back_unchanged_rows(std::uint64_t position);
   // Whether lock_writes() has yet to lock one of them.
-  [[nodiscard]] bool has_unchanged_rows() const {
-    return !unchanged_rows_.empty() && !is_incomplete_;
-  }
+  [[nodiscard]] bool has_unchanged_rows() const { return !unchanged_rows_.empty(); }
   // Locks those rows, `changing_rows`, the parents, and the keys that were written from `start` on.
   // May wait. Returns false if they exceed a limit, or if the request fails within a statement,
   // whose lock_timeout and handlers may not be those of the writes. With `is_for_commit`, that
-  // throws instead, and lacks_holder_commits() is not updated.
+  // throws instead, and lacks_holder_commits() is not updated. Beyond a limit, it locks ranges if
+  // has_unchanged_rows(), and otherwise nothing.
   [[nodiscard]] bool lock_writes(WritePosition start, const ChangingRows& changing_rows,
                                  bool is_for_commit);
   // Whether the transaction's snapshot may lack the commit of an earlier holder of a locked key.
@@ -60,11 +59,14 @@ class DeferredWriteLocks {
     std::size_t parent_count = 0;
   };
   struct UnchangedRow {
-    std::string key;
+    // A range only after merge_unchanged_rows().
+    KeyInterval keys;
     LockMode mode;
     std::uint64_t position;
   };
 
+  // Bounds the size of unchanged_rows_. A rollback then forgets all of these rows or none.
+  void merge_unchanged_rows();
   [[nodiscard]] bool may_have_earlier_holder(const LockRequest& request);
 
   RunningTransaction& transaction_;

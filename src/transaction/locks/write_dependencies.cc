@@ -98,6 +98,14 @@ void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
   }
 }
 
+void WriteDependencies::require_interval_lock(const KeyInterval& keys, LockMode mode) {
+  if (keys.is_single_key()) {
+    require_lock(keys.begin, mode);
+  } else {
+    required_locks_[{find_index(keys.begin).first, mode}].add_interval(keys);
+  }
+}
+
 bool WriteDependencies::add_missing_lock(std::string_view key, LockMode mode) {
   if (held_locks_.use_lock(key, mode)) {
     return false;
@@ -171,7 +179,8 @@ bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max
     if (is_widened) {
       keys = widened_request_count_ > max_widened_request_count && !prefix.empty()
                  ? KeyIntervalSet({{std::string(prefix), get_prefix_end(prefix)}})
-                 : KeyIntervalSet(keys.get_intervals(), widened_size);
+                 : KeyIntervalSet(keys.get_intervals(),
+                                  prefix.empty() ? undeclared_widened_size : widened_size);
     }
     std::ranges::copy(keys.get_intervals(), std::back_inserter(request.intervals));
     request.interval_modes.resize(request.intervals.size(), mode);

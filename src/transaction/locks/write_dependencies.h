@@ -29,6 +29,10 @@ enum class IndexLocking : std::uint8_t {
   no_keys,
 };
 
+// The size to which the keys of undeclared indexes are widened, for each mode. A range spans two
+// indexes only if one range for each index exceeds it.
+inline constexpr std::size_t undeclared_widened_size = std::size_t{16} << 10U;
+
 // The existing rows whose BEFORE triggers are running, and the modes of their changes.
 using ChangingRows = std::vector<std::pair<std::string, LockMode>>;
 
@@ -53,6 +57,8 @@ class WriteDependencies {
   void add_unchanged_key(std::string_view key);
   // For a written key that needs a stronger mode than its mutation implies.
   void require_lock(std::string_view key, LockMode mode);
+  // The same for a single key or a range.
+  void require_interval_lock(const KeyInterval& keys, LockMode mode);
   // For a key that stands for a table. It is locked in mode row_exclusive beside the rows.
   void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.

@@ -67,13 +67,52 @@ def test_undone_write_does_not_wait(sessions):
     assert try_execute(sessions.open_connection(1, READ_COMMITTED), block).sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("more unchanged rows than a transaction can lock are only certified")
-@pytest.mark.parametrize("row_count", [pytest.param(1000, id="control"), 17000])
-def test_write_of_many_unchanged_rows_waits_for_holder(sessions, row_count):
+LARGE_SCHEMA = f"""{SCHEMA} INSERT INTO series SELECT generate_series(2, 17000), 0;
+    CREATE TABLE settings (id int PRIMARY KEY, n int); INSERT INTO settings VALUES (1, 0);
+    CREATE TABLE items (id int PRIMARY KEY, n int);
+    INSERT INTO items SELECT generate_series(1, 17000), 0;
+    CREATE TABLE orders (item int REFERENCES items);"""
+LARGE_WRITES = {
+    "skipped_updates": WRITES["update"],
+    "skipped_deletions": WRITES["delete"],
+    "earlier_updates": f"UPDATE items SET n = 1; {WRITES['upsert']}",
+    "later_updates": f"{WRITES['upsert']}; UPDATE items SET n = 1",
+    "earlier_parents": f"INSERT INTO orders SELECT id FROM items; {WRITES['upsert']}",
+    "earlier_search": f"""UPDATE items SET n = 1; SELECT FROM orders FOR UPDATE SKIP LOCKED;
+                          {WRITES["upsert"]}""",
+}
+
+
+@pytest.mark.parametrize("write", LARGE_WRITES)
+def test_write_beyond_key_limit_waits_for_holder(sessions, write):
+    sessions.create_schema(LARGE_SCHEMA)
+    holder = sessions.begin_block(0, f"{WRITES['upsert']}; {ISSUE_INVOICE}")
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    statements = f"{LARGE_WRITES[write]}; {ISSUE_INVOICE}"
+    call = sessions.start_blocked_statement(caller, statements, holder)
+    # The waiting transaction holds none of its keys, so this completes no deadlock.
+    holder.execute("SELECT FROM series WHERE id = 17000 FOR NO KEY UPDATE; COMMIT")
+    assert call.result().sqlstate == SUCCESS
+    assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
+
+
+def test_write_beyond_key_limit_does_not_wait_for_other_table(sessions):
+    """The keys of settings lie between those of series and items."""
+    sessions.create_schema(LARGE_SCHEMA)
+    sessions.begin_block(0, "UPDATE settings SET n = 1")
+    caller = sessions.open_connection(1, READ_COMMITTED)
+    assert try_execute(caller, f"{WRITES['update']}; UPDATE items SET n = 1").sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize("row_count", [1, 17000])
+def test_undone_update_does_not_wait(sessions, row_count):
     sessions.create_schema(f"{SCHEMA} INSERT INTO series SELECT generate_series(2, {row_count}), 0")
-    sessions.begin_block(0, "SELECT FROM series WHERE id = 1 FOR UPDATE")
-    caller = sessions.open_connection(1, f"{READ_COMMITTED}; SET lock_timeout = '100ms'")
-    assert try_execute(caller, f"{WRITES['update']}; {ISSUE_INVOICE}").sqlstate == "55P03"
+    sessions.begin_block(0, WRITES["upsert"])
+    block = f"""DO $$ BEGIN
+                  BEGIN {WRITES["update"]}; RAISE 'undo'; EXCEPTION WHEN raise_exception THEN END;
+                  {ISSUE_INVOICE};
+                END $$"""
+    assert try_execute(sessions.open_connection(1, READ_COMMITTED), block).sqlstate == SUCCESS
 
 
 @pytest.mark.parametrize(
