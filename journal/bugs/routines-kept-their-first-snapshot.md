@@ -28,7 +28,21 @@
   - Reads under a lock, and all reads of an implicit transaction, are validated by comparing two snapshots. A row that a later view has seen, and that is deleted again before the validation, is in neither.
   - Plans use the statement's catalog, and a later snapshot may have rewritten their tables.
 
-  A fix needs writes that are validated from several snapshots in one statement.
+- **Failed attempt:** The transaction moved within a writing plan too, while the plan's view kept its snapshot. Each refresh first locked the writes so far and the row of a running `BEFORE` trigger.
+  Each later write compared its key between the view's snapshot and the transaction's, and a difference made the statement run again under its locks.
+  That passed three expected failures of `test_trigger_snapshots.py`, and those of `test_trigger_lock_handlers.py` for `AFTER` triggers. It broke the first three cases below.
+  A second version kept the snapshot for plans with `ON CONFLICT` or a locking clause, and broke the last two. `pause(k)` takes a snapshot, waits while another session commits, and takes another.
+
+  | Statement | The other session | Result |
+  |---|---|---|
+  | `INSERT INTO t VALUES (3, pause(1)) ON CONFLICT (id) DO UPDATE SET n = t.n + 1 + pause(2)` | Inserts `(3, 100)`, then deletes it | The deleted row returns as `(3, 101)`. Neither compared snapshot has it |
+  | `INSERT INTO log SELECT n FROM t WHERE pause(1) = 0 FOR UPDATE` | Updates `n` | The old values are returned as locked, because row locks compare the transaction's snapshot |
+  | The same with `SKIP LOCKED` | Deletes the rows | The deleted rows are returned as locked |
+  | `DELETE FROM parents WHERE id = 1 + pause(1)`, with `ON DELETE SET NULL` and a child's trigger that calls `pause(2)` | Inserts a second child, then deletes it | The deleted child returns. The action had collected it in the second of three snapshots |
+  | `UPDATE t SET n = pause(1)`, with a trigger that logs `OLD.n` and skips the row | Updates the second row | The old value is logged. No write compares that key |
+
+  A per-row trigger with a handler for `deadlock_detected` also paid a round trip for each row: 2,000 inserts took 3.5 s instead of 0.03 s, on three local nodes of a busy host.
+  Both versions were discarded. A fix needs every row that an operator or a referential action holds to carry its snapshot until its write or lock. Comparing all the plan's reads at each refresh would be sound, but runs a statement on a busy table 64 times.
 - **Checked:** `validate_statements` took a group of writes for undone if its last write was. Only the pin of a block with handlers kept a rollback from ending within a group, so no statement was found that committed a stale read.
   It now examines every write, which `UnlockedKeyIsValidatedUnlessItsWholeStatementIsUndone` tests.
 - **Cost:** Such a routine pays a round trip for each writing statement, and one barrier. Its reads of earlier snapshots count if the block later changes the schema or loses a lock.
