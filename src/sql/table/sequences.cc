@@ -27,6 +27,8 @@ constexpr std::uint64_t block_growth_factor = 8;
 constexpr std::uint64_t max_block_size = std::uint64_t{1} << 20U;
 // A block takes at most this fraction of the remaining values, which other nodes may need.
 constexpr std::uint64_t remaining_range_divisor = 64;
+// Bounds the memory for the blocks of counters that were restarted or rolled back.
+constexpr std::size_t max_counter_count_per_oid = 64;
 constexpr Duration reservation_poll_interval = std::chrono::microseconds(500);
 
 // The latest setval. It is in effect until a reservation stores the counter again.
@@ -346,10 +348,27 @@ bool SequenceAllocator::Block::matches_definition(const SequenceOptions& options
          minimum == options.minimum && maximum == options.maximum;
 }
 
+auto SequenceAllocator::acquire_state(const Relation& sequence) -> std::shared_ptr<SequenceState> {
+  const std::uint64_t counter_id = sequence.sequence->counter_id;
+  std::vector<std::shared_ptr<SequenceState>>& states = states_[sequence.oid];
+  if (const auto entry =
+          std::ranges::find(states.rbegin(), states.rend(), counter_id, &SequenceState::counter_id);
+      entry != states.rend()) {
+    std::rotate(std::prev(entry.base()), entry.base(), states.end());
+  } else {
+    if (states.size() == max_counter_count_per_oid) {
+      states.erase(states.begin());
+    }
+    states.push_back(std::make_shared<SequenceState>(SequenceState{.counter_id = counter_id}));
+  }
+  return states.back();
+}
+
 std::int64_t SequenceAllocator::allocate_value(const Relation& sequence, std::uint64_t reset_count,
                                                StatementContext& context) {
   std::unique_lock lock(mutex_);
-  SequenceState& state = states_[sequence.oid];
+  const std::shared_ptr<SequenceState> shared_state = acquire_state(sequence);
+  SequenceState& state = *shared_state;
   Block& block = state.block;
   while (block.remaining_count == 0 || block.reset_count < reset_count ||
          !block.matches_definition(*sequence.sequence)) {

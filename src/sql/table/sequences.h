@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include <absl/container/node_hash_map.h>
 
@@ -71,16 +72,21 @@ class SequenceAllocator {
   };
 
   struct SequenceState {
+    std::uint64_t counter_id = 0;
     Block block;
     bool is_reserving = false;
   };
 
+  // Precondition: mutex_ is locked.
+  [[nodiscard]] std::shared_ptr<SequenceState> acquire_state(const Relation& sequence);
   [[nodiscard]] Block reserve_block(const Relation& sequence, const Block& previous_block,
                                     StatementContext& context);
 
   TransactionManager& transaction_manager_;
   std::mutex mutex_;
-  absl::node_hash_map<Oid, SequenceState> states_;
+  // One for each counter, the most recently used last. Uncommitted sequences share an OID, as do
+  // a sequence and its uncommitted restart.
+  absl::node_hash_map<Oid, std::vector<std::shared_ptr<SequenceState>>> states_;
 };
 
 // An identity column can own further sequences, such as that of its former serial default.
