@@ -15,9 +15,12 @@ using Access = CommandTrace::Access;
 // Whether command n of `replayed` has the accesses of commands[n - 1] in `original`. The recorded
 // reads, and the dependencies between all commands, then hold for the replay too.
 bool have_equal_accesses(const CommandTrace& original, const CommandList& commands,
-                         const CommandTrace& replayed) {
+                         const CommandTrace& replayed, bool compares_read_kinds) {
   using AccessList = std::vector<std::tuple<CommandId, CommandTrace::AccessKind, CertifiedRead>>;
-  const auto add_access = [](AccessList& list, CommandId command, const Access& access) {
+  const auto add_access = [&](AccessList& list, CommandId command, Access access) {
+    if (!compares_read_kinds && access.kind == CommandTrace::AccessKind::uncertified_read) {
+      access.kind = CommandTrace::AccessKind::certified_read;
+    }
     // An open cursor records its range repeatedly.
     if (const std::tuple element(command, access.kind, access.keys);
         list.empty() || list.back() != element || access.kind == CommandTrace::AccessKind::write) {
@@ -68,7 +71,9 @@ bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Sna
     replay.end_traced_command(/*is_replayable=*/true);
   }
   const State& replayed = *replay.state_;
-  if (!have_equal_accesses(trace, commands, replayed.trace) ||
+  // After READ COMMITTED, a query is certified if it follows a write, which the replay may lack.
+  if (!have_equal_accesses(trace, commands, replayed.trace,
+                           /*compares_read_kinds=*/read_committed == nullptr) ||
       !writes.replace_values(replayed.writes)) {
     return false;
   }

@@ -210,12 +210,17 @@ void Transaction::State::keep_snapshot() {
   write_reads.clear();
   read_committed->write_deadlines.clear();
   redirect_cursors(write_reads, &reads);
+  read_committed->has_kept_snapshot = true;
   set_isolation_level(IsolationLevel::snapshot);
 }
 
 void Transaction::keep_snapshot() {
-  state_->has_kept_snapshot |= is_read_committed();
   state_->keep_snapshot();
+  if (ReadCommittedState* state = state_->read_committed.get();
+      state != nullptr && state->has_kept_snapshot && !state->kept_snapshot_reads) {
+    state->kept_snapshot_reads = std::make_unique<DetachedReadSet>();
+    state_->query_reads.set_copy(state->kept_snapshot_reads->reads);
+  }
 }
 
 void Transaction::forget_schema_reads(const Savepoint& start) {

@@ -55,6 +55,8 @@ void Transaction::State::begin_statement_reads() {
   has_statement_queried = false;
   if (read_committed) [[unlikely]] {
     finish_view_reads();
+    follows_unlocked_writes = read_committed->has_kept_snapshot &&
+                              (writes.get_last_write() != nullptr || locks.has_deferred_locks());
   }
   if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
     finish_write_reads(/*is_discarded=*/false);

@@ -396,11 +396,14 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   // A migration's queries decide which rows it converts before it drops their old form.
   // A serializable transaction has such reads from its cursors.
   const bool is_migration = state.writes.has_catalog_writes() || state.certifies_queries;
-  // A kept snapshot may lack commits that READ COMMITTED would have shown to a query.
   if (is_migration ||
-      ((state.isolation_level == IsolationLevel::serializable || state.has_kept_snapshot) &&
-       !state.writes.is_empty())) {
+      (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);
+  } else if (state.read_committed && state.read_committed->kept_snapshot_reads &&
+             !state.writes.is_empty()) {
+    // The snapshot may lack commits that READ COMMITTED would have shown to these queries.
+    state.reads.add_all(state.read_committed->kept_snapshot_reads->reads);
+    state.reads.add_expiry(state.query_reads.get_earliest_expiry());
   }
   if (state.read_committed && is_migration) {
     state.read_committed->earlier_reads.validate_reads(*state.snapshot);

@@ -199,9 +199,9 @@ class Transaction {
   // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
   [[nodiscard]] bool is_read_committed() const;
   // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
-  // commit with writes then certifies the queries of that snapshot.
+  // commit with writes then certifies the later queries.
   void keep_snapshot();
-  // Unless `is_enabled`, the first write ends READ COMMITTED, and certifies no query.
+  // Unless `is_enabled`, the first write ends READ COMMITTED. Reads after a write are certified.
   void enable_write_locks(bool is_enabled);
   [[nodiscard]] bool are_write_locks_enabled() const;
   // At READ COMMITTED, call after a statement that has neither written nor locked.

@@ -49,6 +49,10 @@ struct ReadCommittedState {
   std::list<UnvalidatedViewReads> view_reads;
   // The writes before it were locked at the last refresh within a statement.
   WritePosition locked_position;
+  // keep_snapshot() has ended the level, which no rollback to a savepoint undoes.
+  bool has_kept_snapshot = false;
+  // The part of query_reads that follows a schema statement.
+  std::unique_ptr<DetachedReadSet> kept_snapshot_reads;
 };
 
 struct Transaction::State final : RunningTransaction {
@@ -79,6 +83,10 @@ struct Transaction::State final : RunningTransaction {
         return intent == ReadIntent::plain && !get_statement_effects().contains(Effect::write)
                    ? &query_reads
                    : &read_committed->write_reads;
+      }
+      // PostgreSQL would hold the locks of those writes, and show their previous holders' commits.
+      if (follows_unlocked_writes) {
+        return &reads;
       }
     }
     const bool is_query = intent == ReadIntent::plain && is_plain_query();
@@ -229,8 +237,8 @@ struct Transaction::State final : RunningTransaction {
   bool has_uncharged_writes = false;
   // See Transaction::certify_queries().
   bool certifies_queries = false;
-  // A schema statement has ended READ COMMITTED, which no rollback to a savepoint undoes.
-  bool has_kept_snapshot = false;
+  // The running statement follows a write of a transaction that has left READ COMMITTED.
+  bool follows_unlocked_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
   // A view has been created on `snapshot` while that lacked a grant.

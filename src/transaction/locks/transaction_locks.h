@@ -174,6 +174,10 @@ class TransactionLocks {
   [[nodiscard]] bool has_due_write_locks() const {
     return write_dependencies_ && write_dependencies_->has_table_keys();
   }
+  // Whether DeferredWriteLocks holds a lock, or has a row of record_unchanged_row().
+  [[nodiscard]] bool has_deferred_locks() const {
+    return deferred_write_locks_ && deferred_write_locks_->get_position() > 0;
+  }
   // Whether a release of the locks after `position` ends all that have set lacks_holder_commits.
   [[nodiscard]] bool are_contended_locks_after(std::uint64_t position) const {
     return position <= contended_position_ && session_acquisitions_.empty() &&

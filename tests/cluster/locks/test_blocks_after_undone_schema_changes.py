@@ -28,9 +28,24 @@ def test_room_is_booked_once(sessions, statement):
     assert sessions.fetch_rows("TABLE bookings") == [(1,)]
 
 
-@pytest.mark.known_bug("the commit certifies every query of the kept snapshot", strict=False)
 def test_earlier_query_is_not_certified(sessions):
     sessions.create_schema("CREATE TABLE rooms (id int); CREATE TABLE bookings (room int)")
     block = sessions.begin_block(0, "TABLE rooms; CREATE TABLE IF NOT EXISTS bookings ()")
     sessions.open_connection(0, "INSERT INTO rooms VALUES (1)")
     assert try_execute(block, "INSERT INTO bookings VALUES (1); COMMIT").sqlstate == SUCCESS
+
+
+def test_block_without_writes_is_not_certified(sessions):
+    sessions.create_schema("CREATE TABLE rooms (id int)")
+    block = sessions.begin_block(0, "CREATE TABLE IF NOT EXISTS rooms (); TABLE rooms")
+    sessions.open_connection(0, "INSERT INTO rooms VALUES (1)")
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("the commit does not distinguish the writes of temporary tables")
+def test_temporary_writes_certify_no_query(sessions):
+    sessions.create_schema("CREATE TABLE rooms (id int)")
+    block = sessions.open_connection(0, "CREATE TEMP TABLE staged (id int)")
+    block.execute("BEGIN ISOLATION LEVEL READ COMMITTED; TRUNCATE staged; TABLE rooms")
+    sessions.open_connection(0, "INSERT INTO rooms VALUES (1)")
+    assert try_execute(block, "INSERT INTO staged VALUES (1); COMMIT").sqlstate == SUCCESS
