@@ -1,4 +1,4 @@
-"""A transaction that has left READ COMMITTED commits no stale read that follows one of its writes."""
+"""A transaction that has left READ COMMITTED commits no stale read that follows a write."""
 
 import pytest
 from lock_sessions import BEGIN
