@@ -1,5 +1,10 @@
 """The window of bulk writes takes neither a longer route nor a refusal for a queue."""
 
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from cluster import Cluster, wait_until
 from dev_cluster import require_root
@@ -61,3 +66,36 @@ def test_window_grows_after_a_refused_commit(cluster):
     cluster.run_emulator("set", "--site", "west", "--heal")
     west.wait_for_state("synced")
     assert_window_grows(west)
+
+
+@pytest.mark.known_bug("beside small commits, the window takes jitter for a queue", strict=False)
+def test_window_grows_despite_scheduling_jitter(tmp_path):
+    """Both followers pause for up to 120 ms at a time, whatever the load."""
+    stop_event = threading.Event()
+
+    def pause_repeatedly(node):
+        while not stop_event.wait(random.uniform(0, 0.06)):
+            node.send_signal(signal.SIGSTOP)
+            stop_event.wait(random.uniform(0, 0.12))
+            node.send_signal(signal.SIGCONT)
+
+    def commit_small_rows(node):
+        with node.open_connection() as connection:
+            while not stop_event.is_set():
+                connection.execute(INSERT, [1])
+
+    require_root()
+    with Cluster(tmp_path, 3, is_emulated=True) as cluster, ThreadPoolExecutor(6) as executor:
+        sequencer = cluster.initialize_cluster().find_sequencer()
+        sequencer.execute_sql("CREATE TABLE blobs (body text)")
+        tasks = [executor.submit(commit_small_rows, sequencer) for _ in range(4)]
+        followers = [node for node in cluster.nodes if node is not sequencer]
+        tasks += [executor.submit(pause_repeatedly, node) for node in followers]
+        try:
+            sequencer.execute_sql(INSERT, [6000])
+            window_size = sequencer.get_status()["admission"]["window_byte_count"]
+        finally:
+            stop_event.set()
+        for task in tasks:
+            task.result()
+    assert window_size > 2 * MINIMUM_WINDOW_SIZE
