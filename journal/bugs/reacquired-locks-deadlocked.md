@@ -5,5 +5,5 @@
 - **Fix:** those requests do not wait. At the first refusal, the block releases the later locks, and takes the rest one after another.
 - **Cost:** from that refusal on, a round trip for each lock request.
 - **Checked** by independent testing of failovers (a model): 53 such errors in 4,110 commits before, and none in 9,530 after.
-- **Open:** with a fault every second, that test saw 4 in 12,026 commits, each at a block's first row. The cause is unknown. Deadlock detection treats a session as one owner, so a lock of its previous transaction whose release was lost in the failover could explain it.
+- **Also seen:** with a fault every second, 4 such errors in 12,026 commits, each at a block's first row. See [abandoned-locks-deadlocked.md](abandoned-locks-deadlocked.md).
 - **Test:** `test_reacquisition_keeps_the_order_of_locks`.

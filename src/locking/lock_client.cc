@@ -1,5 +1,6 @@
 #include "locking/lock_client.h"
 
+#include <ranges>
 #include <utility>
 
 #include "common/codec.h"
@@ -11,8 +12,14 @@ std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acqui
   auto ticket = std::make_shared<LockTicket>();
   ticket->number = ++last_number_;
   acquisition.request.id = {client_id_, ticket->number};
+  OwnerNumbers releases;
   {
     const std::scoped_lock lock(mutex_);
+    for (const auto& [number, owner_number] : due_releases_) {
+      if (owner_number == acquisition.request.owner_number) {
+        releases.emplace(number, owner_number);
+      }
+    }
     requests_[ticket->number] = {acquisition, ticket, std::move(callback)};
     // The applier waits for mutex_, and the sequencer may refuse a request that adds many slots.
     constexpr std::size_t max_added_slot_count = 16'384;
@@ -22,6 +29,7 @@ std::shared_ptr<const LockTicket> LockClient::acquire_lock(LockAcquisition acqui
       table_copy_.insert_lock(acquisition.request, back_rank);
     }
   }
+  submit_release(std::move(releases));
   submit_acquisition(acquisition);
   return ticket;
 }
@@ -36,15 +44,34 @@ void LockClient::submit_acquisition(const LockAcquisition& acquisition) {
     if (!is_applied) {
       const std::scoped_lock lock(mutex_);
       update_copy({id, LockState::lost});
-      set_state(id.number, LockState::lost);
+      abandon_request(id.number);
+    }
+  });
+}
+
+void LockClient::submit_release(OwnerNumbers releases) {
+  if (releases.empty()) {
+    return;
+  }
+  const auto numbers = std::views::keys(releases);
+  const LockRelease command{client_id_, {numbers.begin(), numbers.end()}};
+  submit_command(command, [this, releases = std::move(releases)](bool is_applied) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [number, owner_number] : releases) {
+      if (is_applied) {
+        due_releases_.erase(number);
+      } else {
+        due_releases_.emplace(number, owner_number);
+      }
     }
   });
 }
 
 void LockClient::release_lock(std::uint64_t number) {
-  if (std::unique_lock lock(mutex_); requests_.erase(number) != 0) {
+  std::unique_lock lock(mutex_);
+  if (const auto own = requests_.extract(number)) {
     lock.unlock();
-    submit_command(LockRelease{client_id_, {number}}, [](bool) {});
+    submit_release({{number, own.mapped().acquisition.request.owner_number}});
   }
 }
 
@@ -65,7 +92,7 @@ bool LockClient::handle_marker(std::string_view payload) {
   }
   const LockReport report = decode_lock_report(payload);
   // Any request of this node that it no longer wants is released, whatever became of its release.
-  std::vector<std::uint64_t> orphan_numbers;
+  OwnerNumbers orphan_numbers;
   std::vector<LockAcquisition> acquisitions;
   {
     const std::scoped_lock lock(mutex_);
@@ -73,7 +100,7 @@ bool LockClient::handle_marker(std::string_view payload) {
       table_copy_ = {};
       releases_.record_unknown_releases();
       for (auto& [number, own] : requests_) {
-        own.is_relisted = own.ticket->state == LockState::granted;
+        own.is_relisted = own.ticket->state != LockState::submitted;
       }
     }
     for (const LockEvent& event : report.events) {
@@ -83,7 +110,7 @@ bool LockClient::handle_marker(std::string_view payload) {
       }
       const auto own = requests_.find(event.id.number);
       if (event.request && own == requests_.end()) {
-        orphan_numbers.push_back(event.id.number);
+        orphan_numbers.emplace(event.id.number, event.request->owner_number);
       } else if (event.request && own->second.ticket->state == LockState::submitted &&
                  own->second.acquisition.policy == LockWaitPolicy::skip_locked) {
         own->second.ticket->selected_intervals = event.request->intervals;
@@ -95,7 +122,7 @@ bool LockClient::handle_marker(std::string_view payload) {
     }
   }
   if (!orphan_numbers.empty()) {
-    submit_command(LockRelease{client_id_, std::move(orphan_numbers)}, [](bool) {});
+    submit_release(std::move(orphan_numbers));
   }
   for (const LockAcquisition& acquisition : acquisitions) {
     submit_acquisition(acquisition);
@@ -137,6 +164,13 @@ void LockClient::set_state(std::uint64_t number, LockState state) {
   }
 }
 
+void LockClient::abandon_request(std::uint64_t number) {
+  if (const auto own = requests_.find(number); own != requests_.end()) {
+    due_releases_.emplace(number, own->second.acquisition.request.owner_number);
+    set_state(number, LockState::lost);
+  }
+}
+
 // A request that is still `submitted` is ordered after the report, or its submission fails.
 std::vector<LockAcquisition> LockClient::reconcile_requests() {
   std::vector<LockAcquisition> acquisitions;
@@ -156,13 +190,17 @@ std::vector<LockAcquisition> LockClient::reconcile_requests() {
 }
 
 void LockClient::request_listing() {
+  std::unique_lock lock(mutex_);
+  OwnerNumbers releases = due_releases_;
+  lock.unlock();
+  submit_release(std::move(releases));
   submit_command(LockListing{}, [](bool) {});
 }
 
 void LockClient::abandon_locks() {
   const std::scoped_lock lock(mutex_);
   while (!requests_.empty()) {
-    set_state(requests_.begin()->first, LockState::lost);
+    abandon_request(requests_.begin()->first);
   }
 }
 
@@ -171,7 +209,7 @@ void LockClient::abandon_waiting_requests() {
   for (auto next = requests_.begin(); next != requests_.end();) {
     const auto& [number, own] = *next++;
     if (own.ticket->state < LockState::granted) {
-      set_state(number, LockState::lost);
+      abandon_request(number);
     }
   }
 }

@@ -95,17 +95,22 @@ class LockClient {
     LockAcquisition acquisition;
     std::shared_ptr<LockTicket> ticket;
     StateCallback callback;
-    // A complete report has followed its grant.
+    // A complete report has followed its entry into the table.
     bool is_relisted = false;
   };
+  // The owner_number of each request, by the request's number.
+  using OwnerNumbers = std::map<std::uint64_t, std::uint64_t>;
 
   // These submit, so mutex_ must not be held.
   void submit_command(const LockCommand& command, absl::AnyInvocable<void(bool)> completion) const;
   void submit_acquisition(const LockAcquisition& acquisition);
+  void submit_release(OwnerNumbers releases);
 
   // These require mutex_.
   void update_copy(const LockEvent& event);
   void set_state(std::uint64_t number, LockState state);
+  // Ends the request as `lost`, although the sequencer's table may still contain it.
+  void abandon_request(std::uint64_t number);
   // Returns the waiting requests that the table has lost, to be submitted again.
   [[nodiscard]] std::vector<LockAcquisition> reconcile_requests();
 
@@ -116,6 +121,9 @@ class LockClient {
   mutable std::mutex mutex_;
   // By number: those that are neither final nor released.
   std::map<std::uint64_t, OwnRequest> requests_;
+  // Requests that were abandoned, or whose release has failed, until a release is applied. Their
+  // release precedes each new request of their owner, which could otherwise deadlock through them.
+  OwnerNumbers due_releases_;
   LockQueues table_copy_;
   ReleaseHistory releases_;
 };

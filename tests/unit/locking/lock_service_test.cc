@@ -3,6 +3,8 @@
 #include "locking/lock_service.h"
 
 #include <deque>
+#include <functional>
+#include <map>
 
 #include <gtest/gtest.h>
 
@@ -36,8 +38,14 @@ class LockServiceTest : public testing::Test {
   }
   void order_commands() {
     for (; !commands.empty(); commands.pop_front()) {
-      service->execute_command(commands.front().second, commands.front().first, conflict_index);
+      service->execute_command(commands.front().payload, commands.front().boot, conflict_index);
       apply_effects();
+      commands.front().completion(true);
+    }
+  }
+  void refuse_commands() {
+    for (; !commands.empty(); commands.pop_front()) {
+      commands.front().completion(false);
     }
   }
   void advance_clock(Duration duration) {
@@ -60,12 +68,18 @@ class LockServiceTest : public testing::Test {
     return service->decide_commit(conflict_index, read_set, mutations, {}, {}).kind;
   }
   LockClient::SubmitFunction make_submit_function(BootId boot) {
-    return [this, boot](std::string payload, auto) {
-      commands.emplace_back(boot, std::move(payload));
+    return [this, boot](std::string payload, absl::AnyInvocable<void(bool)> completion) {
+      commands.push_back({boot, std::move(payload), std::move(completion)});
     };
   }
 
-  std::deque<std::pair<BootId, std::string>> commands;
+  struct Command {
+    BootId boot;
+    std::string payload;
+    absl::AnyInvocable<void(bool)> completion;
+  };
+
+  std::deque<Command> commands;
   StoredLocks stored_locks;
   ConflictIndex conflict_index{{}, std::size_t{1} << 20U};
   MonotonicTime current_time;
@@ -188,6 +202,61 @@ TEST_F(LockServiceTest, LostReleaseIsRepeatedAfterAListing) {
   EXPECT_TRUE(stored_locks.empty() && west.list_locks().empty());
 }
 
+// In each case, the table keeps a lock on "b" that its owner no longer has. That owner then waits
+// for "a", and the holder of "a" for "b".
+TEST_F(LockServiceTest, LockOfAnEndedTransactionCausesNoDeadlock) {
+  const std::map<std::string, std::function<void()>> causes{
+      {"refused release",
+       [&] {
+         east.release_lock(acquire_keys(east, "b")->number);
+         refuse_commands();
+       }},
+      {"abandoned lock",
+       [&] {
+         acquire_keys(east, "b");
+         east.abandon_locks();
+       }},
+      {"abandoned wait",
+       [&] {
+         const Ticket holder = acquire_keys(west, "b");
+         acquire_keys(east, "b");
+         east.abandon_waiting_requests();
+         west.release_lock(holder->number);
+       }},
+      {"unknown outcome of the acquisition", [&] {
+         east.acquire_lock({{.intervals = {KeyInterval::from_read({.key = "b"})}}},
+                           [](LockState) {});
+         service->execute_command(commands.front().payload, BootId{1}, conflict_index);
+         std::ignore = service->take_effects();
+         refuse_commands();
+       }}};
+  for (const auto& [name, cause] : causes) {
+    for (const bool is_listing_first : {true, false}) {
+      SCOPED_TRACE(testing::Message() << name << ", is_listing_first=" << is_listing_first);
+      cause();
+      const Ticket first = acquire_keys(west, "a");
+      const Ticket second = acquire_keys(west, "b");
+      ASSERT_EQ(second->state, LockState::waiting);
+      if (is_listing_first) {
+        east.request_listing();
+      }
+      const Ticket next = acquire_keys(east, "a");
+      EXPECT_EQ(next->state, LockState::waiting);
+      EXPECT_EQ(second->state, LockState::granted);
+
+      west.release_lock(first->number);
+      west.release_lock(second->number);
+      east.release_lock(next->number);
+      order_commands();
+      // An applied release is not repeated.
+      east.request_listing();
+      EXPECT_EQ(commands.size(), 1U);
+      order_commands();
+      EXPECT_TRUE(east.list_locks().empty());
+    }
+  }
+}
+
 TEST_F(LockServiceTest, LifetimeCountsFromTheGrant) {
   const LockAcquisition retry{{.kind = LockKind::retry, .lifetime = 1s}};
   acquire_keys(east, "a", retry);
@@ -248,6 +317,16 @@ TEST_F(LockServiceTest, AdvisoryLockIsReleasedIfItsCommitOutlivesItsRelease) {
   const Ticket ticket = acquire_keys(east, "a", {{.kind = LockKind::advisory}});
   open_epoch();
   east.forget_lock(ticket->number);
+  order_commands();
+  EXPECT_EQ(acquire_keys(west, "a")->state, LockState::granted);
+}
+
+TEST_F(LockServiceTest, RequeuedRequestIsReleasedIfItsCommitOutlivesItsRelease) {
+  acquire_keys(west, "a");
+  const Ticket reference = acquire_keys(east, "a", {{.kind = LockKind::reference}});
+  open_epoch();
+  ASSERT_EQ(reference->state, LockState::granted);
+  east.forget_lock(reference->number);
   order_commands();
   EXPECT_EQ(acquire_keys(west, "a")->state, LockState::granted);
 }
