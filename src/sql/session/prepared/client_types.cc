@@ -1,6 +1,8 @@
 #include "sql/session/prepared/client_types.h"
 
 #include <algorithm>
+#include <iterator>
+#include <vector>
 
 #include "common/random.h"
 #include "sql/catalog/schema_service.h"
@@ -82,33 +84,41 @@ bool ClientTypes::take_outdated_table(const Relation& table, std::span<const Col
   return absl::erase_if(tables_, is_outdated) > 0;
 }
 
-void ClientTypes::record_type(Type type, const Catalog& catalog, const StatementContext& context) {
+void ClientTypes::record_type(Type type, const Catalog& catalog, const StatementContext& context,
+                              absl::flat_hash_set<Oid>& visited_oids) {
   if (!type.is_user_defined()) [[likely]] {
     return;
   }
-  if (is_rolled_back(type, catalog, context)) {
-    throw SqlError(
-        SqlState::feature_not_supported,
-        fmt::format("type OID {} has described another type to this connection", type.oid))
-        .with_detail("That type was rolled back, and the driver may have cached its fields.")
-        .with_hint("Reconnect.");
-  }
   const bool has_own_changes =
       context.transaction != nullptr && !context.transaction->get_catalog_version();
-  const RecordShape shape =
-      has_own_changes || !uncommitted_types_.empty() ? find_shape(type, catalog) : nullptr;
-  if (shape == nullptr) {
+  if (!has_own_changes && uncommitted_types_.empty()) {
     return;
   }
-  if (has_own_changes) {
-    SchemaSession& schema = SchemaSession::from_context(context);
-    const Oid oid = get_defining_oid(type.oid);
-    uncommitted_types_[oid] = {
-        schema.uncommitted_enum_ids.try_emplace(oid, generate_random_id()).first->second, shape};
-    schema.get_service().reserve_oids_below(catalog.get_header().next_oid);
-  }
-  for (const RecordField& field : *shape) {
-    record_type(field.type, catalog, context);
+  for (std::vector<Type> parts = {type}; !parts.empty();) {
+    const Type part = parts.back();
+    parts.pop_back();
+    const Oid oid = get_defining_oid(part.oid);
+    if (!part.is_user_defined() || !visited_oids.insert(oid).second) {
+      continue;
+    }
+    if (is_rolled_back(part, catalog, context)) {
+      throw SqlError(
+          SqlState::feature_not_supported,
+          fmt::format("type OID {} has described another type to this connection", part.oid))
+          .with_detail("That type was rolled back, and the driver may have cached its fields.")
+          .with_hint("Reconnect.");
+    }
+    const RecordShape shape = find_shape(part, catalog);
+    if (shape == nullptr) {
+      continue;
+    }
+    if (has_own_changes) {
+      SchemaSession& schema = SchemaSession::from_context(context);
+      uncommitted_types_[oid] = {
+          schema.uncommitted_enum_ids.try_emplace(oid, generate_random_id()).first->second, shape};
+      schema.get_service().reserve_oids_below(catalog.get_header().next_oid);
+    }
+    std::ranges::transform(*shape, std::back_inserter(parts), &RecordField::type);
   }
 }
 

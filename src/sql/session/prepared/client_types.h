@@ -5,6 +5,7 @@
 #include <span>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "sql/catalog/catalog.h"
 #include "sql/context/statement_context.h"
@@ -32,7 +33,9 @@ class ClientTypes {
 
   // Call before the client receives the OID of `type`, by which drivers cache the fields of a
   // composite type. Throws 0A000 if it has received that OID for a type that was rolled back.
-  void record_type(Type type, const Catalog& catalog, const StatementContext& context);
+  // `visited_oids` has the types that the same description has already recorded.
+  void record_type(Type type, const Catalog& catalog, const StatementContext& context,
+                   absl::flat_hash_set<Oid>& visited_oids);
   // Whether `type` has the OID of such a type, which is absent or different in `catalog`.
   [[nodiscard]] bool is_rolled_back(Type type, const Catalog& catalog,
                                     const StatementContext& context) const;

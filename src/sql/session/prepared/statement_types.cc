@@ -326,11 +326,12 @@ void record_described_types(SessionState& session, const Plan& plan) {
   }
   ClientTypes& client_types = session.environment.client_types;
   const StatementContext& context = session.environment.get_context();
+  absl::flat_hash_set<Oid> visited_oids;
   for (const Type type : plan.parameter_types) {
-    client_types.record_type(type, *plan.body->catalog, context);
+    client_types.record_type(type, *plan.body->catalog, context, visited_oids);
   }
   for (const ResultColumn& column : plan.columns) {
-    client_types.record_type(column.type, *plan.body->catalog, context);
+    client_types.record_type(column.type, *plan.body->catalog, context, visited_oids);
   }
 }
 
