@@ -15,6 +15,24 @@
 namespace quorate::sql {
 namespace {
 
+// Whether `name` occurs in `literal` other than as a part of a longer identifier.
+bool contains_word(std::string_view literal, std::string_view name) {
+  const auto is_word_character = [&](std::size_t index) {
+    return index < literal.size() && (absl::ascii_isalnum(literal[index]) || literal[index] == '_');
+  };
+  // An escape sequence or a format specifier can end with a letter or a digit.
+  const bool has_escapes = literal.find_first_of("\\%") != std::string_view::npos;
+  const bool is_truncatable = truncate_name(fmt::format("{}_", name)) == name;
+  for (std::size_t index = literal.find(name); index != std::string_view::npos;
+       index = literal.find(name, index + 1)) {
+    if ((has_escapes || index == 0 || !is_word_character(index - 1)) &&
+        (is_truncatable || !is_word_character(index + name.size()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Without modes, the list may also be that of all the parameters of a procedure.
 bool has_signature(const Routine& routine, const std::vector<Oid>& type_oids, bool has_modes) {
   return routine.list_input_type_oids() == type_oids ||
@@ -167,7 +185,7 @@ bool mentions_name(std::string_view text, std::string_view name) {
     is_mentioned |= lower_text == name || token.text == identifier ||
                     token.text == fmt::format("\"{}\"", name) ||
                     (token.kind == PG_QUERY__TOKEN__SCONST &&
-                     lower_text.find(convert_to_lower_case(name)) != std::string::npos);
+                     contains_word(lower_text, convert_to_lower_case(name)));
   });
   return is_mentioned;
 }
