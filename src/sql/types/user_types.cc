@@ -1,8 +1,12 @@
 #include "sql/types/user_types.h"
 
+#include "sql/types/stack_check.h"
+
 namespace quorate::sql {
 
 RecordShape resolve_record_shape(Type type, const EvaluationContext& context) {
+  // Types nest without a limit, and callers recurse over the fields.
+  check_stack_space();
   if (!is_composite_type(type) || context.catalog == nullptr) {
     throw_unsupported("input of type record");
   }
