@@ -11,6 +11,7 @@
 #include "runtime/offload.h"
 #include "runtime/thread_allocations.h"
 #include "runtime/worker_thread.h"
+#include "sql/parser/assignment_copies.h"
 #include "sql/parser/grammar_differences.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
@@ -35,6 +36,7 @@ static_assert(reserved_stack_size >= required_stack_size);
 constexpr std::string_view select_prefix = "SELECT ";
 // Text of this size takes a few milliseconds to parse.
 constexpr std::size_t max_inline_text_size = std::size_t{16} << 10U;
+constexpr std::size_t max_inline_copy_size = std::size_t{4} << 20U;
 constexpr std::size_t parsing_size_per_token = 400;
 
 // Counts each punctuation mark or space outside string literals as two tokens.
@@ -145,10 +147,12 @@ std::vector<ParsedStatement> parse_statements(std::string_view text) {
                     "query text of {} bytes exceeds the limit of {} bytes", text.size(),
                     max_query_text_size);
   }
-  if (text.size() > max_inline_text_size) {
-    EvaluationScope::check_limits(estimate_parsing_size(text));
+  const std::size_t copy_size = estimate_assignment_copy_size(text);
+  const bool is_large = text.size() > max_inline_text_size || copy_size > max_inline_copy_size;
+  if (is_large) {
+    EvaluationScope::check_limits(estimate_parsing_size(text) + copy_size);
   }
-  if (text.size() <= max_inline_text_size || get_current_fiber() == nullptr) {
+  if (!is_large || get_current_fiber() == nullptr) {
     return parse_on_this_thread(text);
   }
   // The library cannot yield. Two threads also bound the memory of concurrent large parses.
