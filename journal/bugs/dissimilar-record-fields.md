@@ -9,5 +9,6 @@
 - **Still open:** `UNION`, `INTERSECT` and `EXCEPT` are refused by their shapes. They would have to sort both inputs together, since a hash table takes 1 and 1.0 for different values without comparing them.
 - **Sorts** also compare keys, so `count(DISTINCT r)` and `ORDER BY r` still merged such records after `UNION ALL`. `RecordKeyCheck` now sorts the keys' values too, and compares the neighbours: if two rows first differ in dissimilar fields, then so do two neighbours. That doubles the work of a sort by anonymous records, also under a `LIMIT`, unless its key is a row constructor.
 - **Rejected:** remembering only the first row's field types. It would refuse `ROW(1, 2)` beside `ROW(2, date)`, which PostgreSQL sorts.
-- **Open,** found by independent testing of the fix (a model): an index scan that finds no key compares no fields, so it returns no rows instead of 42804 (`test_index_lookup_of_dissimilar_record_fails`).
+- **Third fix,** after independent testing of the second (a model): an index scan that found no key compared no fields, so it returned no rows instead of 42804. Before a seek with a record whose fields are dissimilar, the scan now compares it with the two adjacent entries (`test_index_lookup_of_dissimilar_record_fails`). That costs two further seeks for such a record, and a check of the field types for every composite key.
+- **Rejected:** using no index for an anonymous record whose shape the planner does not know. A correct `c = ANY (ARRAY[ROW(...)])`, or a `record` variable, would then scan the table.
 - **Test:** `tests/cluster/routines/scripts/record_comparisons.sql`, `test_order_of_records_agrees_with_postgres` and `test_comparison_fails_only_at_dissimilar_field`.

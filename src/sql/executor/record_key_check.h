@@ -13,6 +13,10 @@ namespace quorate::sql {
 // Whether two values of `key` may be anonymous records whose fields have different types.
 [[nodiscard]] bool may_mix_field_types(const Expression& key);
 
+// Whether a comparison of `value` with a value of `key_type` may reach two dissimilar fields.
+[[nodiscard]] bool has_dissimilar_field(const Value& value, Type key_type,
+                                        const TypeCatalog& catalog);
+
 // Encoded keys have no types, so a sort by such records would compare an integer with a date. This
 // sorts the keys' values too, and compares the neighbours. It so refuses exactly the inputs whose
 // order depends on two dissimilar fields.

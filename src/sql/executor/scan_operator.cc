@@ -1,8 +1,10 @@
 #include <bit>
 #include <list>
+#include <tuple>
 
 #include "sql/catalog/catalog_keys.h"
 #include "sql/executor/plan_instance.h"
+#include "sql/executor/record_key_check.h"
 #include "sql/executor/row_hash_table.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
@@ -386,8 +388,54 @@ class IndexScanOperator final : public Operator {
     return false;
   }
 
+  // An encoded key has no field types, so a seek cannot refuse a record with dissimilar fields. If
+  // a comparison with any entry reaches such a field, then so does that with an adjacent entry.
+  void compare_with_adjacent_entries(std::size_t position, const Value& value) {
+    const ExpressionList& index_keys = scan_.index->keys;
+    const Expression& key = position < index_keys.size()
+                                ? *index_keys[position]
+                                : *scan_.table->indexes[0].keys[position - index_keys.size()];
+    StatementContext& context = instance.get_context();
+    if (!is_composite_type(key.type) ||
+        !has_dissimilar_field(value, key.type, *context.evaluation->catalog)) {
+      return;
+    }
+    const bool is_descending =
+        position < index_keys.size() && scan_.index->index->keys[position].order.is_descending;
+    for (const bool is_lower : {true, false}) {
+      IndexRange range{.equal_prefix = std::span(key_values_).first(position)};
+      (is_lower ? range.lower : range.upper).value = &value;
+      cursor_.seek(*context.transaction, range,
+                   is_lower != is_descending ? ScanDirection::forward : ScanDirection::reverse);
+      const ScopedAssignment current_cursor(current_cursor_, &cursor_);
+      bool has_row = false;
+      while (!has_row && cursor_.read_next_entry(row_)) {
+        has_row = !checks_entries_ || try_fetch_matching_row();
+      }
+      if (has_row) {
+        if (!scan_.layout->is_covering() && !checks_entries_) {
+          fetch_row();
+        }
+        std::ignore = compare_values(evaluate_expression(key, frame), value);
+      }
+    }
+  }
+
+  void check_record_keys() {
+    for (std::size_t position = 0; position < key_values_.size(); ++position) {
+      compare_with_adjacent_entries(position, key_values_[position]);
+    }
+    if (scan_.lower_bound.expression != nullptr) {
+      compare_with_adjacent_entries(key_values_.size(), lower_bound_);
+    }
+    if (scan_.upper_bound.expression != nullptr) {
+      compare_with_adjacent_entries(key_values_.size(), upper_bound_);
+    }
+  }
+
   void seek() {
     instance.get_context().check_interrupts(seek_step_count);
+    check_record_keys();
     const auto make_bound = [](const KeyBound& bound, const Value& value) {
       return RangeBound{bound.expression != nullptr ? &value : nullptr, bound.is_inclusive};
     };

@@ -7,7 +7,13 @@ DATE = "date '2000-01-02'"
 SCHEMA = """
 CREATE TYPE counted AS (id int, amount int);
 CREATE TABLE counts (id int, c counted PRIMARY KEY);
-INSERT INTO counts SELECT id, ROW(id, 0)::counted FROM generate_series(1, 50) id
+INSERT INTO counts SELECT id, ROW(id, 0)::counted FROM generate_series(1, 50) id;
+CREATE FUNCTION make_counted(id int) RETURNS counted IMMUTABLE LANGUAGE plpgsql
+  AS 'BEGIN RETURN ROW(id, 0); END';
+CREATE TABLE samples AS SELECT *, 1 AS kind, 'a' AS note FROM counts;
+CREATE INDEX ON samples (kind, c DESC);
+CREATE INDEX ON samples ((ROW(id, 0)::counted));
+CREATE INDEX ON samples (make_counted(id))
 """
 RECORDS = {
     "date": ["ROW(1)", f"ROW({DATE})"],
@@ -95,11 +101,27 @@ def test_index_matches_no_dissimilar_field(connections, condition, field):
     assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
 
 
-@pytest.mark.known_bug("an index scan that finds no key compares no fields")
-@pytest.mark.parametrize("condition", ["c = ROW(4, '0'::text)", "c = ANY (ARRAY[ROW(4, 0.5)])"])
-def test_index_lookup_of_dissimilar_record_fails(connections, condition):
-    query = f"SELECT id FROM counts WHERE {condition}"
-    assert [try_execute(connection, query).sqlstate for connection in connections] == ["42804"] * 2
+@pytest.mark.parametrize("first_field", [1, 4, 50, pytest.param(1000, id="unreached")])
+@pytest.mark.parametrize("second_field", ["'0'::text", "0.5", "date '1999-01-01'"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM counts WHERE c = {0}",
+        "SELECT id FROM counts WHERE c = ANY (ARRAY[{0}])",
+        "SELECT id FROM counts WHERE c = (ARRAY[{0}])[1]",
+        "SELECT id FROM counts WHERE c >= (ARRAY[{0}])[1] AND c <= (ARRAY[{0}])[1]",
+        "SELECT id FROM counts WHERE c IN (SELECT unnest(ARRAY[{0}]))",
+        "SELECT note FROM samples WHERE kind = 1 AND c = ANY (ARRAY[{0}])",
+        "SELECT note FROM samples WHERE ROW(id, 0)::counted = ANY (ARRAY[{0}])",
+        "SELECT note FROM samples WHERE make_counted(id) = ANY (ARRAY[{0}])",
+        "UPDATE counts SET id = 0 WHERE c = ANY (ARRAY[{0}]) RETURNING id",
+    ],
+)
+def test_index_lookup_of_dissimilar_record_fails(connections, query, second_field, first_field):
+    query = query.format(f"ROW({first_field}, {second_field})")
+    actual, expected = (try_execute(connection, query) for connection in connections)
+    assert (actual.sqlstate, actual.rows) == (expected.sqlstate, expected.rows), actual
+    assert actual.sqlstate == (SUCCESS if first_field == 1000 else "42804")
 
 
 @pytest.mark.known_bug("a hash table would not compare the rows that differ in such a field")
