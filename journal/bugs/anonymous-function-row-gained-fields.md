@@ -5,6 +5,8 @@
 - **Cause:** `RowTypeAdapter` rebuilt every whole row of a function from the item's current columns. That is right only for a row that has the composite type.
 - **Fix:** an anonymous row keeps the columns that its stored arguments name, at their new positions.
 - **Found later**, by independent testing of transactions (a model): such a row lost a dropped field, while an outer query kept selecting by position. It returned the next field or process memory, or crashed the node. The view now depends on those fields, as on 0.4.0. PostgreSQL allows the drop; renumbering would have to trace the record through every subquery.
-- **Left:** SQL text can only say `x.*`, so a restored dump has the added fields, as for the whole row of a join. PostgreSQL 15's printed definition gains them too.
-- **Open:** in a `RETURN` or `BEGIN ATOMIC` body, such a row gains later columns, as on 0.4.0. That body is text, whose whole rows have the current columns. No fix was tried; it has an expected failure.
-- **Tests:** `test_anonymous_function_row_in_view_gains_no_field`, `test_view_depends_on_fields_of_anonymous_function_row`.
+- **Second fix:** a `RETURN` or `BEGIN ATOMIC` body is text, whose whole rows had the current columns. An anonymous one now has those that the body's references list. In a body of 0.4.0, it has those that [the body counts](inherited-bodies-counted-later-columns.md), so it keeps a column that was added before the upgrade.
+- **Wrong guess:** that this holds for every anonymous row. `excluded` is one too, and must follow its table.
+- **Dumps:** SQL text can only say `x.*`, so a restored view or body had the added fields, as in PostgreSQL 15. If the function has gained a field, it is now printed within a subquery that selects the former ones.
+- **Left:** the whole row of a join has its tables' added columns after a restore, as in PostgreSQL 15.
+- **Tests:** `test_anonymous_function_row_in_view_gains_no_field`, `test_view_depends_on_fields_of_anonymous_function_row`, `test_anonymous_function_row_in_standard_body_gains_no_field`, `test_dump_restores[anonymous_function_rows]`.

@@ -251,6 +251,7 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_from_function(
   if (source.calls.size() == 1 && !source.has_ordinality && is_composite_type(call.type)) {
     entry.row_type = call.type.get_base_type();
   }
+  entry.has_fixed_row = !is_composite_type(entry.row_type);
   if (is_scalar && range.alias != nullptr &&
       get_declared_column_name(call, *context_.catalog).empty()) {
     entry.columns[0].name = range.alias->aliasname;

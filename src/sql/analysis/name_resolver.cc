@@ -408,6 +408,11 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
     auto shape = std::make_shared<std::vector<RecordField>>();
     for (const ScopeColumn& column :
          entry.row_columns.empty() ? entry.columns : entry.row_columns) {
+      if (bound_names_ != nullptr && entry.has_fixed_row &&
+          !(bound_names_->has_discarded_names ? bound_names_->contains_column(column.attribute)
+                                              : bound_names_->counts_column(column.attribute))) {
+        continue;
+      }
       shape->push_back({column.name, column.type});
       row.arguments.push_back(column.make_reference());
     }

@@ -47,6 +47,8 @@ struct RangeEntry {
   bool is_scalar_function = false;
   // That of a function's whole row.
   Type row_type = types::record;
+  // A function's whole row that has no composite type gains no field in a standard body.
+  bool has_fixed_row = false;
   // The fields of the whole row, if `columns` omits some.
   std::vector<ScopeColumn> row_columns;
   // In a body of release 0.4.0, those of a join together with the hidden ones of its inputs.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analysis/resolved_modification.h"
 #include "sql/analysis/statement_limits.h"
 
 namespace quorate::sql {
@@ -80,6 +81,23 @@ void walk_tree(const ResolvedQuery& root, TreeVisitor& visitor) {
 
 void walk_tree(const FromItem& root, TreeVisitor& visitor) {
   TreeWalker{visitor}(root);
+}
+
+void walk_actions(const ResolvedQuery& query, TreeVisitor& visitor) {
+  if (query.modification == nullptr) {
+    return;
+  }
+  TreeWalker walker(visitor);
+  const auto walk_action = [&](const ResolvedAction& action) {
+    walker(action.condition, action.sources, action.rows);
+    for (const ColumnAssignment& assignment : action.assignments) {
+      walker(assignment.value, assignment.position);
+    }
+  };
+  std::ranges::for_each(query.modification->actions, walk_action);
+  if (query.modification->conflict) {
+    walk_action(query.modification->conflict->action);
+  }
 }
 
 void walk_expressions(const ResolvedExpression& root, NodeFunction visitor) {

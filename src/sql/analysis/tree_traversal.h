@@ -23,6 +23,8 @@ class TreeVisitor {
 void walk_tree(const ResolvedExpression& root, TreeVisitor& visitor);
 void walk_tree(const ResolvedQuery& root, TreeVisitor& visitor);
 void walk_tree(const FromItem& root, TreeVisitor& visitor);
+// Walks the actions of the Modification of `query`, if it has one.
+void walk_actions(const ResolvedQuery& query, TreeVisitor& visitor);
 
 // Has the parameters of TreeVisitor::visit_expression().
 using NodeFunction = absl::FunctionRef<bool(const ResolvedExpression&, std::size_t)>;

@@ -56,6 +56,8 @@ class QueryWriter final : public ExpressionWriter {
   // Returns the name that the item has without an alias.
   std::string write_relation_name(Oid oid);
   void write_function_source(const FunctionSource& source);
+  // Encloses the calls in a subquery that selects only RangeNames::ItemNames::columns.
+  void write_function_subquery(const FromItem& item, const FunctionSource& source);
   void write_join(const FromItem& item, const JoinSource& join);
   void write_alias(const FromItem& item, std::string_view default_alias);
 

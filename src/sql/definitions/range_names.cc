@@ -39,12 +39,39 @@ bool has_name(const std::vector<NamedValue>& columns, const std::string& name) {
   return std::ranges::count(columns, name, &NamedValue::name) > 0;
 }
 
+bool is_anonymous_row(const ResolvedExpression& node) {
+  return node.kind == ResolvedKind::whole_row && node.relation_oid == 0 &&
+         !is_composite_type(node.type);
+}
+
+// For each range whose anonymous whole row `root` reads: the indexes of the referenced columns.
+std::map<RangeId, std::set<std::uint32_t>> collect_row_columns(const ResolvedQuery& root) {
+  struct Collector final : TreeVisitor {
+    bool visit_expression(const ResolvedExpression& node, std::size_t /*depth*/) override {
+      if (is_anonymous_row(node)) {
+        row_ranges.insert(node.range);
+      } else if (node.kind == ResolvedKind::column) {
+        columns[node.range].insert(node.index);
+      }
+      return true;
+    }
+    void visit_query(const ResolvedQuery& query) override { walk_actions(query, *this); }
+
+    std::set<RangeId> row_ranges;
+    std::map<RangeId, std::set<std::uint32_t>> columns;
+  } collector;
+  walk_tree(root, collector);
+  std::erase_if(collector.columns,
+                [&](const auto& entry) { return !collector.row_ranges.contains(entry.first); });
+  return std::move(collector.columns);
+}
+
 }  // namespace
 
-RangeNames::RangeNames(const ResolvedQuery& root, const Catalog& catalog) : catalog_(catalog) {
+RangeNames::RangeNames(const ResolvedQuery& root, const Catalog& catalog)
+    : catalog_(catalog), row_columns_(collect_row_columns(root)) {
   walk_expressions(root, [&](const ResolvedExpression& node, std::size_t) {
-    if (node.kind == ResolvedKind::whole_row && node.relation_oid == 0 &&
-        !is_composite_type(node.type)) {
+    if (is_anonymous_row(node)) {
       whole_row_ranges_.insert(node.range);
     }
     return true;
@@ -130,6 +157,11 @@ std::vector<NamedValue> RangeNames::name_item(const FromItem& item,
     return name_join_inputs(*join, required_names, names);
   }
   names.columns = join != nullptr ? name_join_inputs(*join, {}, names) : list_source_columns(item);
+  if (item.find_source<FunctionSource>() != nullptr && row_columns_.contains(item.range)) {
+    names.omits_columns = std::erase_if(names.columns, [&](const NamedValue& column) {
+                            return !row_columns_.at(item.range).contains(column.value->index);
+                          }) > 0;
+  }
   names.alias = reserve_alias(
       item.alias.empty() ? catalog_.get_relation(item.find_source<RelationSource>()->oid).name
                          : item.alias);

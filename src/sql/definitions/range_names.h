@@ -22,6 +22,8 @@ class RangeNames {
     std::vector<NamedValue> columns;
     // Whether a column has another name than its source gives it.
     bool has_renamed_column = false;
+    // For a function: whether `columns` omits later fields, which its whole row must not gain.
+    bool omits_columns = false;
     std::vector<std::string> using_names;
   };
 
@@ -61,6 +63,7 @@ class RangeNames {
 
   const Catalog& catalog_;
   std::set<RangeId> whole_row_ranges_;
+  std::map<RangeId, std::set<std::uint32_t>> row_columns_;
   // Per open level.
   std::vector<std::set<std::string>> aliases_;
   std::map<RangeId, ItemNames> items_;

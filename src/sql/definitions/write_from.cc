@@ -30,7 +30,8 @@ void QueryWriter::write_from_item(const FromItem& item) {
         (*std::ranges::find(common_tables_, reference->table, &CommonTableDefinition::id))->name;
     write_text(quote_identifier(default_alias));
   } else if (const auto* functions = item.find_source<FunctionSource>()) {
-    write_function_source(*functions);
+    names_.get_names(item.range).omits_columns ? write_function_subquery(item, *functions)
+                                               : write_function_source(*functions);
   } else if (const auto* records = item.find_source<JsonRecordSource>()) {
     write_text(records->get_function_name(), "(");
     write_expression(*records->document);
@@ -92,6 +93,23 @@ void QueryWriter::write_function_source(const FunctionSource& source) {
     write_text(")");
   }
   write_text(source.has_ordinality ? " WITH ORDINALITY" : "");
+}
+
+void QueryWriter::write_function_subquery(const FromItem& item, const FunctionSource& source) {
+  const RangeNames::ItemNames& names = names_.get_names(item.range);
+  const std::string alias = quote_identifier(names.alias);
+  write_text("(SELECT ");
+  write_separated(names.columns, [&](const NamedValue& column) {
+    write_text(fmt::format("{}.column{}", alias, column.value->index + 1));
+  });
+  write_text(" FROM ");
+  write_function_source(source);
+  write_text(" ", alias, "(");
+  std::size_t column_number = 0;
+  write_separated(item.column_names, [&](const std::string& /*name*/) {
+    write_text(fmt::format("column{}", ++column_number));
+  });
+  write_text("))");
 }
 
 void QueryWriter::write_join(const FromItem& item, const JoinSource& join) {

@@ -18,33 +18,7 @@ std::size_t count_references(RangeId table, const ResolvedQuery& query) {
       const auto* source = item.find_source<CommonTableSource>();
       count += source != nullptr && source->table == table ? 1 : 0;
     }
-    // A walk does not enter a modification.
-    void visit_query(const ResolvedQuery& part) override {
-      if (part.modification != nullptr) {
-        for (const ResolvedAction& action : part.modification->actions) {
-          walk_action(action);
-        }
-        if (part.modification->conflict) {
-          walk_action(part.modification->conflict->action);
-        }
-      }
-    }
-    void walk_action(const ResolvedAction& action) {
-      const auto walk_value = [this](const auto& value) {
-        if (value != nullptr) {
-          walk_tree(*value, *this);
-        }
-      };
-      walk_value(action.condition);
-      std::ranges::for_each(action.sources, walk_value);
-      for (const ResolvedList& row : action.rows) {
-        std::ranges::for_each(row, walk_value);
-      }
-      for (const ColumnAssignment& assignment : action.assignments) {
-        walk_value(assignment.value);
-        walk_value(assignment.position);
-      }
-    }
+    void visit_query(const ResolvedQuery& part) override { walk_actions(part, *this); }
 
     RangeId table{};
     std::size_t count = 0;

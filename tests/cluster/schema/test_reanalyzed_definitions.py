@@ -143,13 +143,21 @@ def test_standard_body_selects_its_field_after_star(sessions, query):
     assert fetch_value(connection, "SELECT get_value()") == 2
 
 
-@pytest.mark.known_bug("a function's anonymous whole row in a standard body has later columns")
-def test_anonymous_function_row_in_standard_body_gains_no_field(sessions):
+@pytest.mark.parametrize(
+    ("source", "expected_text"),
+    [
+        ("list_items() WITH ORDINALITY x", "(100,1)"),
+        ("ROWS FROM (list_items(), abs(-5)) x", "(100,5)"),
+        ("ROWS FROM (list_items(), list_items()) x (p)", "(100,100)"),
+        ("list_items() x", "(100,55)"),
+    ],
+    ids=["ordinality", "rows_from", "aliases", "composite_row"],
+)
+def test_anonymous_function_row_in_standard_body_gains_no_field(sessions, source, expected_text):
     sessions.create_schema(
-        """CREATE TABLE items AS SELECT 100 AS price;
+        f"""CREATE TABLE items AS SELECT 100 AS price;
         CREATE FUNCTION list_items() RETURNS SETOF items LANGUAGE sql AS 'TABLE items';
-        CREATE FUNCTION get_row() RETURNS text
-          RETURN (SELECT x::text FROM list_items() WITH ORDINALITY x);
+        CREATE FUNCTION get_row() RETURNS text RETURN (SELECT x::text FROM {source});
         ALTER TABLE items ADD fee int DEFAULT 55"""
     )
-    assert sessions.fetch_rows("SELECT get_row()") == [("(100,1)",)]
+    assert sessions.fetch_rows("SELECT get_row()") == [(expected_text,)]

@@ -87,6 +87,27 @@ CASES = {
            CREATE TABLE t (n int CHECK (is_valid(n))); INSERT INTO t VALUES (1)""",
         "TABLE t",
     ),
+    "anonymous_function_rows": (
+        """CREATE TABLE items AS SELECT 100 AS price; CREATE TABLE notes AS SELECT 'a' AS body;
+           CREATE FUNCTION list_items(int) RETURNS SETOF items LANGUAGE sql
+             AS 'TABLE public.items';
+           CREATE VIEW report AS
+             SELECT to_json(x)::text AS line FROM list_items(0) WITH ORDINALITY x (fee) GROUP BY x
+             UNION ALL SELECT to_json(x)::text FROM ROWS FROM (list_items(0), list_items(0)) x
+             UNION ALL SELECT concat(x, n) FROM generate_series(1, 2) n
+               LEFT JOIN list_items(n) WITH ORDINALITY x ON ordinality = n
+             UNION ALL SELECT concat(x, price) FROM list_items(0) WITH ORDINALITY x
+               JOIN items USING (price);
+           CREATE FUNCTION get_row() RETURNS text
+             RETURN (SELECT to_json(x)::text FROM list_items(0) WITH ORDINALITY x (fee));
+           CREATE PROCEDURE write_notes() BEGIN ATOMIC
+             UPDATE notes SET body = x::text FROM list_items(0) WITH ORDINALITY x;
+             INSERT INTO notes SELECT x::text FROM ROWS FROM (list_items(0), abs(-5)) x;
+           END;
+           ALTER TABLE items ADD fee int DEFAULT 55""",
+        """CALL write_notes();
+           TABLE report UNION ALL TABLE notes UNION ALL SELECT get_row() ORDER BY 1""",
+    ),
     "empty_values_row": (
         "CREATE TABLE empty (); INSERT INTO empty DEFAULT VALUES;"
         "CREATE VIEW v AS SELECT count(*) FROM empty, LATERAL (VALUES (empty.*), (empty.*)) r",

@@ -297,6 +297,7 @@ def test_column_added_after_upgrade_moves_no_counted_field(start_cluster):
         "SELECT d FROM (parcel_view CROSS JOIN depots) j (a, b, d)",
         "SELECT d FROM ((SELECT * FROM parcels) p CROSS JOIN depots) j (a, b, d)",
         "SELECT d FROM (list_parcels() CROSS JOIN depots) j (a, b, d)",
+        "SELECT length(r::text) - 2 FROM list_parcels() WITH ORDINALITY r",
     ]
     cluster = start_release(start_cluster, 4, node_count=1)
     cluster.execute_setup(
