@@ -2,6 +2,7 @@
 
 - **Found by:** Independent testing of isolation, certification and routines (models).
 - **Tests:** `tests/cluster/transactions/test_savepoint_recovery.py`, `test_handler_releases_lock_after_statement_retry`, `test_handler_keeps_locks_of_earlier_writes`.
+- **Expected failures:** `test_savepoint_after_large_conflict.py`, for merged reads and for keys in temporary files.
 
 | Symptom | Cause | Fix |
 |---|---|---|
