@@ -56,6 +56,12 @@ const ResolvedExpression& skip_implicit_casts(const ResolvedExpression& expressi
   return expression.is_implicit_cast() ? skip_implicit_casts(*expression.arguments[0]) : expression;
 }
 
+// An array constructor takes such a value for a subarray only in a routine, or below cluster
+// version 5. With a cast to the base type, its text has that meaning everywhere.
+bool is_array_domain(Type type) {
+  return is_domain_type(type) && is_array_type(type);
+}
+
 }  // namespace
 
 std::string print_expression(const ResolvedExpression& expression, const Relation& table,
@@ -193,8 +199,15 @@ void ExpressionWriter::write_expression(const ResolvedExpression& expression, Ca
     case ResolvedKind::least:
       return write_arguments("LEAST(");
     case ResolvedKind::array_constructor:
-      return write_arguments(
-          "ARRAY[", expression.arguments.empty() ? "]::" + format_type_name(expression.type) : "]");
+      write_text("ARRAY[");
+      write_separated(expression.arguments, [&](const ResolvedPtr& element) {
+        write_expression(
+            is_array_domain(element->type)
+                ? *make_resolved(ResolvedKind::cast, element->type.get_base_type(), {element})
+                : *element);
+      });
+      return write_text(expression.arguments.empty() ? "]::" + format_type_name(expression.type)
+                                                     : "]");
     case ResolvedKind::searched_case:
     case ResolvedKind::simple_case:
       return write_case(expression);
@@ -396,7 +409,13 @@ void ExpressionWriter::write_subquery(const ResolvedExpression& subquery) {
                                                       : name + " ANY",
                " ");
   }
+  const bool casts_subarrays =
+      form == SubqueryForm::array && is_array_domain(subquery.query->targets[0].value->type);
+  if (casts_subarrays) {
+    write_text("(SELECT subarrays.subarray::", format_type_name(subquery.type), " FROM ");
+  }
   write_enclosed(true, [&] { write_subquery_body(*subquery.query); });
+  write_text(casts_subarrays ? " subarrays(subarray))" : "");
   write_text(is_condition ? ")" : "");
 }
 

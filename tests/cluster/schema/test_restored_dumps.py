@@ -108,6 +108,20 @@ CASES = {
         """CALL write_notes();
            TABLE report UNION ALL TABLE notes UNION ALL SELECT get_row() ORDER BY 1""",
     ),
+    "subarrays_of_domain": (
+        """CREATE DOMAIN route AS int[]; CREATE DOMAIN labels AS varchar(3)[];
+           CREATE TABLE trips (id int, stops route, names labels);
+           INSERT INTO trips VALUES (1, '{1,2}', '{a}'), (2, '{3,4}', '{b}');
+           DO $$ BEGIN
+             CREATE INDEX ON trips ((ARRAY[stops]));
+             ALTER TABLE trips ADD CHECK (array_ndims(ARRAY[stops, '{0,0}']) = 2);
+             CREATE VIEW grids AS SELECT id, ARRAY[stops, '{5,6}'::route] AS a,
+               ARRAY[[names], [coalesce(names, names)]] AS b, ARRAY[stops]::text[] AS c,
+               ARRAY(SELECT stops FROM trips ORDER BY id DESC) AS d,
+               ARRAY(SELECT subarrays.names) AS e FROM trips subarrays;
+           END $$""",
+        "SELECT grids::text, a[2][1], d[1][2] FROM grids ORDER BY id",
+    ),
     "empty_values_row": (
         "CREATE TABLE empty (); INSERT INTO empty DEFAULT VALUES;"
         "CREATE VIEW v AS SELECT count(*) FROM empty, LATERAL (VALUES (empty.*), (empty.*)) r",
