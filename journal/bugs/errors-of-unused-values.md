@@ -10,4 +10,5 @@
 - **What remains** is the order of conditions, which PostgreSQL's manual leaves open in "Expression Evaluation Rules", with `CASE` as the remedy. A `WITH` query with several references is computed once, even if it is `NOT MATERIALIZED`.
 - **Regression of the second fix,** found by independent testing of it (a model): the marker hid the table's expression index from a `COALESCE` or `CASE`. The optimizer now removes it when it moves the condition into the view (`test_view_expression_indexes.py`). A marker for each column also halved the number of computed columns that a statement can have (54001), so a view's columns share one.
 - **Cost of the second fix:** a subquery or a modification repeats a stable function in a view's column for each of its rows, as PostgreSQL does. Some plans changed too. Of about 60,000 generated statements with divisions that PostgreSQL answers, 8 newly raise 22012, beside about 620 that did before. In the three whose plans were compared, conditions or joins run in another order. In a statement of another run, a left join is no longer reduced to an inner join.
+- **Those errors are unspecified.** A further run of 16,400 statements, against a build without the substitution in subqueries and conditions, gave two more. Both plans join in another order. In one, `6 / t.a` is the condition of a join with an empty view, and the new plan computes it before it finds the view empty. No `CASE` guards it, and "Expression Evaluation Rules" permits either order. PostgreSQL 15 itself raises 22012 for the reduced form, `t JOIN LATERAL (SELECT x.b FROM (SELECT 6 / t.a AS b) d JOIN empty x ON d.b = x.b) s ON t.a = s.b`, which Quorate answers. Nothing was changed.
 - **Tests:** `test_unused_value_of_view_raises_no_error`, `test_unused_argument_of_window_function_does_not_fail`.
