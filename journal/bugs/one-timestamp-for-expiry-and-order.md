@@ -16,13 +16,19 @@ Waiting for a round trip after each gap does not end that. A jump can be as shor
 
 ## Most clocks were ahead
 
-| Option | Result |
+Two attempts were built, and undone. In both, two of three clocks were a year ahead and then corrected. The lead was detected as for `restore --time`.
+
+| Attempt | Result |
 |---|---|
-| Move the timestamp back | Merges have dropped some expired rows and index entries, and the others would return alone |
-| Let it advance from where it is | A `ttl` works again. But the lead never ends, so tables with a `ttl_column` get 55000 for ever, and their rows that are due after the wrong time expire early by the whole lead |
+| The sequencer moves the timestamp back to the clocks, and the applier follows | The test below passed. But a row with a `ttl` of a day, which had expired, came back. And when all clocks were instead set a day *back* for 3 s, a row with a `ttl` of an hour, written meanwhile, expired at their correction. Today it stays |
+| The sequencer advances the timestamp by its monotonic clock while it is ahead | A `ttl` of 2 s took 2.07 s again. But the lead never ends: an insert with a `ttl_column` still got 55000, and a row that was due in 365 days and 21 s expired after 20.3 s |
+
+A record that keeps expired rows expired would repair only the first of these failures. The nodes cannot tell a correction from a wrong step back, since they read the same clocks in both. After either, a `ttl_column` needs a clock that has stepped back, or it rejects current rows. A plain `ttl` needs one that has not, or the next step forward expires its rows early. So no single expiry clock serves both kinds of table.
 
 **Test.** `test_expiry_resumes_after_clocks_are_corrected`.
 
 ## What a fix needs
 
-An expiry clock in each entry, apart from its timestamp. For the first fault, it would follow only times that peers have reported, without extrapolation. For the second, it would step back at an entry that also records, as a change of `ttl` does, that earlier rows which had expired stay so. That changes the format of batches and of the storage's state, and every comparison with a deadline in reads, merges and certification.
+An expiry clock in each entry, apart from its timestamp. For the first fault, it would follow only times that peers have reported, without extrapolation.
+
+For the second, it would keep advancing through a lead, and the catalog would hold that lead as an offset of every `ttl_column`. One commit must change the offset and convert the deadlines of all such tables, before the clock advances. `TtlChange` cannot express that shift without rounding again. So it changes the formats of batches, of the storage's state and of the expiry history, and every comparison with a deadline in certification. None of that was built.
