@@ -3,14 +3,14 @@
 - **Found by:** Independent testing of schema changes (a model).
 - **Tests:** `tests/cluster/schema/test_online_changes_beside_blocks.py`, which expects the open case to fail.
 
+A commit is certified against its table's descriptor, so every commit of an online change aborted the open writers, unless it waited for an instant without any.
+
 ## The removal of a failed change aborted the open writers
 
-- **Cause:** It changed the table's definition without waiting for them.
-- **Fix:** It waits as the start and the end of a change do, for a foreign key also on the parent. A transaction of its own holds the lock, so that the wait can time out
-  while the removal's commit cannot.
-- **Missed at first:** That transaction waited for the locks of the block that had run `CREATE INDEX`. It now has the same owner.
-- **Cost:** The statement's error comes up to 5 s later, or 1 s after a cancellation. A block that is still open then is aborted: until the removal, a failed unique index keeps rejecting rows.
-- **Open:** That abort. Waiting without a bound was rejected by reasoning: one idle block would then make a failed unique index or `CHECK` reject every other session's valid rows, with errors that no client retries. Letting the block survive the removal would commit its entries into discarded storage. It needs the comparison of descriptors below, at each refresh, statement validation, lock recovery and commit.
+- **First fix:** It waits as the start and the end of a change do, for a foreign key also on the parent. A transaction of its own holds the lock, so that the wait can time out
+  while the removal's commit cannot. That transaction at first waited for the locks of the block that had run `CREATE INDEX`; it now has the same owner.
+- **What that left:** A block that was still open after 5 s, or 1 s after a cancellation, got 40001. An unbounded wait would let one idle block make a failed unique index reject every other session's valid rows.
+- **Fix:** A block compares the two descriptors when it meets a new version (`classify_catalog_change`). It continues if they differ only by removed pending changes and finished scans. Its commit omits the writes to discarded storage, and is submitted again if the change was ordered just before it.
 
 ## Overlapping blocks of over 1 s keep a change waiting (open)
 

@@ -8,6 +8,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "transaction/compatible_changes.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -31,6 +32,7 @@ void validate_lasting_reads(const Transaction::State& state, const Snapshot& lat
 
 void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> latest,
                                                bool may_lag) {
+  select_renewable_reads(*this);
   std::vector<ReadView*> stale_views;
   if (latest->get_sequence_number() != snapshot->get_sequence_number()) {
     for (ReadView* view : views) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "transaction/commit/snapshot_comparison.h"
+#include "transaction/compatible_changes.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -40,6 +41,9 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   if (is_snapshot_pinned()) {
     return false;
   }
+  if (is_read_committed() && !is_in_statement()) {
+    select_renewable_reads(*this);
+  }
   if (is_read_committed()) {
     leave_snapshot(*latest);
   } else if (!replay_changed_commands(latest)) {
@@ -51,6 +55,7 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
 
 void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
   ++services.counters.refresh_count;
+  adopt_compatible_changes(*this, *latest);
   empty_ranges.clear();
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = has_view_after_grant = false;

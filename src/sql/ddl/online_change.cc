@@ -255,7 +255,8 @@ class OnlineChange {
  private:
   enum class State : std::uint8_t { pending, complete, removed, unknown };
 
-  // `constraint` is the pending one, or null. If the wait fails, the removal aborts the writers.
+  // `constraint` is the pending one, or null. If the wait fails, the writers continue after the
+  // removal, unless they have changed the schema.
   void try_exclude_writers(Transaction& lock_holder, const Constraint* constraint) const {
     std::vector<Oid> table_oids{table_oid_};
     if (constraint != nullptr && constraint->kind == ConstraintKind::foreign_key) {

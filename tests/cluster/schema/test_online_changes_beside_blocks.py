@@ -65,7 +65,6 @@ def test_failed_index_does_not_wait_for_its_own_block(start_cluster):
     assert logs and not any("removing an online schema change beside" in log for log in logs)
 
 
-@pytest.mark.known_bug("the removal of a failed change waits only 5 s for a writer", strict=False)
 def test_failed_online_change_aborts_no_long_writer(start_cluster):
     """A writer that begins during the build stays open until the change has failed."""
     cluster = start_cluster(node_count=1)
@@ -82,6 +81,7 @@ def test_failed_online_change_aborts_no_long_writer(start_cluster):
         query = "SELECT count(*) FROM pg_index WHERE indrelid = 't'::regclass"
         assert poll_until(lambda: fetch_value(writer, query) or change.done(), 30)
         writer.execute(f"{BEGIN}; INSERT INTO t VALUES (-1)")
-        wait([change], timeout=15)
-        assert try_execute(writer, "COMMIT").sqlstate == SUCCESS
+        wait([change], timeout=60)
+        assert try_execute(writer, "INSERT INTO t VALUES (-1); COMMIT").sqlstate == SUCCESS
         assert change.result().sqlstate == "23505"
+    assert fetch_value(writer, "SELECT count(*) FROM t WHERE id = -1") == 2
