@@ -97,7 +97,7 @@ class Activation {
   void refresh_snapshot(bool is_wait_boundary = false);
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
-  // undone_labels.cc: throws 55P04 if a value has an enum label that a rollback has removed.
+  // undone_labels.cc: throws 55P04 if a value has a type or label that a rollback has removed.
   void reject_undone_values();
   void close_scopes(std::size_t remaining_count);
   [[nodiscard]] std::string describe_position() const;

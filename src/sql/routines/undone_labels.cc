@@ -1,4 +1,5 @@
 // The value of an enum is only a sort key, which a rollback of ADD VALUE frees for another label.
+// A rollback also frees the OID of a type, which a type with another representation may then take.
 
 #include <algorithm>
 
@@ -8,7 +9,24 @@
 namespace quorate::sql {
 namespace {
 
+void reject_undone_type(Type type, const Catalog& catalog) {
+  const Oid oid = type.get_declared_oid();
+  if (oid < first_user_oid) {
+    return;
+  }
+  // The OID of a dropped type stays in use.
+  if (const std::optional<Type> current = catalog.find_type(oid);
+      current ? !current->is(type) || current->descriptor_oid != type.descriptor_oid ||
+                    current->domain_oid != type.domain_oid
+              : oid >= catalog.get_header().next_oid) {
+    throw_sql_error(SqlState::unsafe_new_enum_value_usage,
+                    "unsafe use of a value of the type with OID {}, which has been rolled back",
+                    oid);
+  }
+}
+
 void reject_undone_labels(const Value& value, Type type, const Catalog& catalog) {
+  reject_undone_type(type, catalog);
   const Type scalar_type = get_scalar_type(type);
   if (value.is_null() || (!scalar_type.is_user_defined() && !scalar_type.is(types::record))) {
     return;
