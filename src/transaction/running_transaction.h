@@ -4,6 +4,7 @@
 #include <memory>
 #include <string_view>
 
+#include "transaction/locks/uncommitted_keys.h"
 #include "transaction/options.h"
 #include "transaction/statement/retry_policy.h"
 #include "transaction/transaction_services.h"
@@ -62,6 +63,7 @@ struct RunningTransaction : Workspace {
   // has_been_read_committed.
   std::uint64_t release_position = 0;
   PendingRefresh pending_refresh = PendingRefresh::none;
+  UncommittedKeys uncommitted_keys;
 };
 
 }  // namespace quorate

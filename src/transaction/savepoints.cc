@@ -10,6 +10,7 @@ void undo_writes(Transaction::State& state, const Savepoint& savepoint, bool for
   state.record_undone_write();
   state.certifies_queries = savepoint.certifies_queries;
   state.deadlines.roll_back_to(savepoint.writes);
+  state.uncommitted_keys.roll_back_to(savepoint.writes);
   state.locks.get_reference_locks().roll_back_parents(savepoint.parent_count);
 }
 

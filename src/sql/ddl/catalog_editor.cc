@@ -10,7 +10,9 @@
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/table_keys.h"
 #include "storage/expiry_history.h"
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -134,6 +136,22 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
+// Those that `old_header` had not allocated.
+void declare_uncommitted_identifiers(TransactionLocks& locks, const Relation& table,
+                                     const CatalogHeader& old_header) {
+  if (table.oid >= old_header.next_oid) {
+    for (const auto make_key :
+         {make_table_key, make_referenced_table_key, make_row_lock_table_key}) {
+      locks.add_uncommitted_prefix(make_key(table.oid));
+    }
+  }
+  for (const Index& index : table.indexes) {
+    if (index.storage_id >= old_header.next_storage_id) {
+      locks.add_uncommitted_prefix(make_storage_prefix(index.storage_id));
+    }
+  }
+}
+
 }  // namespace
 
 CatalogEditor::CatalogEditor(StatementContext& context)
@@ -199,6 +217,8 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
       cancel_invalid_reclustering(*old_relation, *relation);
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
+    declare_uncommitted_identifiers(context_.transaction->get_locks(), *relation,
+                                    old_catalog_.get_header());
   }
   std::vector<StoredDescriptor> dependents = adapt_dependents(*this, descriptor);
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),

@@ -49,6 +49,10 @@ inline void wait_for_table_writers(Transaction& transaction, std::span<const Oid
 inline void lock_committed_table(const StatementContext& context, const Relation& table,
                                  LockMode mode, LockWaitPolicy policy) {
   Transaction& transaction = *context.transaction;
+  // The committed catalog may have another session's table with this OID.
+  if (transaction.get_locks().is_uncommitted_key(make_table_key(table.oid))) {
+    return;
+  }
   std::shared_ptr<const Catalog> committed_catalog;
   if (!transaction.get_catalog_version()) {
     committed_catalog = get_committed_catalog(context);

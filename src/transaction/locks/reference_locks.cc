@@ -32,8 +32,11 @@ bool ReferenceLocks::submit_request(bool includes_writes) {
   const Progress previous_progress = progress_;
   LockRequest request{.kind = LockKind::reference};
   for (const auto keys = parents_.get_ordered_keys(); progress_.parent_count < keys.size();) {
-    request.intervals.push_back(KeyInterval::from_read({.key = keys[progress_.parent_count++]}));
-    request.interval_modes.push_back(LockMode::row_share);
+    if (const auto& key = keys[progress_.parent_count++];
+        !transaction_.uncommitted_keys.contains_key(key)) {
+      request.intervals.push_back(KeyInterval::from_read({.key = key}));
+      request.interval_modes.push_back(LockMode::row_share);
+    }
   }
   if (includes_writes) {
     add_written_keys(request);
@@ -72,6 +75,7 @@ void ReferenceLocks::add_written_keys(LockRequest& request) {
     if (write->run_size == 0 && mutation.kind != MutationKind::discard_range &&
         is_row_key(mutation.key) && progress_.written_key_size + mutation.key.size() <= max_size &&
         writes.find(mutation.key, writes.get_position()) == write &&
+        !transaction_.uncommitted_keys.contains_key(mutation.key) &&
         !held_locks_.has_confirmed_lock(mutation.key, LockMode::share_row_exclusive)) {
       progress_.written_key_size += mutation.key.size();
       request.intervals.push_back(KeyInterval::from_read({.key = mutation.key}));

@@ -348,7 +348,7 @@ DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
 }
 
 void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode) {
-  if (transaction_.has_been_read_committed && !transaction_.is_replay) {
+  if (transaction_.has_been_read_committed && !transaction_.is_replay && !is_uncommitted_key(key)) {
     get_deferred_write_locks().add_unchanged_row(key, mode);
   }
 }
@@ -446,6 +446,7 @@ bool TransactionLocks::may_reuse_locks() const {
 
 bool TransactionLocks::is_locked_by_other(std::string_view key, LockMode mode) {
   return !held_locks_.holds_key(key, mode) && !implicit_locks_.holds_key(key) &&
+         !is_uncommitted_key(key) &&
          transaction_.services.lock_client.is_blocked({key, {}}, mode, requester_.get_owner());
 }
 
@@ -460,6 +461,9 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
 bool TransactionLocks::lock_rows(std::span<const std::string> keys, LockMode mode,
                                  LockWaitPolicy policy, std::string_view table_name) {
   transaction_.record_effect(Effect::row_lock);
+  if (!keys.empty() && is_uncommitted_key(keys.front())) {
+    return true;
+  }
   const auto are_rows_unchanged = [&] {
     return std::ranges::none_of(
         keys, [&](const std::string& key) { return transaction_.has_row_changed(key); });
@@ -508,9 +512,22 @@ std::vector<std::size_t> TransactionLocks::lock_free_rows(std::span<const std::s
                                                           std::size_t max_group_count,
                                                           LockMode mode) {
   transaction_.record_effect(Effect::row_lock);
-  lock_due_writes();
   const std::size_t group_count = keys.size() / group_size;
   std::vector<std::size_t> indexes;
+  // Every group has one key of each table.
+  std::vector<std::string> committed_keys;
+  if (const auto is_committed = [this](const std::string& key) { return !is_uncommitted_key(key); };
+      !std::ranges::all_of(keys, is_committed)) {
+    std::ranges::copy_if(keys, std::back_inserter(committed_keys), is_committed);
+    if (committed_keys.empty()) {
+      indexes.resize(std::min(group_count, max_group_count));
+      std::iota(indexes.begin(), indexes.end(), 0);
+      return indexes;
+    }
+    keys = committed_keys;
+    group_size = keys.size() / group_count;
+  }
+  lock_due_writes();
   // A new grant in every run of a statement would require a validation in every run.
   if (const auto leading_keys = keys.first(std::min(group_count, max_group_count) * group_size);
       may_reuse_locks() && std::ranges::all_of(leading_keys, [&](const std::string& key) {
@@ -618,7 +635,8 @@ void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
                                              WriterExclusionMode mode) {
   std::erase_if(keys, [this](const std::string& key) {
     const auto entry = writer_exclusions_.find(key);
-    return entry != writer_exclusions_.end() && entry->second.handle != nullptr;
+    return (entry != writer_exclusions_.end() && entry->second.handle != nullptr) ||
+           is_uncommitted_key(key);
   });
   // READ COMMITTED takes no locks below version 4.
   if (keys.empty() || transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
@@ -687,11 +705,16 @@ bool TransactionLocks::announce_row_locks(std::string key, LockWaitPolicy policy
 
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
-  lock_due_writes();
   LockAcquisition acquisition{{.mode = mode,
                                .intervals = {{std::string(range.begin), std::string(range.end)},
                                              KeyInterval::from_read({.key = identity_key})}},
                               policy};
+  std::erase_if(acquisition.request.intervals,
+                [this](const KeyInterval& keys) { return is_uncommitted_key(keys.begin); });
+  if (acquisition.request.intervals.empty()) {
+    return;
+  }
+  lock_due_writes();
   // A retry that queued again would follow another holder in every run.
   if (!may_reuse_locks() || !held_locks_.use_equal_lock(acquisition.request)) {
     std::unique_ptr<LockHandle> handle = acquire_lock(acquisition);

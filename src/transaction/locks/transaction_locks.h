@@ -64,6 +64,14 @@ class TransactionLocks {
   // COMMITTED, it first tries reacquire_lost_locks(), or within a statement, a retry.
   void throw_if_lock_lost();
 
+  // Call before the writes that allocate the identifier in `prefix`. See UncommittedKeys.
+  void add_uncommitted_prefix(std::string prefix) {
+    transaction_.uncommitted_keys.add_prefix(std::move(prefix), transaction_.writes.get_position());
+  }
+  [[nodiscard]] bool is_uncommitted_key(std::string_view key) const {
+    return transaction_.uncommitted_keys.contains_key(key);
+  }
+
   // Locks rows of one table that the statement has read. Returns false if one has changed
   // meanwhile, so that the statement must be retried.
   [[nodiscard]] bool lock_rows(std::span<const std::string> keys, LockMode mode,

@@ -107,7 +107,7 @@ void WriteDependencies::require_interval_lock(const KeyInterval& keys, LockMode 
 }
 
 bool WriteDependencies::add_missing_lock(std::string_view key, LockMode mode) {
-  if (held_locks_.use_lock(key, mode)) {
+  if (transaction_.uncommitted_keys.contains_key(key) || held_locks_.use_lock(key, mode)) {
     return false;
   }
   required_locks_[{find_index(key).first, mode}].add_interval(make_interval(key));
