@@ -1,0 +1,62 @@
+"""The replay of an implicit READ COMMITTED transaction keeps the guarantees of that level."""
+
+from cluster import wait_until
+from outcomes import fetch_value, try_execute
+from psycopg import pq
+
+READ_COMMITTED = "SET default_transaction_isolation = 'read committed'"
+SCHEMA = """CREATE TABLE series (id int PRIMARY KEY, n int, visit_count int);
+    INSERT INTO series VALUES (1, 0, 0); CREATE TABLE invoices (number bigint)"""
+COUNT_VISIT = "UPDATE series SET visit_count = visit_count + 1 WHERE id = 1"
+COUNT_INVOICES = "SELECT count(*) FROM invoices"
+
+
+def open_connections(sessions):
+    """Returns two connections to one node, on which the row of `series` is a hot key."""
+    sessions.create_schema(SCHEMA)
+    caller, other = (sessions.open_connection(0, READ_COMMITTED) for _ in range(2))
+    caller.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {COUNT_VISIT}")
+    other.execute(COUNT_VISIT)
+    assert try_execute(caller, "COMMIT").sqlstate == "40001"
+    return caller, other
+
+
+def start_pipeline(connection, statements, observer):
+    """Returns once `statements` have run. Without Flush or Sync, the server keeps their results."""
+    marker = "SELECT WHERE false"
+    connection.pgconn.enter_pipeline_mode()
+    for statement in [*statements, marker]:
+        connection.pgconn.send_query_params(statement.encode(), None)
+    connection.pgconn.flush()
+    query = f"SELECT query FROM pg_stat_activity WHERE pid = {connection.info.backend_pid}"
+    wait_until(lambda: fetch_value(observer, query) == marker, "the statements have run")
+
+
+def finish_pipeline(connection, statements=()):
+    """Runs `statements`, commits, and returns the first value of each result that has a row."""
+    for statement in statements:
+        connection.pgconn.send_query_params(statement.encode(), None)
+    connection.pgconn.pipeline_sync()
+    values = []
+    while (result := connection.pgconn.get_result()) is None or (
+        result.status != pq.ExecStatus.PIPELINE_SYNC
+    ):
+        assert result is None or not result.error_message, result.error_message
+        if result is not None and result.ntuples > 0:
+            values.append(int(result.get_value(0, 0)))
+    connection.pgconn.exit_pipeline_mode()
+    return values
+
+
+def test_row_that_only_replay_leaves_unchanged_waits_for_holder(sessions):
+    caller, holder = open_connections(sessions)
+    upsert = "INSERT INTO series VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE series.n = 0"
+    start_pipeline(caller, [upsert, f"INSERT INTO invoices {COUNT_INVOICES}"], holder)
+    holder.execute(upsert)
+    holder.execute("BEGIN; SELECT FROM series WHERE id = 1 FOR UPDATE")
+    number = fetch_value(holder, COUNT_INVOICES)
+    call = sessions.submit_call(finish_pipeline, caller)
+    sessions.wait_until_blocked(call, caller, holder)
+    holder.execute(f"INSERT INTO invoices VALUES ({number}); COMMIT")
+    call.result()
+    assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(0,), (1,)]
