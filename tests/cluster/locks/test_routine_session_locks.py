@@ -64,6 +64,21 @@ def test_concurrent_calls_commit(sessions):
     assert sessions.fetch_rows("SELECT n FROM counters") == [(80,)]
 
 
+@pytest.mark.known_bug("a batch of writes is locked after pg_advisory_unlock in these forms")
+@pytest.mark.parametrize(
+    "ending",
+    [
+        f"{INCREMENT}; DECLARE is_released bool; BEGIN is_released := pg_advisory_unlock(1); END",
+        f"{INCREMENT}; IF NOT pg_advisory_unlock(1) THEN RAISE 'lock 1 is not held'; END IF",
+        f"BEGIN {INCREMENT}; {UNLOCK}; EXCEPTION WHEN OTHERS THEN {UNLOCK}; RAISE; END",
+    ],
+    ids=["assignment", "condition", "exception_block"],
+)
+def test_batch_is_locked_before_release(sessions, ending):
+    create_routines(sessions, f"{LOCK}; {INSERT_BATCH}; {ending}")
+    check_call_follows_holder(sessions, CALLS["autocommit"], INCREMENT)
+
+
 @pytest.mark.known_bug("the statement of a trigger cannot run again after pg_advisory_unlock")
 def test_trigger_sees_commit_of_holder(sessions):
     create_routines(sessions, "NULL")
