@@ -237,7 +237,7 @@ CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& loc
         transaction.writes.omit_keys(
             KeyIntervalSet(std::exchange(transaction.discarded_ranges, {})));
       }
-      // A revalidation would pass a compatible change without adopt_compatible_changes().
+      // A revalidation would pass a compatible change without certifying its admission keys.
       const absl::Cleanup restore_keys =
           [&, keys = std::exchange(transaction.renewable_reads.keys, {})]() mutable {
             transaction.renewable_reads.keys = std::move(keys);

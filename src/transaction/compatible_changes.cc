@@ -41,8 +41,18 @@ void select_renewable_reads(Transaction::State& state) {
   });
 }
 
+bool has_outdated_write_plans(const Transaction::State& state, const Snapshot& later) {
+  bool is_outdated = false;
+  visit_changes(state, later, [&](const std::string&, const CompatibleChange& change) {
+    is_outdated |= !change.admission_keys.empty();
+  });
+  return is_outdated;
+}
+
 void adopt_compatible_changes(Transaction::State& state, const Snapshot& later) {
+  std::vector<std::string> admission_keys;
   visit_changes(state, later, [&](const std::string& key, const CompatibleChange& change) {
+    std::ranges::copy(change.admission_keys, std::back_inserter(admission_keys));
     std::ranges::copy(change.discarded_ranges, std::back_inserter(state.discarded_ranges));
     try {
       // `reads` certifies the key from here on.
@@ -51,6 +61,10 @@ void adopt_compatible_changes(Transaction::State& state, const Snapshot& later) 
       return;  // An earlier query has used an incompatible definition, so its read stays.
     }
   });
+  for (std::string& key : admission_keys) {
+    state.reads.add({.key = key});
+    state.renewable_reads.keys.push_back(std::move(key));
+  }
 }
 
 }  // namespace quorate

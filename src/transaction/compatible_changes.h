@@ -12,6 +12,9 @@ namespace quorate {
 // yet to lock its table must run again with the new definition instead.
 void select_renewable_reads(Transaction::State& state);
 
+// Whether a write plan of the transaction's snapshot lacks an index or constraint of `later`.
+[[nodiscard]] bool has_outdated_write_plans(const Transaction::State& state, const Snapshot& later);
+
 // Call before `later` replaces the snapshot, after the validation of the reads.
 void adopt_compatible_changes(Transaction::State& state, const Snapshot& later);
 

@@ -43,6 +43,10 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   }
   if (is_read_committed() && !is_in_statement()) {
     select_renewable_reads(*this);
+  } else if ((is_in_statement() || trace.is_enabled()) &&
+             has_outdated_write_plans(*this, *latest)) {
+    // The running statement, or a replayed one, would write rows of `latest` with such a plan.
+    throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
   if (is_read_committed()) {
     leave_snapshot(*latest);

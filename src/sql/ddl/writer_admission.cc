@@ -5,13 +5,15 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/ddl/drop.h"
 #include "sql/table/index_zones.h"
-#include "sql/table/row_codec.h"
+#include "sql/table/table_lock.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate::sql {
 namespace {
 
 struct DescriptorChange {
+  // Pending indexes and CHECK constraints.
+  std::vector<Oid> added_oids;
   std::vector<StorageId> discarded_storage_ids;
 };
 
@@ -59,19 +61,30 @@ void copy_scan_results(Relation& old_table, const Relation& new_table) {
   }
 }
 
-// Nullopt unless the descriptors differ only by the removal of pending changes and by the progress
-// of scans.
-std::optional<DescriptorChange> compare_descriptors(Relation old_table, const Relation& new_table) {
+// Nullopt unless the descriptors differ only by the removal of pending changes, by the progress of
+// scans, and by new pending indexes and CHECK constraints.
+std::optional<DescriptorChange> compare_descriptors(Relation old_table, Relation new_table) {
   DescriptorChange change;
   erase_removed_rewrite(old_table, new_table, change);
   for (const Index& index : extract_pending_indexes(old_table, new_table)) {
     change.discarded_storage_ids.push_back(index.storage_id);
+  }
+  for (const Index& index : extract_pending_indexes(new_table, old_table)) {
+    change.added_oids.push_back(index.oid);
   }
   std::erase_if(old_table.constraints, [&](const Constraint& constraint) {
     return is_pending_addition(constraint, new_table);
   });
   std::erase_if(old_table.referencing_table_oids, [&](Oid oid) {
     return std::ranges::count(new_table.referencing_table_oids, oid) == 0;
+  });
+  for (const Constraint& constraint : new_table.constraints) {
+    if (constraint.kind == ConstraintKind::check && is_pending_addition(constraint, old_table)) {
+      change.added_oids.push_back(constraint.oid);
+    }
+  }
+  std::erase_if(new_table.constraints, [&](const Constraint& constraint) {
+    return std::ranges::count(change.added_oids, constraint.oid) != 0;
   });
   copy_scan_results(old_table, new_table);
   return encode(old_table) == encode(new_table) ? std::optional(std::move(change)) : std::nullopt;
@@ -119,13 +132,79 @@ bool may_have_forced_conflict(Oid table_oid, const Snapshot& original, const Sna
   return version != old_header.version;
 }
 
+// Its removal is a conflict unless the index or constraint has been removed too.
+std::optional<CompatibleChange> classify_admission_end(std::string_view key,
+                                                       const Snapshot& original,
+                                                       const Snapshot& later) {
+  const auto table_oid = read_stored_value<Oid>(original, key);
+  const std::optional<Relation> table = table_oid ? read_table(later, *table_oid) : std::nullopt;
+  const auto has_key = [&](const auto& element) { return make_admission_key(element.oid) == key; };
+  return table && std::ranges::none_of(table->indexes, has_key) &&
+                 std::ranges::none_of(table->constraints, has_key)
+             ? std::optional(CompatibleChange{})
+             : std::nullopt;
+}
+
+bool is_admission_key(std::string_view key) {
+  const std::string example = make_admission_key(0);
+  return key.starts_with(std::string_view(example).substr(0, 2)) && key.ends_with(example.back());
+}
+
+// No row has this key, and every LOCK TABLE includes it.
+std::string make_explicit_lock_key(const Relation& table) {
+  return make_storage_prefix(table.get_clustered_index().storage_id);
+}
+
 }  // namespace
+
+std::string make_admission_key(Oid pending_oid) {
+  return make_progress_key(pending_oid) + 'w';
+}
+
+bool try_admit_overlapping_writers(StatementContext& context, const Relation& old_table,
+                                   const Relation& new_table) {
+  const std::optional<DescriptorChange> change = compare_descriptors(old_table, new_table);
+  if (!change || !context.catalog->has_version_5_rules()) {
+    return false;
+  }
+  std::vector<KeyInterval> admission_keys;
+  for (const Oid oid : change->added_oids) {
+    const std::string key = make_admission_key(oid);
+    context.transaction->put(key, encode(old_table.oid));
+    admission_keys.push_back(KeyInterval::from_keys(key, key));
+  }
+  context.transaction->get_locks().admit_overlapping_writers(
+      {.writer_keys = {make_table_key(old_table.oid), make_referenced_table_key(old_table.oid)},
+       .explicit_lock_key = make_explicit_lock_key(old_table),
+       .admission_keys = KeyIntervalSet(std::move(admission_keys))});
+  return true;
+}
+
+void decline_writer_admission(StatementContext& context) {
+  TransactionLocks& locks = context.transaction->get_locks();
+  if (!context.transaction->is_read_committed() || locks.get_request_count() == 0 ||
+      !context.catalog->has_version_5_rules()) {
+    return;
+  }
+  const Catalog uncertified(*context.catalog, nullptr);
+  for (const auto& [oid, table] : uncertified.get_relations()) {
+    if (table->kind == RelationKind::table &&
+        locks.holds_lock(make_table_key(oid), LockMode::row_exclusive)) {
+      try {
+        std::ignore =
+            locks.announce_row_locks(make_explicit_lock_key(*table), LockWaitPolicy::no_wait);
+      } catch (const LockError&) {
+        continue;  // The conflicting request waits for this block, so a wait would be a deadlock.
+      }
+    }
+  }
+}
 
 std::optional<CompatibleChange> classify_catalog_change(std::string_view key,
                                                         const Snapshot& original,
                                                         const Snapshot& later) {
   if (!key.starts_with(catalog_key_prefix)) {
-    return std::nullopt;
+    return is_admission_key(key) ? classify_admission_end(key, original, later) : std::nullopt;
   }
   const Oid oid = read_descriptor_oid(key);
   const std::optional<Relation> old_table = read_table(original, oid);
@@ -136,6 +215,12 @@ std::optional<CompatibleChange> classify_catalog_change(std::string_view key,
     return std::nullopt;
   }
   CompatibleChange result;
+  for (const Oid added_oid : change->added_oids) {
+    if (!read_row(later, result.admission_keys.emplace_back(make_admission_key(added_oid)), nullptr)
+             .is_present()) {
+      return std::nullopt;
+    }
+  }
   for (const StorageId storage_id : change->discarded_storage_ids) {
     for (const std::string& prefix :
          {make_storage_prefix(storage_id), make_index_zone_prefix(storage_id)}) {

@@ -12,6 +12,9 @@ namespace quorate {
 
 // A change of a table's definition that leaves the earlier writes of an open transaction valid.
 struct CompatibleChange {
+  // Nonempty if later writes must maintain a new index or obey a new constraint. The earlier writes
+  // may commit only while these keys are unchanged, so the transaction must certify them.
+  std::vector<std::string> admission_keys;
   // The storage that the change has discarded. The commit omits its writes there.
   std::vector<KeyInterval> discarded_ranges;
 };

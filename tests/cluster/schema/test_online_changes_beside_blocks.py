@@ -22,20 +22,23 @@ def make_writer(block_duration_s):
 
 
 @pytest.mark.known_bug("the change needs a moment without an open writer", strict=False)
-def test_online_change_ends_beside_overlapping_blocks(start_cluster):
-    """PostgreSQL builds the index within the duration of two blocks."""
+def test_foreign_key_is_added_beside_overlapping_blocks(start_cluster):
     block_duration_s = 2.5
     cluster = start_cluster(node_count=1)
     connection = cluster.execute_setup(
         "CREATE TABLE t (id int)",
         "INSERT INTO t SELECT generate_series(1, 100000)",
+        "CREATE TABLE p AS SELECT generate_series(-100, 100000) AS id",
+        "ALTER TABLE p ADD UNIQUE (id)",
         "SET statement_timeout = '12s'",
     )
     run_block = make_writer(block_duration_s)
     with cluster.run_loops(run_block, [0]):
         time.sleep(block_duration_s / 2)
         with cluster.run_loops(run_block, [0]):
-            outcome = try_execute(connection, "CREATE INDEX CONCURRENTLY ON t (id)")
+            outcome = try_execute(
+                connection, "ALTER TABLE t ADD FOREIGN KEY (id) REFERENCES p (id)"
+            )
     assert outcome.sqlstate == SUCCESS, outcome
 
 
