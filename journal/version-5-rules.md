@@ -15,6 +15,6 @@ The commit waits for the online changes of those tables: a build assumes that ev
 
 Every index that calls a routine is verified, which also repairs those that 0.4.0 built wrongly.
 
-The first version also withdrew all of them meanwhile. Independent testing of upgrades (a model) showed the price: with a unique index over a wrapper of `upper`, each `INSERT` waited for the whole verification, 26 to 56 s per million rows on a busy machine. Now they are withdrawn only if some indexed routine has one of the affected forms, judged by its keywords and attributes; `EXECUTE` counts as all of them. The others stay in use, as 0.4.0 had them, unless the verification finds duplicates. That change first missed the writers, which still compared rows, because its test made no insert; further independent testing showed it. A further change that depends on the flag must extend `may_change_result`.
+The first version also withdrew all of them meanwhile. Independent testing of upgrades (a model) showed the price: with a unique index over a wrapper of `upper`, each `INSERT` waited for the whole verification, 26 to 56 s per million rows on a busy machine. Now they are withdrawn only if some indexed routine has one of the affected forms, judged by its keywords and attributes; `EXECUTE` counts as all of them, and so does [any standard body](bugs/upgrade-changed-overload-of-indexed-body.md). The others stay in use, as 0.4.0 had them, unless the verification finds duplicates. That change first missed the writers, which still compared rows, because its test made no insert; further independent testing showed it. A further change that depends on the flag must extend `may_change_result`.
 
 What remains: that wait for a database with an affected form, and a falsely `IMMUTABLE` function whose result depends on its writer's own search path.

@@ -1,15 +1,21 @@
 # An upgraded node computed other index entries for a standard body
 
-**Found by.** Independent testing of the operator's tools (a model).
+**Found by.** Independent testing of the operator's tools, and then of the first fix (a model each).
 
-**Symptom.** On 0.4.0, an indexed `RETURN` body called an overload that was created after it. An upgraded node missed that index's rows and admitted duplicates, until the index had been verified.
+**Symptom.** On 0.4.0, an indexed `RETURN` body called a later overload, or its `*` expanded a later field. An upgraded node missed that index's rows and admitted duplicates, until the index had been verified.
 
-**Cause.** [Binding a body to the routines of its creation](standard-body-rebinding.md) changes a result, but did not wait for the rules of version 5. The index also stayed in use during its verification.
+**Cause.** [Binding a body to the objects of its creation](standard-body-rebinding.md) changes results, but did not wait for the rules of version 5. The index also stayed in use during its verification.
 
-**Fix.** An `IMMUTABLE` body binds its routines only under those rules. An index is withdrawn during its verification if such a body names a routine that it is not bound to.
+**Failed attempt.** The first fix deferred only the overloads of `IMMUTABLE` bodies. An index reaches callees of any volatility, and a body that reads no table can still expand a composite value.
 
-**Cost.** In a mixed cluster, a later overload still takes over the calls of an `IMMUTABLE` body, as on 0.4.0.
+**Fix.** Until those rules apply, a body that `list_indexed_routines` returns runs without any bound names, as on 0.4.0. All other bodies are bound at once, and printed definitions always are. From that commit, any standard body in that list withdraws the indexes over routines until they are verified.
 
-**Not gated.** The columns that a body sees, and the overloads of a callee that is not `IMMUTABLE`. A correctly declared function reads no table and calls no such routine, but it can expand a composite value that has gained a field. The same testing found that the upgrade step for `*` was only in the changelog; the manual now has it too.
+**Costs.**
 
-**Test.** `tests/cluster/upgrades/test_overloads_in_indexed_bodies.py`.
+- In a mixed cluster, such a routine has the defects of 0.4.0, also in a direct call. The list goes by name, so it includes a routine whose name an indexed body merely mentions.
+- A plain `RETURN upper(code)` now withdraws the indexes too, so writes to a unique one [compare rows or wait](../version-5-rules.md) during the verification. Proving that a body keeps its meaning would need both analyses and a comparison of their trees.
+- Until the rules apply, and only if some index has an expression, preparing a statement of a standard body builds the dependency graph.
+
+**Open.** A stored generated column keeps the values of 0.4.0, while its function changes. Deferring the binding would only move that moment, since no step recomputes columns. The manual says to replace the function before the upgrade, which keeps its results. Also, the list does not follow a call through a view or a computed `EXECUTE` text.
+
+**Test.** `tests/cluster/upgrades/test_indexed_standard_bodies.py`.

@@ -9,29 +9,12 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/definitions/name_mentions.h"
 #include "sql/parser/tokens.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
 namespace {
-
-// Whether `name` occurs in `literal` other than as a part of a longer identifier.
-bool contains_word(std::string_view literal, std::string_view name) {
-  const auto is_word_character = [&](std::size_t index) {
-    return index < literal.size() && (absl::ascii_isalnum(literal[index]) || literal[index] == '_');
-  };
-  // An escape sequence or a format specifier can end with a letter or a digit.
-  const bool has_escapes = literal.find_first_of("\\%") != std::string_view::npos;
-  const bool is_truncatable = truncate_name(fmt::format("{}_", name)) == name;
-  for (std::size_t index = literal.find(name); index != std::string_view::npos;
-       index = literal.find(name, index + 1)) {
-    if ((has_escapes || index == 0 || !is_word_character(index - 1)) &&
-        (is_truncatable || !is_word_character(index + name.size()))) {
-      return true;
-    }
-  }
-  return false;
-}
 
 // Without modes, the list may also be that of all the parameters of a procedure.
 bool has_signature(const Routine& routine, const std::vector<Oid>& type_oids, bool has_modes) {
@@ -175,19 +158,6 @@ void require_permanent_schemas(const Catalog& catalog, std::initializer_list<Oid
       throw_unsupported("moving objects into or out of a temporary schema");
     }
   }
-}
-
-bool mentions_name(std::string_view text, std::string_view name) {
-  const std::string identifier = quote_identifier(name);
-  bool is_mentioned = false;
-  visit_tokens(text, [&](const Token& token) {
-    const std::string lower_text = convert_to_lower_case(token.text);
-    is_mentioned |= lower_text == name || token.text == identifier ||
-                    token.text == fmt::format("\"{}\"", name) ||
-                    (token.kind == PG_QUERY__TOKEN__SCONST &&
-                     contains_word(lower_text, convert_to_lower_case(name)));
-  });
-  return is_mentioned;
 }
 
 namespace {

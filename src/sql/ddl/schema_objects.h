@@ -48,9 +48,6 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
 // Throws 55000 while a node of the cluster may be unable to decode `feature`.
 void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 
-// Whether a token of `text` is that identifier, or a string constant that contains it as a word.
-[[nodiscard]] bool mentions_name(std::string_view text, std::string_view name);
-
 // Throws 0A000 if a RETURN or BEGIN ATOMIC body, which is stored as text, depends on `name`.
 // `oid` is that of the object or the column's relation, or zero for a schema.
 void require_renameable_object(DdlContext& ddl, Oid oid, std::string_view name);

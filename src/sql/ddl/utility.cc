@@ -19,6 +19,7 @@
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/definitions/name_mentions.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/triggers.h"
 #include "sql/types/evaluation_scope.h"

@@ -9,6 +9,7 @@
 
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
+#include "sql/definitions/indexed_routines.h"
 #include "sql/expression/plan_node.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/nodes.h"
@@ -108,6 +109,23 @@ bool has_handler(const Program& program, SqlState condition) {
              return std::ranges::count(handler.conditions, condition) != 0;
            });
   });
+}
+
+// Release 0.4.0 resolves the names of a standard body again at each call. Until the rules of
+// version 5 apply, so does this release for a routine whose results an index may store.
+bool is_binding_deferred(const Routine& routine, StatementContext& context) {
+  if (context.catalog->has_version_5_rules()) {
+    return false;
+  }
+  // These reads need no certification: a writer conflicts with its table's new index anyway.
+  const Catalog catalog(*context.catalog, nullptr);
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    if (std::ranges::any_of(table->indexes, &Index::has_expressions)) {
+      const std::vector<const Routine*> routines = list_indexed_routines(catalog, context);
+      return std::ranges::count(routines, routine.oid, &Routine::oid) > 0;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -221,9 +239,11 @@ const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex inde
                                                               std::span<const Value> values,
                                                               bool allows_expression,
                                                               StatementContext& context) {
+  const bool is_bound = bound_names != nullptr && !is_binding_deferred(routine, context);
   auto prepared = boost::make_local_shared<PreparedFragment>(
       program.fragments[index],
-      VariableSet{variable_types, values, program.name_conflict, &transition_tables, bound_names},
+      VariableSet{variable_types, values, program.name_conflict, &transition_tables,
+                  is_bound ? bound_names : nullptr},
       allows_expression, context);
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));

@@ -347,9 +347,6 @@ std::shared_ptr<const BoundNames> load_bound_names(const Routine& routine, const
       names->columns->emplace(object.oid, *object.column);
     }
   }
-  // Release 0.4.0 chooses among all overloads at each call, and an index may store the results.
-  names->binds_routines =
-      routine.volatility != Volatility::immutable || context.catalog->has_version_5_rules();
   names->result_relation_oid = routine.result_type.oid;
   names->has_aliased_columns = names->has_discarded_names = routine.has_qualified_body;
   if (!routine.has_qualified_body) {

@@ -5,8 +5,8 @@
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/catalog_editor.h"
-#include "sql/ddl/indexed_routines.h"
-#include "sql/ddl/schema_objects.h"
+#include "sql/definitions/indexed_routines.h"
+#include "sql/definitions/name_mentions.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/upgrade/bindable_indexes.h"
 
@@ -19,28 +19,13 @@ bool may_change_result(const Routine& routine) {
     return mentions_name(routine.body, keyword);
   };
   const auto search_path = routine.settings.find("search_path");
-  return mentions_keyword("distinct") || mentions_keyword("array") || mentions_keyword("execute") ||
-         mentions_keyword("citext") ||
+  return routine.has_standard_body || mentions_keyword("distinct") || mentions_keyword("array") ||
+         mentions_keyword("execute") || mentions_keyword("citext") ||
          (mentions_keyword("declare") &&
           (routine.is_security_definer || !routine.settings.empty())) ||
          (search_path != routine.settings.end() &&
           search_path->second.find("pg_catalog", 1) != std::string::npos) ||
          std::ranges::any_of(routine.parameters, is_polymorphic_type, &RoutineParameter::type);
-}
-
-// Whether the standard body of `caller` names one of `routines` that it is not bound to.
-bool may_change_overload(const Routine& caller, std::span<const Routine* const> routines,
-                         StatementContext& context) {
-  if (caller.body_references.empty()) {
-    return false;
-  }
-  const std::vector<ObjectReference> references = list_references(
-      {}, caller.body_references, {caller.oid, DefinitionSite::Kind::routine}, context);
-  return std::ranges::any_of(routines, [&](const Routine* routine) {
-    context.check_interrupts();
-    return std::ranges::count(references, routine->oid, &ObjectReference::oid) == 0 &&
-           mentions_name(caller.body, routine->name);
-  });
 }
 
 // Release 0.3 rounded the argument of pg_size_pretty(numeric), and release 0.4 converted its text
@@ -80,12 +65,10 @@ ConversionProgress activate_rules(StatementContext& context) {
     }
   }
   // Otherwise the entries are as good as before, and stay in use during their verification.
-  const std::vector<const Routine*> routines = index_oids.empty()
-                                                   ? std::vector<const Routine*>()
-                                                   : list_indexed_routines(old_catalog, context);
-  const bool are_entries_outdated = std::ranges::any_of(routines, [&](const Routine* routine) {
-    return may_change_result(*routine) || may_change_overload(*routine, routines, context);
-  });
+  const bool are_entries_outdated =
+      !index_oids.empty() &&
+      std::ranges::any_of(list_indexed_routines(old_catalog, context),
+                          [](const Routine* routine) { return may_change_result(*routine); });
   CatalogEditor editor(context);
   for (const Oid index_oid : index_oids) {
     const Relation& table = *old_catalog.find_table_of_index(index_oid);

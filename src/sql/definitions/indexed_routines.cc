@@ -1,9 +1,10 @@
-#include "sql/ddl/indexed_routines.h"
+#include "sql/definitions/indexed_routines.h"
 
 #include <algorithm>
 
-#include "sql/ddl/schema_objects.h"
+#include "sql/catalog/routine.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/definitions/name_mentions.h"
 
 namespace quorate::sql {
 
