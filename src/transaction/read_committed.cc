@@ -51,6 +51,7 @@ void Transaction::State::set_isolation_level(IsolationLevel level) {
   writes.hide_undone_keys(is_read_committed());
   if (is_read_committed() && !read_committed) {
     read_committed = std::make_unique<ReadCommittedState>(writes);
+    read_committed->initial_catalog_version = snapshot->get_catalog_version();
     has_been_read_committed = true;
   }
 }
@@ -189,6 +190,10 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
 
 void Transaction::State::revalidate_reads(const Snapshot& later) {
   QUORATE_ASSERT(!is_in_statement(), "lost locks are requested again within a statement");
+  if (read_committed->has_untracked_access || !later.get_catalog_version() ||
+      later.get_catalog_version() != read_committed->initial_catalog_version) {
+    throw_if_lock_failed(LockState::lost);
+  }
   record_cursor_ranges();
   std::string snapshot_reads;
   query_reads.append_recorded_reads(snapshot_reads);
@@ -229,6 +234,12 @@ void Transaction::forget_schema_reads(const Savepoint& start) {
 
 void Transaction::record_query_read(std::string_view key) {
   state_->get_query_reads().add({.key = key});
+}
+
+void Transaction::record_untracked_access() {
+  if (state_->read_committed) {
+    state_->read_committed->has_untracked_access = true;
+  }
 }
 
 void Transaction::certify_queries() {

@@ -49,6 +49,10 @@ struct ReadCommittedState {
   std::list<UnvalidatedViewReads> view_reads;
   // The writes before it were locked at the last refresh within a statement.
   WritePosition locked_position;
+  // Of the first snapshot, because no read-set has all reads of the catalog.
+  std::optional<SequenceNumber> initial_catalog_version;
+  // See Transaction::record_untracked_access(). No rollback to a savepoint resets it.
+  bool has_untracked_access = false;
   // keep_snapshot() has ended the level, which no rollback to a savepoint undoes.
   bool has_kept_snapshot = false;
   // The part of query_reads that follows a schema statement.

@@ -516,8 +516,9 @@ class VirtualScanOperator final : public Operator {
     const Relation& relation = *scan_.table->relation;
     const VirtualRowProducer produce_rows =
         relation.sequence ? make_sequence_row_producer(*relation.sequence) : relation.row_producer;
-    // A cursor lists the schema as of its view.
     StatementContext& context = instance.get_context();
+    context.transaction->record_untracked_access();
+    // A cursor lists the schema as of its view.
     const Catalog* planned = instance.get_body().catalog.get();
     const ScopedAssignment view_catalog(
         context.catalog,

@@ -47,6 +47,50 @@ def test_reacquired_lock_validates_queries(sessions, lock, is_changed):
     assert try_execute(first, "COMMIT").sqlstate == ("40001" if is_changed else SUCCESS)
 
 
+# By name: what the first holder runs under the lock, and what the second one then changes.
+STATE_CHANGES = {
+    "missing_table": ("SELECT to_regclass('cents')", "CREATE TABLE cents ()"),
+    "function": ("SELECT get_rate()", "DROP FUNCTION get_rate"),
+    "privilege": (
+        "SELECT has_table_privilege('public', 'scans', 'select')",
+        "GRANT SELECT ON scans TO PUBLIC",
+    ),
+    "columns": ("TABLE information_schema.columns", "ALTER TABLE scans ADD cents int"),
+    "sequence": ("TABLE steps", "SELECT nextval('steps')"),
+    "sequence_view": ("TABLE pg_sequences", "SELECT setval('steps', 2)"),
+    "undone_query": ("SAVEPOINT s; TABLE steps; ROLLBACK TO s", "SELECT setval('steps', 2)"),
+    "routine": ("DO 'BEGIN PERFORM last_value FROM steps; END'", "SELECT setval('steps', 2)"),
+    "setval": ("SELECT setval('steps', 5)", "SELECT setval('steps', 2)"),
+    "nextval": ("SELECT nextval('steps')", "SELECT setval('steps', 2)"),
+    "relation_size": ("SELECT pg_relation_size('scans')", "INSERT INTO scans VALUES (1)"),
+}
+
+
+@pytest.mark.parametrize("state", STATE_CHANGES)
+def test_reacquired_lock_validates_state_outside_rows(sessions, state):
+    query, change = STATE_CHANGES[state]
+    sessions.create_schema(
+        f"""{SCHEMA} CREATE SEQUENCE steps;
+            CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT 1'"""
+    )
+    first = sessions.begin_block(0, LOCK)
+    first.execute(query)
+    sessions.end_row_locks()
+    sessions.begin_block(1, f"{LOCK}; {change}; COMMIT")
+    assert try_execute(first, f"{ADD_LOAD}; COMMIT").sqlstate == "40001"
+    assert sessions.fetch_rows(COUNT) == [(0,)]
+
+
+def test_block_with_serial_column_survives_lost_lock(sessions):
+    sessions.create_schema(f"{SCHEMA} CREATE TABLE visits (id serial PRIMARY KEY)")
+    insertion = "INSERT INTO visits DEFAULT VALUES"
+    first = sessions.begin_block(0, f"{LOCK}; {insertion}; SELECT lastval()")
+    sessions.end_row_locks()
+    sessions.begin_block(1, f"{LOCK}; {insertion}; COMMIT")
+    assert try_execute(first, f"{insertion}; COMMIT").sqlstate == SUCCESS
+    assert sessions.fetch_rows("SELECT count(*) FROM visits") == [(3,)]
+
+
 @pytest.mark.parametrize(
     "fetch",
     ["FETCH ALL loaded", "DO $$ DECLARE c refcursor := 'loaded'; BEGIN MOVE c; END $$"],

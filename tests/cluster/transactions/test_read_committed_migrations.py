@@ -106,7 +106,9 @@ def test_block_without_schema_change_ignores_replaced_table(sessions, change):
     assert try_execute(block, "INSERT INTO old_scans VALUES (2); COMMIT").sqlstate == SUCCESS
 
 
-@REPLACEMENTS
+@pytest.mark.parametrize(
+    "change", [SWAP, RELOAD, "INSERT INTO new_scans VALUES (1)"], ids=["swap", "reload", "control"]
+)
 def test_lost_lock_certifies_storage_of_queried_table(sessions, change):
     sessions.create_schema(SCHEMA)
     block = sessions.begin_block(0, "SELECT FROM old_scans FOR UPDATE; TABLE probes")
