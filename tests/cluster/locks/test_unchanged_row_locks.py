@@ -32,6 +32,22 @@ def test_implicit_transaction_waits_for_holder(sessions, write, form):
     assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
 
 
+@pytest.mark.known_bug("above READ COMMITTED, a row that a write leaves unchanged takes no lock")
+@pytest.mark.parametrize(
+    "level",
+    ["serializable", "repeatable read", "read committed"],
+    ids=["serializable", "repeatable_read", "control"],
+)
+@pytest.mark.parametrize("write", WRITES)
+def test_write_waits_for_holder_at_every_level(sessions, write, level):
+    sessions.create_schema(SCHEMA)
+    sessions.begin_block(0, "SELECT FROM series FOR UPDATE")
+    caller = sessions.open_connection(
+        1, f"SET default_transaction_isolation = '{level}'; SET lock_timeout = '50ms'"
+    )
+    assert try_execute(caller, f"{WRITES[write]}; {ISSUE_INVOICE}").sqlstate == "55P03"
+
+
 @pytest.mark.parametrize("write", WRITES)
 def test_search_sees_job_of_holder(sessions, write):
     sessions.create_schema(f"{SCHEMA} CREATE TABLE jobs (id int)")
