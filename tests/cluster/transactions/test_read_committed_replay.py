@@ -60,3 +60,12 @@ def test_row_that_only_replay_leaves_unchanged_waits_for_holder(sessions):
     holder.execute(f"INSERT INTO invoices VALUES ({number}); COMMIT")
     call.result()
     assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(0,), (1,)]
+
+
+def test_later_query_sees_commit_that_earlier_query_has_seen(sessions):
+    caller, writer = open_connections(sessions)
+    start_pipeline(caller, ["SELECT n FROM series WHERE id = 1", COUNT_INVOICES], writer)
+    writer.execute("UPDATE series SET n = 1 WHERE id = 1; INSERT INTO invoices VALUES (1)")
+    first_count, second_count = finish_pipeline(caller, [COUNT_VISIT])
+    assert first_count <= second_count
+    assert sessions.fetch_rows("SELECT n, visit_count FROM series") == [(1, 2)]
