@@ -53,6 +53,8 @@ boost::local_shared_ptr<BoundDomain> load_domain(Oid oid, StatementContext& cont
 
 void RoutineRuntime::check_domain_value(const Value& value, Oid domain_oid) {
   check_stack_space();
+  // Checks that cast to other domains can take exponential time for one value.
+  context.check_interrupts();
   // The caller may be planning a statement.
   const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
   const boost::local_shared_ptr<BoundDomain> bound = load_domain(domain_oid, context);
