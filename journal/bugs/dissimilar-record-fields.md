@@ -12,3 +12,5 @@
 - **Third fix,** after independent testing of the second (a model): an index scan that found no key compared no fields, so it returned no rows instead of 42804. Before a seek with a record whose fields are dissimilar, the scan now compares it with the two adjacent entries (`test_index_lookup_of_dissimilar_record_fails`). That costs two further seeks for such a record, and a check of the field types for every composite key.
 - **Rejected:** using no index for an anonymous record whose shape the planner does not know. A correct `c = ANY (ARRAY[ROW(...)])`, or a `record` variable, would then scan the table.
 - **Test:** `tests/cluster/routines/scripts/record_comparisons.sql`, `test_order_of_records_agrees_with_postgres` and `test_comparison_fails_only_at_dissimilar_field`.
+
+**A regression of the comparison with adjacent entries**, found by independent testing (a model). With a user's function as another key, that comparison recorded its row as returned, so the scan omitted it. It now only fetches the row (`test_range_with_unreached_dissimilar_field_has_every_row`).

@@ -294,6 +294,11 @@ class IndexScanOperator final : public Operator {
   }
 
   [[nodiscard]] bool try_fetch_matching_row() {
+    return try_fetch_entry_row() && (scan_.omitted_key_mask == 0 || try_record_returned_row());
+  }
+
+  // As try_fetch_matching_row(), but the scan can still return the row.
+  [[nodiscard]] bool try_fetch_entry_row() {
     StatementContext& context = instance.get_context();
     if (entry_encoder_ == nullptr) {
       entry_encoder_ =
@@ -301,8 +306,7 @@ class IndexScanOperator final : public Operator {
       entry_encoder_->omitted_key_mask = scan_.omitted_key_mask;
     }
     instance.storage_work += seek_work;
-    return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation) &&
-           (scan_.omitted_key_mask == 0 || try_record_returned_row());
+    return current_cursor_->try_fetch_matching_row(row_, *entry_encoder_, *context.evaluation);
   }
 
   // Returns false if a stale entry, or the current one, has already yielded the row. Those differ
@@ -410,7 +414,7 @@ class IndexScanOperator final : public Operator {
       const ScopedAssignment current_cursor(current_cursor_, &cursor_);
       bool has_row = false;
       while (!has_row && cursor_.read_next_entry(row_)) {
-        has_row = !checks_entries_ || try_fetch_matching_row();
+        has_row = !checks_entries_ || try_fetch_entry_row();
       }
       if (has_row) {
         if (!scan_.layout->is_covering() && !checks_entries_) {

@@ -129,3 +129,18 @@ def test_union_that_reaches_no_dissimilar_field_succeeds(compared_connections):
     query = "SELECT count(*) FROM (SELECT ROW(1, 1) UNION SELECT ROW(2, 1.0)) s"
     actual, expected = (try_execute(connection, query).rows for connection in compared_connections)
     assert actual == expected
+
+
+def test_range_with_unreached_dissimilar_field_has_every_row(start_cluster):
+    """A scan of an index over a function records the rows that it has returned."""
+    connection = start_cluster(node_count=1).execute_setup(
+        """CREATE TYPE reading AS (id int, amount numeric);
+           CREATE FUNCTION make_key(x int) RETURNS int IMMUTABLE LANGUAGE plpgsql
+             AS 'BEGIN RETURN x; END';
+           CREATE TABLE t (id int, k int, c reading);
+           INSERT INTO t SELECT n, n % 2, ROW(n * 2, 0)::reading FROM generate_series(1, 3000) n;
+           CREATE INDEX ON t (k, c DESC, make_key(id))""",
+        "ANALYZE t",
+    )
+    query = "SELECT id FROM t WHERE k IN (0, 1) AND c < (ARRAY[ROW(13, 0)])[1] ORDER BY id"
+    assert try_execute(connection, query).rows == [(row_id,) for row_id in range(1, 7)]
