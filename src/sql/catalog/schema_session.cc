@@ -218,8 +218,9 @@ void SchemaSession::finish_rollback() {
   has_put_type_or_role = false;
   constraint_timing.defers_all.reset();
   constraint_timing.defers_named.clear();
-  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
-    forget_freed_oids(*first_oid);
+  first_freed_oid = std::exchange(first_uncommitted_oid_, {});
+  if (first_freed_oid) {
+    forget_freed_oids(*first_freed_oid);
   }
 }
 

@@ -137,6 +137,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // and moves the ID to rolled_back_enum_ids.
   std::map<Oid, std::uint64_t> uncommitted_enum_ids;
   std::set<std::uint64_t> rolled_back_enum_ids;
+  // The lowest OID that the previous transaction's rollback freed. Others may have taken it since.
+  std::optional<Oid> first_freed_oid;
   // The session restores both before finish_rollback_to().
   ConstraintTiming constraint_timing;
   std::uint64_t fired_trigger_count = 0;

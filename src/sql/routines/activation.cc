@@ -6,6 +6,7 @@
 
 #include "sql/analysis/statement_limits.h"
 #include "sql/catalog/maintenance_scope.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/context/value_log.h"
 #include "sql/routines/condition_names.h"
 #include "sql/types/scoped_assignment.h"
@@ -128,7 +129,7 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   const Routine& routine = routine_->routine;
   if (transaction_end_ && !transaction_end_->is_commit &&
       context.catalog->get_version() != ended_catalog_version_) [[unlikely]] {
-    reject_undone_values();
+    reject_undone_values(SchemaSession::from_context(context).first_freed_oid);
   }
   transaction_end_.reset();
   const ScopedAssignment pinned_snapshot(

@@ -98,7 +98,8 @@ class Activation {
   // Rolls back to the innermost block that handles `error`, and moves to that handler.
   [[nodiscard]] bool try_enter_handler(const SqlError& error);
   // undone_labels.cc: throws 55P04 if a value has a type or label that a rollback has removed.
-  void reject_undone_values();
+  // Without `first_freed_oid`, the current catalog is the one that the rollback has restored.
+  void reject_undone_values(std::optional<Oid> first_freed_oid = {});
   void close_scopes(std::size_t remaining_count);
   [[nodiscard]] std::string describe_position() const;
   void execute(const instructions::Jump& jump);

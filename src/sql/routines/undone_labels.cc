@@ -9,24 +9,21 @@
 namespace quorate::sql {
 namespace {
 
-void reject_undone_type(Type type, const Catalog& catalog) {
-  const Oid oid = type.get_declared_oid();
-  if (oid < first_user_oid) {
-    return;
-  }
-  // The OID of a dropped type stays in use.
-  if (const std::optional<Type> current = catalog.find_type(oid);
-      current ? !current->is(type) || current->descriptor_oid != type.descriptor_oid ||
-                    current->domain_oid != type.domain_oid
-              : oid >= catalog.get_header().next_oid) {
+struct Rollback {
+  const Catalog& catalog;
+  Oid first_freed_oid;
+};
+
+void reject_undone_type(Type type, const Rollback& rollback) {
+  if (const Oid oid = type.get_declared_oid(); oid >= rollback.first_freed_oid) {
     throw_sql_error(SqlState::unsafe_new_enum_value_usage,
                     "unsafe use of a value of the type with OID {}, which has been rolled back",
                     oid);
   }
 }
 
-void reject_undone_labels(const Value& value, Type type, const Catalog& catalog) {
-  reject_undone_type(type, catalog);
+void reject_undone_labels(const Value& value, Type type, const Rollback& rollback) {
+  reject_undone_type(type, rollback);
   const Type scalar_type = get_scalar_type(type);
   if (value.is_null() || (!scalar_type.is_user_defined() && !scalar_type.is(types::record))) {
     return;
@@ -37,9 +34,9 @@ void reject_undone_labels(const Value& value, Type type, const Catalog& catalog)
                            value.get_kind() == ValueKind::array
                                ? scalar_type
                                : (*value.get_record_shape())[index++].type,
-                           catalog);
+                           rollback);
     }
-  } else if (const EnumDescriptor* enumeration = catalog.find_enum(type.oid);
+  } else if (const EnumDescriptor* enumeration = rollback.catalog.find_enum(type.oid);
              enumeration != nullptr &&
              !std::ranges::binary_search(enumeration->labels, value.get_integer(), {},
                                          &EnumLabel::sort_key)) {
@@ -49,27 +46,28 @@ void reject_undone_labels(const Value& value, Type type, const Catalog& catalog)
   }
 }
 
-void reject_undone_labels(ValueLog& values, Type type, const Catalog& catalog) {
+void reject_undone_labels(ValueLog& values, Type type, const Rollback& rollback) {
   for (std::size_t index = 0; index < values.get_size(); ++index) {
-    reject_undone_labels(values.read_value(index), type, catalog);
+    reject_undone_labels(values.read_value(index), type, rollback);
   }
 }
 
 }  // namespace
 
-void Activation::reject_undone_values() try {
+void Activation::reject_undone_values(std::optional<Oid> first_freed_oid) try {
   const Catalog& catalog = *context_->catalog;
+  const Rollback rollback{catalog, first_freed_oid.value_or(catalog.get_header().next_oid)};
   for (std::size_t index = 0; index < variables_.size(); ++index) {
-    reject_undone_labels(variables_[index], routine_->variable_types[index], catalog);
+    reject_undone_labels(variables_[index], routine_->variable_types[index], rollback);
   }
   if (result_set_ != nullptr) {
-    reject_undone_labels(*result_set_, routine_->result_type, catalog);
+    reject_undone_labels(*result_set_, routine_->result_type, rollback);
   }
   for (const Scope& scope : scopes_) {
     if (const auto* loop = std::get_if<ArrayLoop>(&scope.state)) {
-      reject_undone_labels(loop->array, loop->element_type, catalog);
+      reject_undone_labels(loop->array, loop->element_type, rollback);
     } else if (const auto* rows = std::get_if<StoredLoop>(&scope.state)) {
-      reject_undone_labels(*rows->records, types::record, catalog);
+      reject_undone_labels(*rows->records, types::record, rollback);
     }
   }
 } catch (const SqlError&) {
