@@ -25,6 +25,7 @@ def test_result_of_uncommitted_nested_type_is_described(start_cluster, field_lis
     connection = cluster.execute_setup("BEGIN")
     create_nested_types(connection, field_list, depth)
     assert try_execute(connection, f"SELECT NULL::c{depth}").sqlstate == SUCCESS
+    cluster.assert_synced()
 
 
 def send_binary_parameter(connection, depth):
