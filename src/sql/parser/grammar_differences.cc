@@ -44,9 +44,13 @@ std::string replace_comments(std::string_view text) {
   bool follows_literal = false;
   // The last one since the previous token.
   std::string_view block_comment;
+  const auto replace_comment = [&](std::string_view comment) {
+    result.replace(comment.data() - text.data(), comment.size(), comment.size(), ' ');
+  };
   visit_tokens(text, [&](const Token& token) {
+    read_escape_literal(token.text, replace_comment);
     if (token.is_comment()) {
-      result.replace(token.text.data() - text.data(), token.text.size(), token.text.size(), ' ');
+      replace_comment(token.text);
       block_comment = token.kind == PG_QUERY__TOKEN__C_COMMENT ? token.text : block_comment;
       return;
     }

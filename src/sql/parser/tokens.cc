@@ -14,9 +14,10 @@ namespace quorate::sql {
 namespace {
 
 // The scanner returns all tokens at once, at 100 bytes each, so long text is scanned in chunks.
-// Passes the complete tokens at the start of `chunk` to `visitor`, and returns their size in
-// bytes.
-std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visitor) {
+// Passes the complete tokens among the first `chunk_size` bytes of `text` to `visitor`, and returns
+// their size in bytes.
+std::size_t scan_chunk(std::string_view text, std::size_t chunk_size, TokenVisitor visitor) {
+  const std::string_view chunk = text.substr(0, chunk_size);
   const PgQueryScanResult result = pg_query_scan(std::string(chunk).c_str());
   const absl::Cleanup free_result = [&] { pg_query_free_scan_result(result); };
   if (result.error != nullptr) {
@@ -26,7 +27,7 @@ std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visito
     if (valid_size == 0 || valid_size >= chunk.size()) {
       return 0;
     }
-    return scan_chunk(chunk.substr(0, valid_size), false, visitor);
+    return scan_chunk(text, valid_size, visitor);
   }
   TreeArena arena;
   const auto& message = arena.unpack_message<PgQuery__ScanResult>(
@@ -35,7 +36,20 @@ std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visito
   // The last tokens may be the pieces of one that the chunk cuts, as in "1e+" or "U&".
   constexpr std::size_t uncertain_token_count = 3;
   std::size_t scanned_size = chunk.size();
-  if (!is_last) {
+  // After a comment, the scanner reads the next part of an E'' literal without its escapes.
+  std::string_view continued_literal;
+  const auto continued = std::ranges::find_if(tokens, [&](const PgQuery__ScanToken* token) {
+    if (token->token != PG_QUERY__TOKEN__SCONST) {
+      return false;
+    }
+    continued_literal = read_escape_literal(text.substr(token->start), [](std::string_view) {});
+    return std::ssize(continued_literal) > token->end - token->start;
+  });
+  const bool has_continued_literal = continued != tokens.end();
+  if (has_continued_literal) {
+    scanned_size = (*continued)->start + continued_literal.size();
+    tokens = tokens.first(continued - tokens.begin());
+  } else if (chunk.size() < text.size()) {
     const std::size_t certain_count =
         tokens.size() - std::min(tokens.size(), uncertain_token_count);
     scanned_size = certain_count > 0 ? tokens[certain_count]->start : 0;
@@ -51,6 +65,9 @@ std::size_t scan_chunk(std::string_view chunk, bool is_last, TokenVisitor visito
     }
     visitor({token->token, chunk.substr(token->start, end - token->start)});
     ++next;
+  }
+  if (has_continued_literal) {
+    visitor({PG_QUERY__TOKEN__SCONST, continued_literal});
   }
   return scanned_size;
 }
@@ -117,16 +134,46 @@ std::vector<std::string> list_long_identifiers(std::string_view text) {
   return names;
 }
 
+std::string_view read_escape_literal(std::string_view text,
+                                     absl::FunctionRef<void(std::string_view)> visit_comment) {
+  if (!text.starts_with("E'") && !text.starts_with("e'")) {
+    return {};
+  }
+  constexpr std::string_view white_space = " \t\n\r\f";
+  for (std::size_t index = 2; index < text.size();) {
+    if (text[index] != '\'' || text.substr(index).starts_with("''")) {
+      index += text[index] == '\\' || text[index] == '\'' ? 2 : 1;
+      continue;
+    }
+    const std::size_t part_end = ++index;
+    std::vector<std::string_view> comments;
+    index = text.find_first_not_of(white_space, index);
+    while (index != std::string_view::npos && text.substr(index).starts_with("--")) {
+      comments.push_back(text.substr(index, text.find_first_of("\n\r", index) - index));
+      index = text.find_first_not_of(white_space, index + comments.back().size());
+    }
+    if (index == std::string_view::npos || text[index] != '\'' ||
+        text.substr(part_end, index - part_end).find_first_of("\n\r") == std::string_view::npos) {
+      return text.substr(0, part_end);
+    }
+    std::ranges::for_each(comments, visit_comment);
+    ++index;
+  }
+  return text;
+}
+
 void visit_tokens(std::string_view text, TokenVisitor visitor) {
   constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;
+  constexpr std::size_t min_chunk_size = 64;
   for (std::size_t chunk_size = chunk_size_step; !text.empty();) {
-    const bool is_last = chunk_size >= text.size();
-    const std::size_t scanned_size = scan_chunk(text.substr(0, chunk_size), is_last, visitor);
-    if (scanned_size == 0 && is_last) {
+    const std::size_t scanned_size = scan_chunk(text, chunk_size, visitor);
+    if (scanned_size == 0 && chunk_size >= text.size()) {
       break;
     }
     text.remove_prefix(scanned_size);
-    chunk_size = scanned_size > 0 ? chunk_size_step : chunk_size + chunk_size_step;
+    // A continued literal wastes the rest of its chunk, so the size follows the progress.
+    chunk_size = scanned_size > 0 ? std::clamp(2 * scanned_size, min_chunk_size, chunk_size_step)
+                                  : chunk_size + std::min(chunk_size, chunk_size_step);
   }
 }
 

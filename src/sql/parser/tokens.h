@@ -19,7 +19,13 @@ struct Token {
 };
 using TokenVisitor = absl::FunctionRef<void(const Token&)>;
 
-// Includes comments. Stops shortly before a lexical error, which is left for the parser to report.
+// The E'' literal at the start of `text`, with its continuations on later lines. Empty if there is
+// none, and all of `text` if it does not end. `visit_comment` gets the comments between its parts.
+std::string_view read_escape_literal(std::string_view text,
+                                     absl::FunctionRef<void(std::string_view)> visit_comment);
+
+// Includes comments outside E'' literals. Stops shortly before a lexical error, which is left for
+// the parser to report.
 void visit_tokens(std::string_view text, TokenVisitor visitor);
 
 // The names in `text` that the parser truncates to 63 bytes. Fast if there is none.

@@ -1,11 +1,9 @@
 #include "sql/session/prepared/prepare_commands.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <pg_query.h>
-
 #include "sql/analysis/type_names.h"
 #include "sql/expression/expression.h"
 #include "sql/parser/nodes.h"
+#include "sql/parser/tokens.h"
 #include "sql/planner/standalone_expression.h"
 #include "sql/routines/write_classification.h"
 #include "sql/session/prepared/statement_types.h"
@@ -16,17 +14,18 @@ namespace {
 
 // Returns the text after the first AS keyword. The parse tree does not record where it starts.
 std::string get_prepared_text(const std::string& command_text) {
-  const PgQueryScanResult result = pg_query_scan(command_text.c_str());
-  const absl::Cleanup free_result = [&result] { pg_query_free_scan_result(result); };
-  PgQuery__ScanResult* scan = pg_query__scan_result__unpack(
-      nullptr, result.pbuf.len, reinterpret_cast<const std::uint8_t*>(result.pbuf.data));
-  const absl::Cleanup free_scan = [scan] { pg_query__scan_result__free_unpacked(scan, nullptr); };
-  for (std::size_t index = 0; scan != nullptr && index + 1 < scan->n_tokens; ++index) {
-    if (scan->tokens[index]->token == PG_QUERY__TOKEN__AS) {
-      return command_text.substr(static_cast<std::size_t>(scan->tokens[index + 1]->start));
+  std::optional<std::string> text;
+  bool follows_as = false;
+  visit_tokens(command_text, [&](const Token& token) {
+    if (follows_as && !text) {
+      text = command_text.substr(token.text.data() - command_text.data());
     }
+    follows_as |= token.kind == PG_QUERY__TOKEN__AS;
+  });
+  if (!text) {
+    throw SqlError(SqlState::internal_error, "cannot find the query of PREPARE");
   }
-  throw SqlError(SqlState::internal_error, "cannot find the query of PREPARE");
+  return *text;
 }
 
 }  // namespace
