@@ -7,6 +7,7 @@
 - **Rejected, without code:**
   - Locking inside `pg_advisory_unlock`. Routines call it in exception handlers, whose rollbacks would release the locks of earlier writes.
   - A snapshot for every statement after the lock. A batch job under such a lock would pay a round trip for each row.
-- **Cost:** Such a routine pays a round trip for each of the first 32 writes after a boundary.
+- **Regression:** The first version counted only writes. With linearizable reads, independent testing (a model) saw 20,000 look-ups under such a lock take 16 s instead of 0.1 s, so queries count too.
+- **Cost:** Such a routine pays a round trip for each write, or linearizable query, among the first 32 statements after a boundary.
 - **Still open:** A routine that keeps its statement's snapshot, such as a trigger, has no boundaries. Nor is a name in `EXECUTE` text, an assignment or a condition one: `Activation::prepare_expression` ignores `sleeping_fragments`. No change was tried there; it would also send a loop around `pg_try_advisory_lock` through `retry_if_polling`. An `EXCEPTION` block that begins after more than 32 writes keeps its snapshot, so a release within it locks nothing. More than 32 writes after a release are locked together, and cannot run again.
 - **Tests:** `tests/cluster/locks/test_routine_session_locks.py`.

@@ -15,18 +15,20 @@ namespace quorate::sql {
 
 // How a volatile routine can observe when its statements take snapshots and lock their writes.
 struct WaitBehavior {
-  // It calls pg_sleep, uses a session's advisory lock, or has a SET lock_timeout clause.
+  // It calls pg_sleep, or has a SET lock_timeout clause.
   bool controls_waits = false;
   bool handles_lock_timeout = false;
   bool handles_deadlock = false;
+  bool uses_session_lock = false;
 
   [[nodiscard]] bool is_observable() const {
-    return controls_waits || handles_lock_timeout || handles_deadlock;
+    return controls_waits || handles_lock_timeout || handles_deadlock || uses_session_lock;
   }
   friend WaitBehavior operator|(WaitBehavior left, WaitBehavior right) {
     return {left.controls_waits || right.controls_waits,
             left.handles_lock_timeout || right.handles_lock_timeout,
-            left.handles_deadlock || right.handles_deadlock};
+            left.handles_deadlock || right.handles_deadlock,
+            left.uses_session_lock || right.uses_session_lock};
   }
 };
 

@@ -8,11 +8,13 @@ LOCK = "PERFORM pg_advisory_lock(1)"
 UNLOCK = "PERFORM pg_advisory_unlock(1)"
 INCREMENT = "UPDATE counters SET n = n + 1"
 INSERT_BATCH = "FOR i IN 1..100 LOOP INSERT INTO entries VALUES (i); END LOOP"
+QUERY_BATCH = "FOR i IN 1..100 LOOP PERFORM FROM entries; END LOOP"
 BODIES = {
     "plain": f"{LOCK}; {INCREMENT}; {UNLOCK}",
     "handler": f"""{LOCK};
                    BEGIN {INCREMENT}; EXCEPTION WHEN OTHERS THEN {UNLOCK}; RAISE; END; {UNLOCK}""",
     "batch": f"{LOCK}; {INSERT_BATCH}; {INCREMENT}; {UNLOCK}",
+    "queries": f"{LOCK}; {QUERY_BATCH}; {INCREMENT}; {UNLOCK}",
     "callee": f"{LOCK}; {INCREMENT}; PERFORM release_lock()",
     "write_after_release": f"{LOCK}; {UNLOCK}; {INCREMENT}",
 }
@@ -62,6 +64,20 @@ def test_concurrent_calls_commit(sessions):
     futures = [sessions.submit_call(run_calls, connection) for connection in connections]
     assert [future.result() for future in futures] == [{SUCCESS}] * 4
     assert sessions.fetch_rows("SELECT n FROM counters") == [(80,)]
+
+
+def test_linearizable_queries_share_round_trips(start_cluster):
+    """A round trip between the sites for each query would take many minutes."""
+    cluster = start_cluster(memory_budget_mib=256, emulate_network=True)
+    connection = cluster.execute_setup(
+        "CREATE TABLE entries (id int)",
+        READ_COMMITTED,
+        "SET quorate.read_consistency = 'linearizable'",
+        "SET statement_timeout = '60s'",
+    )
+    queries = "FOR i IN 1..200000 LOOP PERFORM FROM entries; END LOOP"
+    block = f"DO $$ BEGIN {LOCK}; {queries}; {UNLOCK}; END $$"
+    assert try_execute(connection, block).sqlstate == SUCCESS
 
 
 @pytest.mark.known_bug("a batch of writes is locked after pg_advisory_unlock in these forms")

@@ -153,10 +153,13 @@ void RoutineSnapshots::schedule_refresh(MonotonicTime start_time) {
 bool RoutineSnapshots::refresh_snapshot(WaitBehavior behavior, bool is_wait_boundary) {
   if (is_wait_boundary) {
     run_.separate_write_count = 0;
+    run_.statement_count = 0;
   }
+  // With linearizable reads, the snapshot of a query takes a round trip too.
+  const bool is_near_boundary = run_.statement_count++ <= max_separate_write_count;
   const bool is_required =
       (behavior.controls_waits && run_.separate_write_count < max_separate_write_count) ||
-      behavior.handles_deadlock ||
+      (behavior.uses_session_lock && is_near_boundary) || behavior.handles_deadlock ||
       (behavior.handles_lock_timeout &&
        session_.environment.get_settings().lock_timeout > Duration::zero()) ||
       run_.requires_statement_snapshots || session_.statement_retry_count >= max_shared_retry_count;

@@ -48,6 +48,8 @@ class RoutineSnapshots {
     bool has_statement_snapshot = false;
     // Statements that have locked their own writes since the latest wait boundary.
     int separate_write_count = 0;
+    // All statements since that boundary.
+    std::uint64_t statement_count = 0;
     std::size_t notice_byte_count = 0;
     // The writes before it have been locked or undone.
     std::uint64_t locked_write_count = 0;
