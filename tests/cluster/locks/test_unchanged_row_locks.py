@@ -112,6 +112,14 @@ def test_write_beyond_key_limit_waits_for_holder(sessions, write):
     assert sessions.fetch_rows("TABLE invoices ORDER BY 1") == [(1,), (2,)]
 
 
+@pytest.mark.parametrize("row_count", [pytest.param(1000, id="control"), 17000])
+def test_write_of_many_unchanged_rows_waits_for_holder(sessions, row_count):
+    sessions.create_schema(f"{SCHEMA} INSERT INTO series SELECT generate_series(2, {row_count}), 0")
+    sessions.begin_block(0, "SELECT FROM series WHERE id = 1 FOR UPDATE")
+    caller = sessions.open_connection(1, f"{READ_COMMITTED}; SET lock_timeout = '100ms'")
+    assert try_execute(caller, f"{WRITES['update']}; {ISSUE_INVOICE}").sqlstate == "55P03"
+
+
 def test_write_beyond_key_limit_does_not_wait_for_other_table(sessions):
     """The keys of settings lie between those of series and items."""
     sessions.create_schema(LARGE_SCHEMA)
