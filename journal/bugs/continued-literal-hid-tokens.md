@@ -8,4 +8,6 @@
 
 **Fix.** `visit_tokens` finds the end of each `E''` literal itself, and scans again from there if the scanner ended it earlier. `PREPARE` uses it too.
 
+**A second way**, found by further testing: a block comment just before a lexical error was removed, which joined two literals and so ended the error. The parser now gets a text with such an error unchanged. So it accepts only a text whose every token the limits have seen.
+
 **Test.** `tests/cluster/queries/test_continued_literals.py`.

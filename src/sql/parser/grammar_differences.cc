@@ -47,7 +47,7 @@ std::string replace_comments(std::string_view text) {
   const auto replace_comment = [&](std::string_view comment) {
     result.replace(comment.data() - text.data(), comment.size(), comment.size(), ' ');
   };
-  visit_tokens(text, [&](const Token& token) {
+  const bool is_complete = visit_tokens(text, [&](const Token& token) {
     read_escape_literal(token.text, replace_comment);
     if (token.is_comment()) {
       replace_comment(token.text);
@@ -61,7 +61,8 @@ std::string replace_comments(std::string_view text) {
     follows_literal = token.text.ends_with('\'');
     block_comment = {};
   });
-  return result;
+  // No limit has seen the tokens after a lexical error, so no edit may remove that error.
+  return is_complete ? result : std::string(text);
 }
 
 void reject_misplaced_parameters(const Node& statement, std::string_view source_text) {

@@ -162,19 +162,20 @@ std::string_view read_escape_literal(std::string_view text,
   return text;
 }
 
-void visit_tokens(std::string_view text, TokenVisitor visitor) {
+bool visit_tokens(std::string_view text, TokenVisitor visitor) {
   constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;
   constexpr std::size_t min_chunk_size = 64;
   for (std::size_t chunk_size = chunk_size_step; !text.empty();) {
     const std::size_t scanned_size = scan_chunk(text, chunk_size, visitor);
     if (scanned_size == 0 && chunk_size >= text.size()) {
-      break;
+      return false;
     }
     text.remove_prefix(scanned_size);
     // A continued literal wastes the rest of its chunk, so the size follows the progress.
     chunk_size = scanned_size > 0 ? std::clamp(2 * scanned_size, min_chunk_size, chunk_size_step)
                                   : chunk_size + std::min(chunk_size, chunk_size_step);
   }
+  return true;
 }
 
 std::vector<PgQuery__Token> list_tokens(std::string_view statement_text) {

@@ -24,9 +24,9 @@ using TokenVisitor = absl::FunctionRef<void(const Token&)>;
 std::string_view read_escape_literal(std::string_view text,
                                      absl::FunctionRef<void(std::string_view)> visit_comment);
 
-// Includes comments outside E'' literals. Stops shortly before a lexical error, which is left for
-// the parser to report.
-void visit_tokens(std::string_view text, TokenVisitor visitor);
+// Includes comments outside E'' literals. Returns false if it has stopped shortly before a lexical
+// error, which is left for the parser to report.
+bool visit_tokens(std::string_view text, TokenVisitor visitor);
 
 // The names in `text` that the parser truncates to 63 bytes. Fast if there is none.
 [[nodiscard]] std::vector<std::string> list_long_identifiers(std::string_view text);

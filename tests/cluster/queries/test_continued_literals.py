@@ -9,6 +9,7 @@ LITERALS = [
     r"E'a' -- note{0} || '\' || 'b' -- '",
     r"E'a' /* note */ -- note{0}'b'",
     r"E'a' -- note{0}'unterminated\'",
+    r"E'a' /* note */{0}'\' x x '",
 ]
 FORMS = ["SELECT {}", "DEALLOCATE ALL; PREPARE p AS SELECT {}\n; EXECUTE p"]
 
@@ -26,6 +27,12 @@ def test_nesting_limit_applies_after_literal(start_cluster):
     connection = start_cluster(node_count=1).open_connection()
     statement = "SELECT E'a' -- note\n'\\'', 1" + "+1" * 100_000 + " --'"
     assert try_execute(connection, statement).sqlstate == "54001"
+
+
+def test_comment_hides_no_lexical_error(start_cluster):
+    connection = start_cluster(node_count=1).open_connection()
+    statement = "SELECT E'a' /* note */\n'\\' x x ', 1" + "+1" * 100_000
+    assert try_execute(connection, statement).sqlstate == "42601"
 
 
 def test_many_literals_are_read(start_cluster):
