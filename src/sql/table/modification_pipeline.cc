@@ -114,9 +114,10 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
   if (!old_row.empty()) {
     writer_.retain_row(old_row);
   }
-  if (dependencies != nullptr && mode == LockMode::exclusive) {
-    dependencies->require_lock(key, mode);
-  } else if (mode == LockMode::exclusive) {
+  if (mode == LockMode::exclusive) {
+    if (dependencies != nullptr) {
+      dependencies->require_lock(key, mode);
+    }
     locks.record_unchanged_row(key, mode);
   }
   return false;

@@ -230,10 +230,9 @@ void RowWriter::retain_row(std::span<const Value> row) {
   std::ignore = context_->transaction->contains(row_key_, constraint_read_mode);
   if (dependencies_ != nullptr) {
     dependencies_->add_unchanged_key(row_key_);
-  } else {
-    context_->transaction->get_locks().record_unchanged_row(row_key_,
-                                                            LockMode::share_row_exclusive);
   }
+  // At READ COMMITTED too, because a statement may leave that level before it takes locks.
+  context_->transaction->get_locks().record_unchanged_row(row_key_, LockMode::share_row_exclusive);
 }
 
 bool RowWriter::is_modified_by_statement(std::span<const Value> row) {
