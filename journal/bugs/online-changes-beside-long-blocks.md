@@ -47,3 +47,7 @@ They still need an instant without a writer. In PostgreSQL, all but the last mak
 | `SET NOT NULL` | Its end erases the constraint, so an admitted block could not tell success from removal |
 | `CREATE INDEX` in a block | Its publication is that block's commit, which waits as any other schema change does |
 | `DROP INDEX CONCURRENTLY` | A block may validate its search for children in that index at its commit |
+
+## A regression
+
+Independent testing (a model) let an admitted block move an orphan to another primary key while its foreign key was being validated. The scan passed both keys, and the constraint became valid. A writer checks a moved row only once it knows of the validation, so that change is not compatible and waits for the blocks, as before. `test_validation_of_foreign_key_waits_for_later_block` shows it.

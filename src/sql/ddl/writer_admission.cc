@@ -54,6 +54,11 @@ void copy_scan_results(Relation& old_table, const Relation& new_table) {
     index.is_ready |= later != nullptr && later->is_ready;
   }
   for (Constraint& constraint : old_table.constraints) {
+    // Writers check a moved row only once the validation of its foreign key has begun.
+    if (constraint.kind == ConstraintKind::foreign_key &&
+        constraint.pending_validation == PendingValidation::none) {
+      continue;
+    }
     if (const Constraint* later = new_table.find_constraint(constraint.oid)) {
       constraint.is_validated |= later->is_validated;
       constraint.pending_validation = later->pending_validation;

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from cluster import wait_until
 from lock_sessions import BEGIN
 from node_operations import run_command
 from outcomes import SUCCESS, fetch_value, poll_until, try_execute
@@ -140,3 +141,31 @@ def test_change_waits_for_later_block_with_table_lock_or_schema_change(blocks, s
         blocks.replace_block()
     assert try_execute(later_block, "COMMIT").sqlstate == SUCCESS
     assert blocks.finish_change() == SUCCESS
+
+
+def test_validation_of_foreign_key_waits_for_later_block(blocks):
+    """A block that does not know of the validation could move an orphan behind its scan.
+
+    This block repairs the orphan, so the validation fails only if it scans too early.
+    """
+    blocks.block.execute("COMMIT")
+    blocks.observer.execute(
+        """CREATE TABLE parents (id int PRIMARY KEY);
+           INSERT INTO parents SELECT generate_series(-100, 40000);
+           INSERT INTO t SELECT id, 1 FROM generate_series(10001, 50000) id"""
+    )
+    blocks.observer.execute("UPDATE t SET value = 40001 WHERE id = 50000")
+    blocks.observer.execute(
+        "ALTER TABLE t ADD CONSTRAINT parent FOREIGN KEY (value) REFERENCES parents NOT VALID"
+    )
+    blocks.block = blocks.begin_block()
+    blocks.start_change("ALTER TABLE t VALIDATE CONSTRAINT parent")
+    query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    wait_until(lambda: fetch_value(blocks.observer, query), "the validation waits")
+    assert not poll_until(blocks.change.done, BLOCK_DURATION_S)
+    mover = blocks.cluster.open_connection()
+    mover.execute(f"{BEGIN}; UPDATE t SET id = -id, value = 1 WHERE id = 50000")
+    blocks.block.execute("COMMIT")
+    assert not poll_until(blocks.change.done, 3), blocks.change.result()
+    mover.execute("COMMIT")
+    assert blocks.change.result().sqlstate == SUCCESS
