@@ -19,3 +19,5 @@
 **Open.** A stored generated column keeps the values of 0.4.0, while its function changes. Deferring the binding would only move that moment, since no step recomputes columns. The manual says to replace the function before the upgrade, which keeps its results. Also, the list does not follow a call through a view or a computed `EXECUTE` text.
 
 **Test.** `tests/cluster/upgrades/test_indexed_standard_bodies.py`.
+
+**Found in the second fix**, by independent testing (a model). Each statement of any standard body listed the indexed routines, which scanned each indexed body once for every routine: with 1,000 routines, a call took 4.3 s after each schema change. A substring search now precedes the scan. A call through a domain's check is not followed either, and has an expected failure. Following it was not tried, because the same list decides which functions cannot be replaced.

@@ -5,6 +5,7 @@
 #include "sql/catalog/routine.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/name_mentions.h"
+#include "sql/types/text.h"
 
 namespace quorate::sql {
 
@@ -26,9 +27,14 @@ std::vector<const Routine*> list_indexed_routines(const Catalog& catalog,
   // NOLINTNEXTLINE(modernize-loop-convert): the loop appends the callees.
   for (std::size_t index = 0; index < routines.size(); ++index) {
     const Routine& caller = *routines[index];
+    const std::string lower_case_body = convert_to_lower_case(caller.body);
     add_routines([&](const Routine& routine) {
+      // A search is much faster than a scan of the tokens. Quoting doubles each quote of a name.
+      const std::string name_prefix =
+          convert_to_lower_case(routine.name.substr(0, routine.name.find('"')));
       // The graph has the calls in the defaults of parameters.
-      return mentions_name(caller.body, routine.name) ||
+      return (lower_case_body.find(name_prefix) != std::string::npos &&
+              mentions_name(caller.body, routine.name)) ||
              std::ranges::count(graph.find_dependents({routine.oid}), caller.oid,
                                 &DefinitionSite::relation_oid) > 0;
     });

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster import wait_until
-from outcomes import try_execute
+from outcomes import SUCCESS, try_execute
 from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
 
 ATTRIBUTES = "RETURNS text IMMUTABLE RETURN"
@@ -121,3 +121,34 @@ def test_upgraded_node_finds_entries_that_depend_on_view(start_cluster):
     )
     upgrade_nodes(cluster, [0])
     assert_index_has_row(cluster.open_connection(0), "star")
+
+
+@pytest.mark.known_bug("list_indexed_routines does not follow a call through a domain's check")
+def test_upgraded_node_finds_entries_that_depend_on_domain(start_cluster):
+    cluster = start_with_changed_bodies(start_cluster, ["star"], 1000)
+    cluster.execute_setup(
+        "CREATE DOMAIN valid_code AS varchar CHECK (unindexed_key(VALUE) LIKE 'AB%')",
+        f"CREATE OR REPLACE FUNCTION star_key(code varchar) {ATTRIBUTES} code::valid_code",
+        format_index("star"),
+    )
+    upgrade_nodes(cluster, [0])
+    assert_index_has_row(cluster.open_connection(0), "star")
+
+
+def test_unindexed_body_does_not_scan_indexed_bodies_for_each_routine(start_cluster):
+    """Such scans would take minutes."""
+    cluster = start_release(start_cluster, 4, memory_budget_mib=512)
+    definition = "(code text) RETURNS text IMMUTABLE LANGUAGE plpgsql"
+    cluster.execute_setup(
+        ";".join(
+            f"CREATE FUNCTION other_{index}{definition} AS 'BEGIN RETURN code; END'"
+            for index in range(1000)
+        ),
+        f"CREATE FUNCTION make_key{definition} AS 'BEGIN {'NULL; ' * 5000} RETURN code; END'",
+        "CREATE TABLE codes (code text); CREATE INDEX ON codes (make_key(code))",
+        f"CREATE PROCEDURE run_queries() BEGIN ATOMIC {'SELECT 1; ' * 40} END",
+    )
+    upgrade_nodes(cluster, [0])
+    connection = cluster.open_connection(0)
+    connection.execute("SET statement_timeout = '30s'")
+    assert try_execute(connection, "CALL run_queries()").sqlstate == SUCCESS
