@@ -15,6 +15,7 @@
 #include "sql/parser/grammar_differences.h"
 #include "sql/parser/nesting_depth.h"
 #include "sql/parser/nodes.h"
+#include "sql/parser/operator_runs.h"
 #include "sql/parser/tree_arena.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/sql_error.h"
@@ -106,6 +107,11 @@ std::string get_parse_error_hint(std::string_view message) {
 std::vector<ParsedStatement> parse_on_this_thread(std::string_view text) {
   check_stack_space();
   validate_utf8(text);
+  if (has_long_operator_run(text)) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "query text has more than {} consecutive operator characters",
+                    max_operator_run_size);
+  }
   auto tree = std::make_shared<ParseTree>();
   tree->text = text;
   check_nesting_depth(tree->text);

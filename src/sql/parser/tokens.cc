@@ -7,6 +7,7 @@
 #include <pg_query.h>
 
 #include "runtime/fiber.h"
+#include "sql/parser/operator_runs.h"
 #include "sql/parser/tree_arena.h"
 #include "sql/types/text.h"
 
@@ -163,6 +164,9 @@ std::string_view read_escape_literal(std::string_view text,
 }
 
 bool visit_tokens(std::string_view text, TokenVisitor visitor) {
+  if (has_long_operator_run(text)) {
+    return false;
+  }
   constexpr std::size_t chunk_size_step = std::size_t{512} << 10U;
   constexpr std::size_t min_chunk_size = 64;
   for (std::size_t chunk_size = chunk_size_step; !text.empty();) {

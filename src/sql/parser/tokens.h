@@ -25,7 +25,7 @@ std::string_view read_escape_literal(std::string_view text,
                                      absl::FunctionRef<void(std::string_view)> visit_comment);
 
 // Includes comments outside E'' literals. Returns false if it has stopped shortly before a lexical
-// error, which is left for the parser to report.
+// error, which is left for the parser to report. So is a long run of operator characters.
 bool visit_tokens(std::string_view text, TokenVisitor visitor);
 
 // The names in `text` that the parser truncates to 63 bytes. Fast if there is none.
