@@ -21,3 +21,5 @@
 **Test.** `tests/cluster/upgrades/test_indexed_standard_bodies.py`.
 
 **Found in the second fix**, by independent testing (a model). Each statement of any standard body listed the indexed routines, which scanned each indexed body once for every routine: with 1,000 routines, a call took 4.3 s after each schema change. A substring search now precedes the scan. A call through a domain's check is not followed either, and has an expected failure. Following it was not tried, because the same list decides which functions cannot be replaced.
+
+**Open.** The list goes by name, and includes temporary indexes. So until the rules apply, any role can defer the binding of another owner's `SECURITY DEFINER` body, and its temporary view then replaces that body's table, as on 0.4.0. `test_temporary_index_of_other_role_unbinds_no_body` is an expected failure. No fix was tried.

@@ -347,6 +347,7 @@ void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__Fet
   if (is_first_fetch) {
     cursor.record_locks(*context.transaction);
   }
+  cursor.record_next_oid(context);
   cursor.has_failed = false;
 }
 

@@ -86,11 +86,19 @@ void Portal::record_locks(Transaction& transaction) {
   }
 }
 
+void Portal::record_next_oid(const StatementContext& statement_context) {
+  if (!is_materialized && !is_held && statement_context.catalog != nullptr && statement->plan &&
+      statement->plan->body && statement->plan->body->calls_routine) {
+    next_oid = statement_context.catalog->get_header().next_oid;
+  }
+}
+
 void Portal::rewind() {
   execution.reset();
   view.reset();
   rows.clear();
   position = lock_position = 0;
+  next_oid = 0;
   is_past_end = false;
 }
 

@@ -63,6 +63,8 @@ struct Portal {
   [[nodiscard]] std::set<std::string> list_table_prefixes() const;
   // Call after the command that has produced its first row. See lock_position.
   void record_locks(Transaction& transaction);
+  // Call after each command that has run its query. See next_oid.
+  void record_next_oid(const StatementContext& statement_context);
   // Returns to the state before its execution and view.
   void rewind();
   void reset();
@@ -86,6 +88,8 @@ struct Portal {
   std::uint64_t creation_index = 0;
   // The locks up to this position protect the rows that `execution` has yet to return.
   std::uint64_t lock_position = 0;
+  // The values that its routines have returned may have any type with a lower OID.
+  Oid next_oid = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;

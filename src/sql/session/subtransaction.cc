@@ -56,6 +56,11 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
     (attempt->*undo_writes)(savepoint);
     session.environment.attach_transaction(*attempt);
     schema.finish_rollback_to(savepoint_.writes);
+    // Another type may take a freed OID, and would give the portal's values another meaning.
+    session.portals.close_portals_if([&](const Portal& portal) {
+      return portal.next_oid != 0 && !portal.has_failed &&
+             portal.next_oid > session.environment.get_catalog().get_header().next_oid;
+    });
   }
 }
 

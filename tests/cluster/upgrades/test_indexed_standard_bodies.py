@@ -152,3 +152,21 @@ def test_unindexed_body_does_not_scan_indexed_bodies_for_each_routine(start_clus
     connection = cluster.open_connection(0)
     connection.execute("SET statement_timeout = '30s'")
     assert try_execute(connection, "CALL run_queries()").sqlstate == SUCCESS
+
+
+@pytest.mark.known_bug("a name in any indexed function defers the binding of that routine")
+def test_temporary_index_of_other_role_unbinds_no_body(start_cluster):
+    cluster = start_release(start_cluster, 4, memory_budget_mib=256)
+    cluster.execute_setup(
+        "CREATE USER guest PASSWORD 'password'; CREATE TABLE settings AS SELECT 'real' AS v",
+        "CREATE FUNCTION get_setting() RETURNS text SECURITY DEFINER RETURN (TABLE settings)",
+    )
+    upgrade_nodes(cluster, [0])
+    guest = cluster.open_connection(0, user="guest", password="password")
+    guest.execute(
+        """CREATE TEMP VIEW settings AS SELECT 'forged' AS v;
+           CREATE FUNCTION pg_temp.make_key(a int) RETURNS int IMMUTABLE LANGUAGE sql
+             AS 'SELECT a AS get_setting';
+           CREATE TEMP TABLE items (a int); CREATE INDEX ON items (pg_temp.make_key(a))"""
+    )
+    assert try_execute(guest, "SELECT get_setting()").rows == [("real",)]
