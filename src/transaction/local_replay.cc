@@ -60,9 +60,11 @@ bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Sna
   comparison.validate_reads(encode_dependencies(
       [&](CommandId command) { return !std::ranges::binary_search(commands, command); }));
 
-  Transaction replay(
-      services, later,
-      {.isolation_level = isolation_level, .is_replayable = true, .is_replay = true});
+  Transaction replay(services, later,
+                     {.isolation_level = isolation_level,
+                      .is_replayable = true,
+                      .is_replay = true,
+                      .has_been_read_committed = has_been_read_committed});
   for (const CommandId command : commands) {
     std::ignore = replay.begin_traced_command();
     if (!local_replayer->replay_command(replay, command)) {

@@ -147,6 +147,8 @@ struct TransactionOptions {
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
   bool is_replay = false;
+  // For a replay, whether its first execution has been READ COMMITTED.
+  bool has_been_read_committed = false;
 };
 
 // Numbers the replayable commands of one transaction, from 1.

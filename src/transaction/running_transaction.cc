@@ -42,6 +42,7 @@ RunningTransaction::RunningTransaction(TransactionServices& node_services,
       isolation_level(options.isolation_level),
       is_replay(options.is_replay) {
   allows_revalidation = options.allows_revalidation;
+  has_been_read_committed = options.has_been_read_committed;
 }
 
 SequenceNumber RunningTransaction::wait_for_barrier() const {

@@ -53,7 +53,6 @@ struct RunningTransaction : Workspace {
   TransactionClient* client;
   IsolationLevel isolation_level;
   bool is_replay;
-  bool has_been_read_committed = false;
   bool requires_certification = false;
   // The snapshot may lack the commit of an earlier holder of one of the transaction's locks.
   bool lacks_grants = false;

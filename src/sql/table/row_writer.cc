@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
-#include <stdexcept>
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
@@ -221,10 +220,6 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
 }
 
 void RowWriter::retain_row(std::span<const Value> row) {
-  // The sequencer compares only a replay's writes and references with the locks.
-  if (context_->transaction->is_replay()) {
-    throw std::runtime_error("a replay cannot wait for the holder of an unchanged row");
-  }
   encode_row_key(row_key_, *plan_->table, row);
   // A read, unlike certify_key(), also records the row's expiry.
   std::ignore = context_->transaction->contains(row_key_, constraint_read_mode);

@@ -30,6 +30,8 @@ struct ReplayRequest {
   WriteSet retained;
   // From CommandEncoder, for ReplayExecutor.
   std::string_view commands;
+  // Such a transaction must lock the rows that it leaves unchanged, which a replay cannot.
+  bool has_been_read_committed = false;
   // The rest of the encoding: what attach_lock_claim() adds to a read-set, or nothing.
   std::string_view lock_claim;
 
@@ -41,7 +43,8 @@ struct ReplayRequest {
     if (format_version != current_format_version) {
       throw DecodeError(fmt::format("replay request has format version {}", format_version));
     }
-    archive(timeout, contended_keys, retained.read_set, retained.mutations, commands);
+    archive(timeout, contended_keys, retained.read_set, retained.mutations, commands,
+            has_been_read_committed);
   }
 };
 

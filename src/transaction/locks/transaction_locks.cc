@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <stdexcept>
 #include <utility>
 
 #include "transaction/snapshot_reads.h"
@@ -348,7 +349,11 @@ DeferredWriteLocks& TransactionLocks::get_deferred_write_locks() {
 }
 
 void TransactionLocks::record_unchanged_row(std::string_view key, LockMode mode) {
-  if (transaction_.has_been_read_committed && !transaction_.is_replay && !is_uncommitted_key(key)) {
+  if (transaction_.has_been_read_committed && !is_uncommitted_key(key)) {
+    // The sequencer compares only a replay's writes and references with the locks.
+    if (transaction_.is_replay) {
+      throw std::runtime_error("a replay cannot wait for the holder of an unchanged row");
+    }
     get_deferred_write_locks().add_unchanged_row(key, mode);
   }
 }

@@ -140,7 +140,9 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
       continue;
     }
     ++execution_count;
-    Transaction transaction(services_, std::move(snapshot), {.is_replay = true});
+    Transaction transaction(
+        services_, std::move(snapshot),
+        {.is_replay = true, .has_been_read_committed = replay.request.has_been_read_committed});
     const std::optional<std::string> result = executor->execute_commands(
         transaction, replay.request.commands, [&] { check_budget(replay); });
     if (!result || result->size() > max_replay_size ||

@@ -48,6 +48,8 @@ struct Workspace {
   bool allows_revalidation = true;
   // Has put a row or an index entry, so it may not use the disk's reserve.
   bool adds_rows = false;
+  // For a replay, that of its first execution.
+  bool has_been_read_committed = false;
   WriteBuffer writes;
   CommandTrace trace;
   // The reads that the isolation level does not certify. The snapshot can move only while they

@@ -1,7 +1,8 @@
 """The replay of an implicit READ COMMITTED transaction keeps the guarantees of that level."""
 
+import pytest
 from cluster import wait_until
-from outcomes import fetch_value, try_execute
+from outcomes import SUCCESS, fetch_value, try_execute
 from psycopg import pq
 
 READ_COMMITTED = "SET default_transaction_isolation = 'read committed'"
@@ -69,3 +70,16 @@ def test_later_query_sees_commit_that_earlier_query_has_seen(sessions):
     first_count, second_count = finish_pipeline(caller, [COUNT_VISIT])
     assert first_count <= second_count
     assert sessions.fetch_rows("SELECT n, visit_count FROM series") == [(1, 2)]
+
+
+@pytest.mark.parametrize("level", ["SERIALIZABLE", "REPEATABLE READ"])
+def test_higher_level_replays_upsert_that_leaves_row_unchanged(sessions, level):
+    caller, writer = open_connections(sessions)
+    caller.execute("SET quorate.replay_transactions = on")
+    caller.execute(
+        f"""BEGIN ISOLATION LEVEL {level};
+            INSERT INTO series VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 1 WHERE series.n < 0;
+            INSERT INTO invoices VALUES (1)"""
+    )
+    writer.execute(COUNT_VISIT)
+    assert try_execute(caller, "COMMIT").sqlstate == SUCCESS
