@@ -61,11 +61,6 @@ void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest
   ++services.counters.refresh_count;
   adopt_compatible_changes(*this, *latest);
   empty_ranges.clear();
-  if (is_read_committed() && latest->get_sequence_number() != snapshot->get_sequence_number()) {
-    // The commands so far are not validated in `latest`. A replay of one would give it a later
-    // state than a retained command that follows it.
-    trace.roll_back_to({});
-  }
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = has_view_after_grant = false;
   pending_refresh = PendingRefresh::none;

@@ -83,3 +83,16 @@ def test_higher_level_replays_upsert_that_leaves_row_unchanged(sessions, level):
     )
     writer.execute(COUNT_VISIT)
     assert try_execute(caller, "COMMIT").sqlstate == SUCCESS
+
+
+@pytest.mark.parametrize(
+    ("column", "expected_sqlstate"), [("n", SUCCESS), ("visit_count", "40001")]
+)
+def test_block_replays_query_of_earlier_snapshot(sessions, column, expected_sqlstate):
+    caller, writer = open_connections(sessions)
+    caller.execute("SET quorate.replay_transactions = on")
+    caller.execute(f"BEGIN; SELECT {column} FROM series WHERE id = 1")
+    writer.execute("INSERT INTO invoices VALUES (1)")
+    caller.execute(COUNT_VISIT)
+    writer.execute(COUNT_VISIT)
+    assert try_execute(caller, "COMMIT").sqlstate == expected_sqlstate
