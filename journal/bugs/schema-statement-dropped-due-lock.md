@@ -9,3 +9,4 @@
   - Locking them there: the number of requests within a statement is limited, and a later handler could catch their timeout.
 - **Cost:** A second copy of each such key at `READ COMMITTED`, in bounded memory. After a schema statement, the row is locked only before the next lock or the commit, so the block gets 40001 if the holder has changed what it has read.
 - **Tests:** `tests/cluster/locks/test_unchanged_rows_before_schema_statements.py`.
+- **Regression:** A row that its statement had already locked still counted as an unlocked write, so a block without writes certified its queries after a schema statement. Independent testing (a model) found that false 40001.

@@ -199,7 +199,8 @@ class TransactionLocks {
   }
   // Whether DeferredWriteLocks holds a lock, or has a row of record_unchanged_row().
   [[nodiscard]] bool has_deferred_locks() const {
-    return deferred_write_locks_ && deferred_write_locks_->get_position() > 0;
+    return deferred_write_locks_ && (!deferred_write_locks_->get_locks().empty() ||
+                                     deferred_write_locks_->has_unchanged_rows());
   }
   // Whether a release of the locks after `position` ends all that have set lacks_holder_commits.
   [[nodiscard]] bool are_contended_locks_after(std::uint64_t position) const {

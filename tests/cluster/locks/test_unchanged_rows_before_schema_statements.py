@@ -82,3 +82,10 @@ def test_undone_write_does_not_wait(sessions, statements, block):
     caller = sessions.open_connection(1, READ_COMMITTED)
     assert try_execute(caller, f"BEGIN; {block}; COMMIT").sqlstate == SUCCESS
     assert sessions.fetch_rows("TABLE invoices") == [(1,)]
+
+
+def test_locked_unchanged_row_certifies_no_query(sessions):
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, f"{UPSERT}; {SCHEMA_STATEMENT}; TABLE invoices")
+    sessions.open_connection(0, ISSUE_INVOICE)
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
