@@ -9,6 +9,7 @@ REFUSED_STATEMENTS = {
     "body": (f"DO $$BEGIN PERFORM 1 {RUN} 1; END$$", "42601"),
     "nested_comments": (f"SELECT 1 AS {'a' * 64} {'/*' * 500_000}", "54000"),
     "empty_comments": (f"SELECT 1 {'+/**/' * 200_000} 1", "54000"),
+    "continued_literal": (f"SELECT E'a' -- note\n'\\' {RUN} '", "54000"),
     "after_quotes": (f"SELECT E'\\'', $a$'$a$, 1 a$b$, /* ' */ 1 {RUN} 1", "54000"),
 }
 
