@@ -8,6 +8,12 @@
 
 **Fix.** A portal that calls a routine records the catalog's next OID after each command. A rollback below that OID closes it. Marking it as failed did not stop a client's `FETCH`.
 
+**Found in the fix**, by independent testing (a model):
+
+- A cursor whose fetch had failed within a handler's block was exempt, and a client could fetch from it again. That now gets 55000.
+- A cursor kept a label of an undone `ADD VALUE`, which takes no OID. A portal now also records how many labels its transaction has added.
+- A held cursor was closed after a block that had only created and dropped functions, which commits no OID.
+
 **Rejected.** Keeping the OIDs reserved: another node allocates them anyway, and a `READ COMMITTED` block then sees its type.
 
 **Cost.** Such a cursor is closed even if the undone objects are not in its rows.

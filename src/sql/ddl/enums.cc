@@ -141,6 +141,8 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
   ddl.editor.put_descriptor(std::move(enumeration));
   if (keyword == PG_QUERY__TOKEN__TO) {
     preserve_body_literals(ddl.editor);
+  } else {
+    ++SchemaSession::from_context(ddl.context).added_label_count;
   }
 }
 

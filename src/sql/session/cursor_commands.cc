@@ -237,6 +237,10 @@ bool materialize_holdable_cursors(SessionState& session) {
 bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit) {
   const PgQuery__FetchStmt& command = *portal.statement->parsed.node->fetch_stmt;
   Portal& cursor = resolve_cursor(session, command.portalname);
+  if (cursor.has_failed) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state, "portal \"{}\" cannot be run",
+                    command.portalname);
+  }
   if (!find_cursor_plan(cursor)) {
     throw_unsupported("FETCH from a portal that is not a read-only query");
   }
@@ -347,7 +351,7 @@ void fetch_nested_rows(SessionState& session, Portal& cursor, const PgQuery__Fet
   if (is_first_fetch) {
     cursor.record_locks(*context.transaction);
   }
-  cursor.record_next_oid(context);
+  cursor.record_visible_types(context);
   cursor.has_failed = false;
 }
 

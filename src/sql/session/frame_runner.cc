@@ -441,7 +441,7 @@ void run_in_portal(SessionState& session, Portal& portal, absl::FunctionRef<void
   if (is_first_run) {
     portal.record_locks(*session.transaction.find_attempt());
   }
-  portal.record_next_oid(session.environment.get_context());
+  portal.record_visible_types(session.environment.get_context());
   portal.has_failed = false;
   if (!portal.execution || !portal.streams_table_rows()) {
     portal.view.reset();

@@ -5,6 +5,7 @@
 
 #include <absl/hash/hash.h>
 
+#include "sql/catalog/schema_session.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
 #include "sql/table/row_codec.h"
@@ -86,9 +87,13 @@ void Portal::record_locks(Transaction& transaction) {
   }
 }
 
-void Portal::record_next_oid(const StatementContext& statement_context) {
-  if (!is_materialized && !is_held && statement_context.catalog != nullptr && statement->plan &&
-      statement->plan->body && statement->plan->body->calls_routine) {
+void Portal::record_visible_types(const StatementContext& statement_context) {
+  if (is_materialized || statement_context.catalog == nullptr || !statement->plan ||
+      !statement->plan->body) {
+    return;
+  }
+  added_label_count = SchemaSession::from_context(statement_context).added_label_count;
+  if (statement->plan->body->calls_routine) {
     next_oid = statement_context.catalog->get_header().next_oid;
   }
 }
@@ -98,7 +103,7 @@ void Portal::rewind() {
   view.reset();
   rows.clear();
   position = lock_position = 0;
-  next_oid = 0;
+  next_oid = added_label_count = 0;
   is_past_end = false;
 }
 

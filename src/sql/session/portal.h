@@ -64,7 +64,7 @@ struct Portal {
   // Call after the command that has produced its first row. See lock_position.
   void record_locks(Transaction& transaction);
   // Call after each command that has run its query. See next_oid.
-  void record_next_oid(const StatementContext& statement_context);
+  void record_visible_types(const StatementContext& statement_context);
   // Returns to the state before its execution and view.
   void rewind();
   void reset();
@@ -90,6 +90,8 @@ struct Portal {
   std::uint64_t lock_position = 0;
   // The values that its routines have returned may have any type with a lower OID.
   Oid next_oid = 0;
+  // Its values may have that many of the labels that its transaction has added.
+  std::uint32_t added_label_count = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;

@@ -228,7 +228,7 @@ void run_query(SessionState& session, Portal& portal, std::uint32_t max_row_coun
 }
 
 void continue_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {
-  if (!portal.rows_plan && !describe_result(session, portal)) {
+  if (portal.has_failed || (!portal.rows_plan && !describe_result(session, portal))) {
     throw SqlError(SqlState::object_not_in_prerequisite_state, "portal cannot be run again");
   }
   session.record_effect(Effect::session_object);

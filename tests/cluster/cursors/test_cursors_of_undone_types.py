@@ -29,3 +29,35 @@ def test_sorted_records_keep_their_types(start_cluster, statements, expected_sql
     outcome = try_execute(connection, "FETCH c")
     expected_rows = [(("q",),)] if expected_sqlstate == SUCCESS else []
     assert (outcome.sqlstate, outcome.rows or []) == (expected_sqlstate, expected_rows)
+
+
+@pytest.mark.parametrize(
+    ("end", "expected_sqlstate"), [("ROLLBACK TO", "34000"), ("RELEASE", SUCCESS)]
+)
+def test_cursor_keeps_no_undone_label(start_cluster, end, expected_sqlstate):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE TYPE y AS ENUM ('p')",
+        "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT enum_last(NULL::y) FROM generate_series(1, 3)",
+        f"SAVEPOINT s; ALTER TYPE y ADD VALUE 'q'; MOVE 2 c; {end} s",
+    )
+    assert try_execute(connection, "MOVE FIRST c").sqlstate == expected_sqlstate
+
+
+def test_client_cannot_continue_cursor_that_failed_in_routine(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1 / (3 - a) FROM generate_series(1, 5) a",
+        """DO $$DECLARE c refcursor := 'c'; BEGIN
+             MOVE FORWARD 3 IN c; EXCEPTION WHEN division_by_zero THEN
+           END$$""",
+    )
+    assert try_execute(connection, "MOVE FIRST c").sqlstate == "55000"
+
+
+def test_held_cursor_survives_later_rollback(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        "CREATE FUNCTION get_number() RETURNS int RETURN 1",
+        "BEGIN; CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION pg_temp.f",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT get_number(); COMMIT",
+        "BEGIN; SELECT 1; SAVEPOINT s; ROLLBACK TO s; COMMIT",
+    )
+    assert try_execute(connection, "FETCH c").rows == [(1,)]
