@@ -1,29 +1,41 @@
 # Online changes and open READ COMMITTED blocks
 
 - **Found by:** Independent testing of schema changes (a model).
-- **Tests:** `test_online_changes_beside_blocks.py`, which expects the open case to fail, and `test_blocks_across_online_changes.py`, in `tests/cluster/schema`.
-
-A commit is certified against its table's descriptor, so every commit of an online change aborted the open writers, unless it waited for an instant without any.
+- **Tests:** `tests/cluster/schema/test_online_changes_beside_blocks.py`, which expects the open case to fail.
 
 ## The removal of a failed change aborted the open writers
 
-- **First fix:** It waits as the start and the end of a change do, for a foreign key also on the parent. A transaction of its own holds the lock, so that the wait can time out
-  while the removal's commit cannot. That transaction at first waited for the locks of the block that had run `CREATE INDEX`; it now has the same owner.
-- **What that left:** A block that was still open after 5 s, or 1 s after a cancellation, got 40001. An unbounded wait would let one idle block make a failed unique index reject every other session's valid rows.
-- **Fix:** A block compares the two descriptors when it meets a new version (`classify_catalog_change`). It continues if they differ only by removed pending changes and finished scans. Its commit omits the writes to discarded storage, and is submitted again if the change was ordered just before it.
+- **Cause:** It changed the table's definition without waiting for them.
+- **Fix:** It waits as the start and the end of a change do, for a foreign key also on the parent. A transaction of its own holds the lock, so that the wait can time out
+  while the removal's commit cannot.
+- **Missed at first:** That transaction waited for the locks of the block that had run `CREATE INDEX`. It now has the same owner.
+- **Cost:** The statement's error comes up to 5 s later, or 1 s after a cancellation. A block that is still open then is aborted: until the removal, a failed unique index keeps rejecting rows.
+- **Open:** That abort. Waiting without a bound was rejected by reasoning: one idle block would then make a failed unique index or `CHECK` reject every other session's valid rows, with errors that no client retries. Letting the block survive the removal would commit its entries into discarded storage. It needs the comparison of descriptors below, at each refresh, statement validation, lock recovery and commit.
 
-## Overlapping blocks of over 1 s kept a change waiting
+## Overlapping blocks of over 1 s keep a change waiting (open)
 
-If blocks of duration d always overlap, an instant without one exists only if a new block is delayed by up to d. The manual bounds that delay at 1 s, and aborting the blocks only trades the wait for 40001.
+A commit is certified against one version of its table's definition, so each of the change's two commits needs an instant without an open writer.
+Let blocks of duration d always overlap. Such an instant then exists only if a new block is delayed until all open ones have ended, which takes up to d.
+The manual bounds that delay at 1 s. No code was tried for these:
 
-**Fix.** The change still tries to exclude the writers. It gives that up once it has waited for the present blocks, and they or the queue have taken 1 s. For a new index or `CHECK`, it then commits with an *admission key*:
+| Option | Verdict |
+|---|---|
+| Let the time in the queue keep doubling | The change ends, but a writer waits for the longest open block. That gives up the bound |
+| Abort the open blocks after some attempts | Trades the wait for 40001 |
+| Let a block survive the new definition, and wait for the older blocks before the scan | PostgreSQL's way, and the only one that keeps both promises. It needs cluster version 5, a comparison of descriptors at each refresh and commit, proof that the block has held its table's lock since before the change, and the same wait on a node that takes the change over. A mistake leaves an index without some rows |
 
-1. A block continues past the new index only if that key exists, and certifies the key from then on.
-2. No step scans while the key exists. One step waits for the present blocks, and the next removes the key.
+## An attempt at both, undone
 
-So every row without an entry is committed before the scan's first snapshot, or never. Certification alone ensures that. Locks only spare the blocks a conflict, so a takeover or a failover cannot leave the index incomplete.
+Commit 0cc97db1 let a block compare the two descriptors, and continue if they differed only by removed pending changes and finished scans. With cddabcb0, a new index or `CHECK` committed beside overlapping blocks, together with an admission key. Those blocks certified the key, and the scan began only after its removal. Index builds then ended in 9 to 19 s beside six writers with blocks of 1.2 to 2.2 s.
 
-These cases would have been wrong:
+Independent testing (a model) found no wrong index entry, but two regressions:
+
+- An admitted block moved an orphan to another primary key while its foreign key was being validated, and the constraint became valid. Writers check a moved row only once they know of the validation. Commit 38874ff2 fixed that.
+- After any block of over 1 s, a build aborted blocks for which it used to wait: those whose writes had read the catalogs, as with `pg_get_serial_sequence`, and those with an unfetched cursor over a writing function.
+
+Both commits were undone. The second regression had no sure fix, mixed releases were untested, and a mistake in this mechanism breaks a constraint, whereas the bug only makes a change time out. The first commit had been tested independently only together with the second.
+
+That design needed these rules:
 
 | Case | Rule |
 |---|---|
@@ -34,11 +46,7 @@ These cases would have been wrong:
 | A block with `LOCK TABLE`, or with a schema statement of its own, which conflicts through the header | The change waits for the table's first key instead. The schema statement locks that key for each written table |
 | The exclusion is taken at the statement, and the client delays its Sync | The key is always written, and the commit omits it if the exclusion succeeds |
 
-**Cost.** Such a change waits for the open blocks three times instead of twice. Each statement of a block with writes copies the keys of the schema objects that the block has used.
-
-## Open: the other online changes
-
-They still need an instant without a writer. In PostgreSQL, all but the last make writers wait without a bound.
+It did not cover these changes:
 
 | Change | Obstacle |
 |---|---|
@@ -48,6 +56,6 @@ They still need an instant without a writer. In PostgreSQL, all but the last mak
 | `CREATE INDEX` in a block | Its publication is that block's commit, which waits as any other schema change does |
 | `DROP INDEX CONCURRENTLY` | A block may validate its search for children in that index at its commit |
 
-## A regression
+## A cancel request does not shorten the removal's wait
 
-Independent testing (a model) let an admitted block move an orphan to another primary key while its foreign key was being validated. The scan passed both keys, and the constraint became valid. A writer checks a moved row only once it knows of the validation, so that change is not compatible and waits for the blocks, as before. `test_validation_of_foreign_key_waits_for_later_block` shows it.
+The same testing measured 5 s instead of 1 s. By reading, reporting the cancellation clears the flag that `remove_change` tests, so only `statement_timeout` gets the shorter wait. No fix was tried. `tests/cluster/schema/test_cancelled_online_change.py` is an expected failure.

@@ -1,6 +1,5 @@
 #include "transaction/commit_driver.h"
 
-#include <algorithm>
 #include <stdexcept>
 #include <utility>
 
@@ -209,23 +208,6 @@ class CommitDriver {
   std::optional<CommitResult> result_;
 };
 
-// Moves the transaction past a compatible change of `key` that was ordered before its commit.
-bool try_renew_read(RunningTransaction& transaction, TransactionLocks& locks,
-                    const std::string& key) {
-  const RenewableReads& renewable = transaction.renewable_reads;
-  if (std::ranges::count(renewable.keys, key) == 0) [[likely]] {
-    return false;
-  }
-  const std::shared_ptr<const Snapshot> latest = transaction.get_latest_snapshot();
-  if (read_row(*latest, key, nullptr) == read_row(*transaction.snapshot, key, nullptr) ||
-      !renewable.classify_change(key, *transaction.snapshot, *latest) ||
-      !transaction.refresh_snapshot()) {
-    return false;
-  }
-  locks.validate_unlocked_writes();
-  return true;
-}
-
 }  // namespace
 
 CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& locks,
@@ -233,19 +215,9 @@ CommitResult drive_commit(RunningTransaction& transaction, TransactionLocks& loc
   locks.validate_unlocked_writes();
   while (true) {
     try {
-      if (!transaction.discarded_ranges.empty()) [[unlikely]] {
-        transaction.writes.omit_keys(
-            KeyIntervalSet(std::exchange(transaction.discarded_ranges, {})));
-      }
-      // A revalidation would pass a compatible change without certifying its admission keys.
-      const absl::Cleanup restore_keys =
-          [&, keys = std::exchange(transaction.renewable_reads.keys, {})]() mutable {
-            transaction.renewable_reads.keys = std::move(keys);
-          };
       return CommitDriver(transaction, locks, options).run_protocol();
     } catch (const ConflictError& conflict) {
-      if (conflict.key == lost_lock_key ? !locks.reacquire_lost_locks()
-                                        : !try_renew_read(transaction, locks, conflict.key)) {
+      if (conflict.key != lost_lock_key || !locks.reacquire_lost_locks()) {
         throw;
       }
     }

@@ -8,7 +8,6 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "transaction/compatible_changes.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -20,7 +19,7 @@ void validate_lasting_reads(const Transaction::State& state, const Snapshot& lat
                             WallTime deadline) {
   const ReadCommittedState& read_committed = *state.read_committed;
   state.validate_certified_reads(latest);
-  if (latest.get_timestamp() >= deadline || has_outdated_write_plans(state, latest)) {
+  if (latest.get_timestamp() >= deadline) {
     throw ConflictError({}, {}, state.snapshot->get_sequence_number());
   }
   std::string encoded_reads;
@@ -32,7 +31,6 @@ void validate_lasting_reads(const Transaction::State& state, const Snapshot& lat
 
 void Transaction::State::move_within_statement(std::shared_ptr<const Snapshot> latest,
                                                bool may_lag) {
-  select_renewable_reads(*this);
   std::vector<ReadView*> stale_views;
   if (latest->get_sequence_number() != snapshot->get_sequence_number()) {
     for (ReadView* view : views) {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "transaction/commit/snapshot_comparison.h"
-#include "transaction/compatible_changes.h"
 #include "transaction/transaction_state.h"
 
 namespace quorate {
@@ -41,13 +40,6 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
   if (is_snapshot_pinned()) {
     return false;
   }
-  if (is_read_committed() && !is_in_statement()) {
-    select_renewable_reads(*this);
-  } else if ((is_in_statement() || trace.is_enabled()) &&
-             has_outdated_write_plans(*this, *latest)) {
-    // The running statement, or a replayed one, would write rows of `latest` with such a plan.
-    throw ConflictError({}, {}, snapshot->get_sequence_number());
-  }
   if (is_read_committed()) {
     leave_snapshot(*latest);
   } else if (!replay_changed_commands(latest)) {
@@ -59,7 +51,6 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
 
 void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
   ++services.counters.refresh_count;
-  adopt_compatible_changes(*this, *latest);
   empty_ranges.clear();
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = has_view_after_grant = false;

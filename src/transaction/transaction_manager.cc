@@ -72,10 +72,6 @@ void TransactionManager::set_replay_executor(ReplayExecutor* executor) {
   replay_worker_->set_executor(executor);
 }
 
-void TransactionManager::set_change_classifier(ChangeClassifier classifier) {
-  services_->classify_change = classifier;
-}
-
 void TransactionManager::set_write_memory_limit(std::size_t byte_count,
                                                 std::filesystem::path spill_directory) {
   const std::scoped_lock lock(services_->write_memory.mutex);

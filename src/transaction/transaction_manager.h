@@ -13,7 +13,6 @@
 #include "replication/submission.h"
 #include "transaction/statistics.h"
 #include "transaction/transaction.h"
-#include "transaction/workspace/compatible_change.h"
 
 namespace quorate {
 
@@ -40,8 +39,6 @@ class TransactionManager {
 
   // Without an executor, every replay is declined. Waits until the previous one is not in use.
   void set_replay_executor(ReplayExecutor* executor);
-  // Without a classifier, every change of a certified key is a conflict.
-  void set_change_classifier(ChangeClassifier classifier);
 
   // See WriteMemoryPool. Unlimited by default. Call it before the first transaction.
   void set_write_memory_limit(std::size_t byte_count, std::filesystem::path spill_directory = {});

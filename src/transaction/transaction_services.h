@@ -10,7 +10,6 @@
 #include "transaction/conflict_history.h"
 #include "transaction/hot_key_table.h"
 #include "transaction/statistics.h"
-#include "transaction/workspace/compatible_change.h"
 #include "transaction/workspace/write_memory.h"
 
 namespace quorate {
@@ -26,7 +25,6 @@ struct TransactionServices {
   std::shared_ptr<AdmissionQueue> admission = std::make_shared<AdmissionQueue>();
   // See TransactionManager::record_catalog_without_expiry(). No catalog has the initial value.
   std::atomic<SequenceNumber> catalog_version_without_expiry{SequenceNumber{~std::uint64_t{0}}};
-  std::atomic<ChangeClassifier> classify_change = nullptr;
   TransactionCounters counters;
 };
 

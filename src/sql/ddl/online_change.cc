@@ -15,7 +15,6 @@
 #include "sql/ddl/scan_partitions.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/step_client.h"
-#include "sql/ddl/writer_admission.h"
 #include "sql/expression/expression.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"
@@ -256,8 +255,7 @@ class OnlineChange {
  private:
   enum class State : std::uint8_t { pending, complete, removed, unknown };
 
-  // `constraint` is the pending one, or null. If the wait fails, the writers continue after the
-  // removal, unless they have changed the schema.
+  // `constraint` is the pending one, or null. If the wait fails, the removal aborts the writers.
   void try_exclude_writers(Transaction& lock_holder, const Constraint* constraint) const {
     std::vector<Oid> table_oids{table_oid_};
     if (constraint != nullptr && constraint->kind == ConstraintKind::foreign_key) {
@@ -345,16 +343,6 @@ class OnlineChange {
   // Returns the unfinished partitions if workers should scan them. Otherwise runs one step, and
   // completes the change if it was the last.
   std::vector<std::size_t> advance_change(const Relation& table) {
-    if (const std::string key = make_admission_key(pending_oid_);
-        context_.transaction->contains(key, {ReadIntent::certified})) {
-      // The removal follows in another step, so that a conflict does not repeat the wait.
-      if (std::exchange(has_awaited_admitted_writers_, true)) {
-        context_.transaction->remove(key);
-      } else {
-        wait_for_writers(table, table);
-      }
-      return {};
-    }
     const Constraint* constraint = table.find_constraint(pending_oid_);
     std::vector<ScanPartition> partitions = load_scan_partitions(
         context_, table, pending_oid_,
@@ -378,23 +366,12 @@ class OnlineChange {
       // Only a later step knows that the last rows have committed.
       state_ = indexes.empty() ? State::complete : State::pending;
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
-      Relation completed = table;
-      mark_complete(completed, pending_oid_);
-      wait_for_writers(table, completed);
+      wait_for_table_writers(*context_.transaction, {&table_oid_, 1}, WriterExclusionMode::online);
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
       editor.finish();
     }
     return {};
-  }
-
-  // For a step that commits `new_table` in place of `table`.
-  void wait_for_writers(const Relation& table, const Relation& new_table) {
-    const bool admits_writers =
-        !needs_reclustering(new_table) && try_admit_overlapping_writers(context_, table, new_table);
-    wait_for_table_writers(
-        *context_.transaction, {&table_oid_, 1},
-        admits_writers ? WriterExclusionMode::online_at_commit : WriterExclusionMode::online);
   }
 
   void start_progress(const Relation& table, std::span<const ScanPartition> partitions) {
@@ -482,7 +459,6 @@ class OnlineChange {
   std::shared_ptr<Progress> progress_;
   std::size_t step_row_count_ = max_build_step_row_count / 4;
   bool has_conflicted_ = false;
-  bool has_awaited_admitted_writers_ = false;
   // A completed NOT NULL constraint leaves only its column's flag.
   std::optional<ColumnIndex> not_null_column_;
 };
@@ -600,10 +576,6 @@ void complete_pending_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
     if (table.has_pending_primary_key() && table.list_pending_oids().size() == 1) {
       ddl.editor.edit_relation(
           table_oid, [&](Relation& edited) { allocate_next_storage(ddl.editor, edited); });
-    }
-    if (const Relation* old_table = ddl.editor.get_old_catalog().find_relation(table_oid);
-        old_table != nullptr && ddl.editor.get_changed_oids().size() == 1) {
-      try_admit_overlapping_writers(ddl.context, *old_table, ddl.catalog.get_relation(table_oid));
     }
     schedule_online_change(ddl, table_oid, pending_oid);
   } else if (can_rewrite_for_index(ddl.context, table, pending_oid)) {

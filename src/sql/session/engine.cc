@@ -1,7 +1,6 @@
 #include "sql/session/engine.h"
 
 #include "sql/ddl/change_supervisor.h"
-#include "sql/ddl/writer_admission.h"
 #include "sql/functions/window_functions.h"
 #include "sql/planner/plan.h"
 #include "sql/session/engine_state.h"
@@ -47,7 +46,6 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       options.get_node_index);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
-  transaction_manager.set_change_classifier(classify_catalog_change);
 }
 
 Engine::State::~State() {

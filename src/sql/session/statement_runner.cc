@@ -7,7 +7,6 @@
 
 #include "sql/ddl/ddl_context.h"
 #include "sql/ddl/utility.h"
-#include "sql/ddl/writer_admission.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/cursor_commands.h"
@@ -160,7 +159,6 @@ void run_utility(SessionState& session, Portal& portal) {
     session.transaction.mark_snapshot_used(is_query);
     // A schema change takes no lock that would keep its tables as they are.
     if (session.effects.contains(Effect::schema_change)) {
-      decline_writer_admission(environment.get_context());
       environment.get_context().transaction->keep_snapshot();
     }
     // As at the commit, the reads of the triggers are part of the writes that queued them.
@@ -353,7 +351,6 @@ std::string run_nested_utility(SessionState& session, const ParsedStatement& sta
   const StatementFrame frame(*context.transaction, nullptr);
   if (get_utility_effects(*statement.node).contains(Effect::schema_change)) {
     session.record_effect(Effect::schema_change);
-    decline_writer_admission(context);
     context.transaction->keep_snapshot();
   }
   const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);

@@ -56,15 +56,10 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
                            : std::ranges::count(ignored_removals_, read.key) == 0 &&
                                  read_row(original_, read.key, nullptr).is_present();
   const Mutation change{version.is_present() ? MutationKind::put : MutationKind::remove, read.key};
-  if (is_changed && read.conflicts_with(change) && !is_compatible_change(read.key)) {
+  if (is_changed && read.conflicts_with(change)) {
     return make_conflict(read.key, version);
   }
   return std::nullopt;
-}
-
-bool SnapshotComparison::is_compatible_change(std::string_view key) const {
-  return renewable_reads_ != nullptr && std::ranges::count(renewable_reads_->keys, key) != 0 &&
-         renewable_reads_->classify_change(key, original_, later_);
 }
 
 std::optional<Verdict> SnapshotComparison::find_range_conflict(KeyRange range) {

@@ -17,14 +17,12 @@ class SnapshotComparison final : public CommitHistory {
  public:
   SnapshotComparison(const Snapshot& original, const Snapshot& later)
       : original_(original), later_(later) {}
-  // Ignores the separate commits of `workspace`, which must not change meanwhile, and the
-  // compatible changes of its renewable reads.
+  // Ignores the separate commits of `workspace`, which must not change meanwhile.
   SnapshotComparison(const Workspace& workspace, const Snapshot& later)
       : original_(*workspace.snapshot),
         later_(later),
         ignored_entries_(workspace.own_entries),
-        ignored_removals_(workspace.own_removed_keys),
-        renewable_reads_(&workspace.renewable_reads) {}
+        ignored_removals_(workspace.own_removed_keys) {}
 
   std::optional<Verdict> find_conflict(const CertifiedRead& read) override;
 
@@ -38,7 +36,6 @@ class SnapshotComparison final : public CommitHistory {
  private:
   void throw_if_conflict(const std::optional<Verdict>& verdict) const;
   [[nodiscard]] std::optional<Verdict> find_range_conflict(KeyRange range);
-  [[nodiscard]] bool is_compatible_change(std::string_view key) const;
   void validate_keys(std::span<const std::string_view> keys);
   void validate_key_group(std::span<const std::string_view> keys);
 
@@ -46,7 +43,6 @@ class SnapshotComparison final : public CommitHistory {
   const Snapshot& later_;
   std::span<const SequenceNumber> ignored_entries_;
   std::span<const std::string> ignored_removals_;
-  const RenewableReads* renewable_reads_ = nullptr;
   std::uint64_t compared_count_ = 0;
 };
 

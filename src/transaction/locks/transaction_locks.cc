@@ -611,8 +611,7 @@ void TransactionLocks::wait_for_holders(LockRequest request,
   }
 }
 
-std::unique_ptr<LockHandle> TransactionLocks::request_online_lock(const LockRequest& request,
-                                                                  bool may_give_up) {
+std::unique_ptr<LockHandle> TransactionLocks::request_online_lock(const LockRequest& request) {
   std::optional<MonotonicTime> deadline;
   if (const TransactionClient* client = transaction_.client;
       client != nullptr && client->get_lock_timeout() > Duration::zero()) {
@@ -627,17 +626,12 @@ std::unique_ptr<LockHandle> TransactionLocks::request_online_lock(const LockRequ
   for (Duration queue_timeout = initial_queue_timeout;;
        queue_timeout = std::min(2 * queue_timeout, max_queue_timeout)) {
     handle.reset();
-    const MonotonicTime start_time = SystemClock().get_monotonic_time();
     wait_for_holders(request, deadline);
-    const Duration wait_time = SystemClock().get_monotonic_time() - start_time;
     handle = requester_.submit_request({request});
     if (requester_.wait_for_decision(*handle, {},
                                      SystemClock().get_monotonic_time() + queue_timeout) !=
         LockState::waiting) {
       return handle;
-    }
-    if (may_give_up && std::max(wait_time, queue_timeout) >= max_queue_timeout) {
-      return nullptr;
     }
   }
 }
@@ -687,32 +681,8 @@ void TransactionLocks::acquire_deferred_exclusions() {
     for (const auto& [key, exclusion] : writer_exclusions_) {
       keys.push_back(key);
     }
-    if (writer_admission_) {
-      exclude_or_admit_writers(std::move(keys));
-    } else {
-      exclude_table_writers(std::move(keys), WriterExclusionMode::online);
-    }
+    exclude_table_writers(std::move(keys), WriterExclusionMode::online);
   }
-}
-
-void TransactionLocks::exclude_or_admit_writers(std::vector<std::string> keys) {
-  WriterAdmission& admission = *writer_admission_;
-  std::unique_ptr<LockHandle> handle = request_online_lock(
-      {.mode = LockMode::share, .intervals = make_intervals(keys)}, /*may_give_up=*/true);
-  if (!handle) {
-    std::erase_if(keys, [&](const std::string& key) {
-      return std::ranges::count(admission.writer_keys, key) != 0;
-    });
-    keys.insert(keys.begin(), admission.explicit_lock_key);
-    handle = request_online_lock({.mode = LockMode::exclusive, .intervals = make_intervals(keys)});
-  } else if (handle->is_granted()) {
-    transaction_.writes.omit_keys(std::move(admission.admission_keys));
-  }
-  if (const LockState state = requester_.wait_for_decision(*handle);
-      state == LockState::deadlocked || state == LockState::waiting) {
-    throw_if_lock_failed(state);
-  }
-  writer_exclusions_[keys.front()] = make_table_key_lock(std::move(handle));
 }
 
 bool TransactionLocks::announce_row_locks(std::string key, LockWaitPolicy policy) {

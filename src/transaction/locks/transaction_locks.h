@@ -44,16 +44,6 @@ enum class WriterExclusionMode : std::uint8_t {
   online_at_commit,
 };
 
-// Lets a schema change commit beside the READ COMMITTED blocks that can continue after it.
-struct WriterAdmission {
-  // The keys of exclude_table_writers() that such blocks hold.
-  std::vector<std::string> writer_keys;
-  // Held by the other transactions for which the change must wait.
-  std::string explicit_lock_key;
-  // Writes that the commit omits if it has excluded the writers after all.
-  KeyIntervalSet admission_keys;
-};
-
 // The locks that one transaction's statements ask for. Until the snapshot is known to include the
 // commits of all earlier holders, every read is certified. Methods that lock may wait, and throw
 // LockError, ConflictError or the client's interruption. Not thread-safe.
@@ -105,11 +95,6 @@ class TransactionLocks {
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
   void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
-  // The exclusions of mode online_at_commit then wait for the present blocks, but not for later
-  // ones that stay open for longer than writers may be delayed.
-  void admit_overlapping_writers(WriterAdmission admission) {
-    writer_admission_ = std::make_unique<WriterAdmission>(std::move(admission));
-  }
   // For a lock that exclude_table_writers() would pass. Makes that call with `key` wait for this
   // transaction. Waits only for an exclusion that this node knows of. Returns false if the
   // catalog has then changed, so that the statement must be retried.
@@ -256,11 +241,8 @@ class TransactionLocks {
   // may be added to `acquisition`.
   [[nodiscard]] std::unique_ptr<LockHandle> acquire_lock(LockAcquisition& acquisition,
                                                          bool expects_changes = true);
-  // Returns a request that is granted or final. See WriterExclusionMode::online. With
-  // `may_give_up`, returns null if the initial holders have ended and later ones outlast the queue.
-  [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request,
-                                                                bool may_give_up = false);
-  void exclude_or_admit_writers(std::vector<std::string> keys);
+  // Returns a request that is granted or final. See WriterExclusionMode::online.
+  [[nodiscard]] std::unique_ptr<LockHandle> request_online_lock(const LockRequest& request);
   // Waits for the current holders only, and delays nobody. Throws 55P03 at `deadline`.
   void wait_for_holders(LockRequest request, std::optional<MonotonicTime> deadline);
   [[nodiscard]] bool is_contended(std::string_view key, LockMode mode);
@@ -299,7 +281,6 @@ class TransactionLocks {
   std::unique_ptr<DeferredWriteLocks> deferred_write_locks_;
   ChangingRows changing_rows_;
   std::map<std::string, TableKeyLock> writer_exclusions_;
-  std::unique_ptr<WriterAdmission> writer_admission_;
   std::map<std::string, TableKeyLock> row_lock_announcements_;
   // Of the latest entry of both maps.
   std::uint64_t table_key_position_ = 0;

@@ -12,7 +12,6 @@
 
 #include "storage/snapshot.h"
 #include "transaction/workspace/command_trace.h"
-#include "transaction/workspace/compatible_change.h"
 #include "transaction/workspace/read_set.h"
 #include "transaction/workspace/write_buffer.h"
 
@@ -41,9 +40,6 @@ struct Workspace {
   std::vector<SequenceNumber> own_entries;
   // Keys that those entries have removed, which count as unchanged while they are absent.
   std::vector<std::string> own_removed_keys;
-  RenewableReads renewable_reads;
-  // Of the compatible changes that `snapshot` includes.
-  std::vector<KeyInterval> discarded_ranges;
   // See TransactionOptions.
   bool allows_revalidation = true;
   // Has put a row or an index entry, so it may not use the disk's reserve.

@@ -112,11 +112,6 @@ class WriteIndex {
   void hide_undone_keys(bool are_hidden) { hides_undone_keys_ = are_hidden; }
   // They omit `keys` too. Precondition: no write is added or undone afterwards.
   void omit_keys(KeyIntervalSet keys) {
-    if (omitted_keys_ != nullptr) {
-      std::vector<KeyInterval> intervals = omitted_keys_->get_intervals();
-      intervals.insert(intervals.end(), keys.get_intervals().begin(), keys.get_intervals().end());
-      keys = KeyIntervalSet(std::move(intervals));
-    }
     omitted_keys_ = std::make_unique<const KeyIntervalSet>(std::move(keys));
   }
 
