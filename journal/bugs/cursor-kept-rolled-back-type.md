@@ -6,12 +6,13 @@
 
 **Cause.** A cursor that is older than a savepoint survives its rollback, with the rows that it has computed since.
 
-**Fix.** A portal that calls a routine records the catalog's next OID after each command. A rollback below that OID closes it. Marking it as failed did not stop a client's `FETCH`.
+**Fix.** A portal whose routine returns `record` records the catalog's next OID after each command. A rollback below that OID closes it. Marking it as failed did not stop a client's `FETCH`.
 
 **Found in the fix**, by independent testing (a model):
 
 - A cursor whose fetch had failed within a handler's block was exempt, and a client could fetch from it again. That now gets 55000.
 - A cursor kept a label of an undone `ADD VALUE`, which takes no OID. A portal now also records how many labels its transaction has added.
+- Every cursor that called a routine was closed, so a loop that skipped failed rows never ended if the routine used a temporary table. A declared result type is older than the cursor, so only `record` counts now.
 - A held cursor was closed after a block that had only created and dropped functions, which commits no OID.
 
 **Rejected.** Keeping the OIDs reserved: another node allocates them anyway, and a `READ COMMITTED` block then sees its type.

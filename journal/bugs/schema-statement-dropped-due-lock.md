@@ -10,3 +10,4 @@
 - **Cost:** A second copy of each such key at `READ COMMITTED`, in bounded memory. After a schema statement, the row is locked only before the next lock or the commit, so the block gets 40001 if the holder has changed what it has read.
 - **Tests:** `tests/cluster/locks/test_unchanged_rows_before_schema_statements.py`.
 - **Regression:** A row that its statement had already locked still counted as an unlocked write, so a block without writes certified its queries after a schema statement. Independent testing (a model) found that false 40001.
+- **Open:** That statement locks its table before the routine's earlier rows, which can give a false 40P01. Written rows did so on 0.4.0, and unchanged ones do since this fix. No fix was tried; `test_write_is_locked_before_schema_statement` is an expected failure.

@@ -57,6 +57,9 @@ struct PlanBody {
   bool has_nextval_call = false;
   // It calls a user's routine, which may read any table.
   bool calls_routine = false;
+  // One of those may return an anonymous record, whose fields can have types that are newer than
+  // the plan.
+  bool has_record_from_routine = false;
   std::vector<RequiredPrivilege> required_privileges;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;

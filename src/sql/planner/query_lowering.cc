@@ -74,7 +74,7 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
-      body_.calls_routine |= reference.get_overload().routine_oid != 0;
+      register_result(reference.get_overload().routine_oid != 0, reference.type);
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -123,8 +123,13 @@ ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expressio
              : nullptr;
 }
 
+void QueryLowering::register_result(bool calls_routine, Type type) {
+  body_.calls_routine |= calls_routine;
+  body_.has_record_from_routine |= calls_routine && get_scalar_type(type).is(types::record);
+}
+
 void QueryLowering::register_operation(Expression& operation) {
-  body_.calls_routine |= operation.calls_routine;
+  register_result(operation.calls_routine, operation.type);
   if (operation.kind == ExpressionKind::function) {
     const std::string& name = operation.function.definition->name;
     body_.has_advisory_lock_call |= name.starts_with("pg_try_advisory_") ||

@@ -93,7 +93,7 @@ void Portal::record_visible_types(const StatementContext& statement_context) {
     return;
   }
   added_label_count = SchemaSession::from_context(statement_context).added_label_count;
-  if (statement->plan->body->calls_routine) {
+  if (statement->plan->body->has_record_from_routine) {
     next_oid = statement_context.catalog->get_header().next_oid;
   }
 }

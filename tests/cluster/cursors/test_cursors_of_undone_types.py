@@ -55,9 +55,19 @@ def test_client_cannot_continue_cursor_that_failed_in_routine(start_cluster):
 
 def test_held_cursor_survives_later_rollback(start_cluster):
     connection = start_cluster(node_count=1).execute_setup(
-        "CREATE FUNCTION get_number() RETURNS int RETURN 1",
+        "CREATE FUNCTION get_row() RETURNS record LANGUAGE sql AS 'SELECT 1, 2'",
         "BEGIN; CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION pg_temp.f",
-        "DECLARE c CURSOR WITH HOLD FOR SELECT get_number(); COMMIT",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT get_row(); COMMIT",
         "BEGIN; SELECT 1; SAVEPOINT s; ROLLBACK TO s; COMMIT",
     )
-    assert try_execute(connection, "FETCH c").rows == [(1,)]
+    assert try_execute(connection, "FETCH c").rows == [(("1", "2"),)]
+
+
+def test_cursor_of_declared_type_survives_rollback_of_its_temporary_table(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        """CREATE FUNCTION compute_total(a int) RETURNS int LANGUAGE plpgsql
+           AS 'BEGIN CREATE TEMP TABLE items (v int); DROP TABLE items; RETURN a; END'""",
+        "BEGIN; DECLARE c CURSOR FOR SELECT compute_total(a) FROM generate_series(1, 5) a",
+        "SAVEPOINT s; MOVE c; ROLLBACK TO s",
+    )
+    assert try_execute(connection, "FETCH c").rows == [(2,)]

@@ -93,3 +93,20 @@ def test_handler_releases_lock_of_undone_write(sessions, statement):
     other = sessions.begin_block(1)
     assert try_execute(other, f"SELECT {LOCK_ROW.format(2)} NOWAIT").sqlstate == SUCCESS
     assert try_execute(other, f"SELECT {LOCK_ROW.format(1)} NOWAIT").sqlstate == "55P03"
+
+
+@pytest.mark.known_bug("a routine's schema statement locks its table before the earlier writes")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        pytest.param(f"PERFORM {LOCK_ROW.format(1)}", id="control"),
+        pytest.param("UPDATE counters SET n = 0 WHERE id = 1", id="write"),
+    ],
+)
+def test_write_is_locked_before_schema_statement(sessions, statement):
+    sessions.create_schema(f"{COUNTERS} INSERT INTO scans VALUES (0)")
+    holder = sessions.begin_block(0, f"SELECT {LOCK_ROW.format(1)}")
+    block = f"DO $$ BEGIN {statement}; TRUNCATE scans; END $$; COMMIT"
+    call = sessions.start_blocked_statement(sessions.begin_block(2), block, holder)
+    sqlstate = try_execute(holder, "INSERT INTO scans VALUES (1); COMMIT").sqlstate
+    assert "40P01" not in (sqlstate, call.result().sqlstate)
