@@ -52,6 +52,9 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
 void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
   ++services.counters.refresh_count;
   empty_ranges.clear();
+  if (is_read_committed() && latest->get_sequence_number() != snapshot->get_sequence_number()) {
+    trace.mark_accesses_outdated();
+  }
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = has_view_after_grant = false;
   pending_refresh = PendingRefresh::none;

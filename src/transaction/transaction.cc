@@ -334,6 +334,10 @@ CommandId Transaction::begin_traced_command() {
   return state_->trace.is_enabled() ? state_->trace.begin_command() : no_command;
 }
 
+CommandId Transaction::find_last_outdated_reader(const CommandList& replayed_commands) const {
+  return state_->trace.find_last_outdated_reader(replayed_commands);
+}
+
 void Transaction::end_traced_command(bool is_replayable) {
   state_->record_cursor_ranges();
   state_->trace.end_command(is_replayable);

@@ -36,6 +36,7 @@ void CommandTrace::roll_back_to(TracePosition position) {
 void CommandTrace::discard_after(TracePosition position) {
   commands_.resize(position.command_count);
   accesses_.resize(position.offset);
+  outdated_size_ = std::min(outdated_size_, accesses_.size());
 }
 
 void CommandTrace::append_access(AccessKind kind, const CertifiedRead& keys) {
@@ -50,7 +51,27 @@ void CommandTrace::append_access(AccessKind kind, const CertifiedRead& keys) {
 }
 
 bool CommandTrace::find_access(AccessPredicate predicate) const {
-  for (Decoder decoder{std::string_view(accesses_)}; !decoder.is_at_end();) {
+  return find_encoded_access(accesses_, predicate);
+}
+
+CommandId CommandTrace::find_last_outdated_reader(const CommandList& replayed_commands) const {
+  CommandId previous_command = no_command;
+  CommandId last_reader = no_command;
+  find_encoded_access(std::string_view(accesses_).substr(0, outdated_size_),
+                      [&](const Access& access) {
+                        if (access.command == no_command) {
+                          last_reader = previous_command + 1;
+                        } else if (!std::ranges::binary_search(replayed_commands, access.command)) {
+                          last_reader = access.command;
+                        }
+                        previous_command = std::max(previous_command, access.command);
+                        return false;
+                      });
+  return last_reader;
+}
+
+bool CommandTrace::find_encoded_access(std::string_view accesses, AccessPredicate predicate) {
+  for (Decoder decoder{accesses}; !decoder.is_at_end();) {
     Access access;
     decoder(access.command, access.kind);
     access.keys = decode_read(decoder);

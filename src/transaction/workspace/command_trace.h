@@ -42,6 +42,11 @@ class CommandTrace {
   void roll_back_to(TracePosition position);
   // Forgets those commands and their accesses.
   void discard_after(TracePosition position);
+  // The accesses so far have read a snapshot that the transaction leaves without validating them.
+  void mark_accesses_outdated() { outdated_size_ = accesses_.size(); }
+  // The commands below the result precede such an access that none of `replayed_commands` has made.
+  // A new result for one of them could show a commit which that access has missed.
+  [[nodiscard]] CommandId find_last_outdated_reader(const CommandList& replayed_commands) const;
   void record_access(AccessKind kind, const CertifiedRead& keys) {
     if (is_enabled_) {
       append_access(kind, keys);
@@ -64,6 +69,7 @@ class CommandTrace {
     bool is_replayable = false;
   };
 
+  static bool find_encoded_access(std::string_view accesses, AccessPredicate predicate);
   void append_access(AccessKind kind, const CertifiedRead& keys);
   // By command: the representative of all commands that are related to it.
   [[nodiscard]] CommandList group_commands() const;
@@ -75,6 +81,8 @@ class CommandTrace {
   absl::InlinedVector<Command, 4> commands_;
   // Encoded.
   std::string accesses_;
+  // Of the outdated accesses at the start of accesses_.
+  std::size_t outdated_size_ = 0;
 };
 
 }  // namespace quorate

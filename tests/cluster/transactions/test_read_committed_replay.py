@@ -96,3 +96,10 @@ def test_block_replays_query_of_earlier_snapshot(sessions, column, expected_sqls
     caller.execute(COUNT_VISIT)
     writer.execute(COUNT_VISIT)
     assert try_execute(caller, "COMMIT").sqlstate == expected_sqlstate
+
+
+def test_last_query_of_earlier_snapshot_gets_new_result(sessions):
+    caller, writer = open_connections(sessions)
+    start_pipeline(caller, ["SELECT visit_count FROM series WHERE id = 1"], writer)
+    writer.execute(COUNT_VISIT)
+    assert finish_pipeline(caller, [COUNT_VISIT]) == [2]

@@ -71,9 +71,6 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   // A suspended portal returns the other rows of its first execution, which no replay compares.
   is_replayable = !portal.execution && values_.size() <= max_replay_size &&
                   can_replay_statement(transaction.get_statement_effects());
-  if (transaction.is_read_committed()) {
-    entry.snapshot_sequence_number = transaction.get_snapshot_sequence_number();
-  }
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();
   entries_.reserve(initial_entry_capacity);
@@ -112,14 +109,11 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
   }
   const std::string_view values = values_;
   const Settings* settings = nullptr;
+  const CommandId outdated_reader =
+      environment_.get_context().transaction->find_last_outdated_reader(commands);
   for (Entry& entry : entries_) {
     const bool is_selected = std::ranges::binary_search(commands, entry.command);
-    // A new result would show a later state than a retained command of its snapshot that follows.
-    const bool has_earlier_snapshot =
-        entry.snapshot_sequence_number &&
-        *entry.snapshot_sequence_number !=
-            environment_.get_context().transaction->get_snapshot_sequence_number();
-    const bool is_received = keeps_results || has_earlier_snapshot ||
+    const bool is_received = keeps_results || entry.command < outdated_reader ||
                              entry.output_begin < channel_.get_flushed_position();
     entry.awaits_result = is_selected && !is_received;
     if (!is_selected) {

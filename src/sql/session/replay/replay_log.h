@@ -68,8 +68,6 @@ class ReplayLog final : public CommandEncoder {
     std::uint64_t output_end = 0;
     FormatList result_formats;
     ResultSummary result;
-    // Set if it has ended at READ COMMITTED, which moves to later snapshots without validating it.
-    std::optional<SequenceNumber> snapshot_sequence_number;
     // The latest replay returns a new result for it.
     bool awaits_result = false;
   };
