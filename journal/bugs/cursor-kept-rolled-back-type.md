@@ -12,7 +12,7 @@
 
 - A cursor whose fetch had failed within a handler's block was exempt, and a client could fetch from it again. That now gets 55000.
 - A cursor kept a label of an undone `ADD VALUE`, which takes no OID. A portal now also records how many labels its transaction has added.
-- Every cursor that called a routine was closed, so a loop that skipped failed rows never ended if the routine used a temporary table. A declared result type is older than the cursor, so only `record` counts now.
+- Every cursor that called a routine was closed, so a loop that skipped failed rows never ended if the routine used a temporary table. A declared result type is older than the cursor, so only a `record` with undeclared fields counts now. Testing the type alone still closed cursors over `RETURNS TABLE`.
 - A held cursor was closed after a block that had only created and dropped functions, which commits no OID.
 
 **Rejected.** Keeping the OIDs reserved: another node allocates them anyway, and a `READ COMMITTED` block then sees its type.

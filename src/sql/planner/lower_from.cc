@@ -294,7 +294,7 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
     if (call->kind == ResolvedKind::set_call) {
       lowered.function = call->call->function;
       lowered.arguments = lower_arguments(*call);
-      register_result(lowered.function.definition->routine_oid != 0, call->type);
+      register_call(*lowered.function.definition, call->type);
     } else {
       lowered.arguments = {lower_expression(*call)};
     }

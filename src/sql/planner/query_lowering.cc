@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/analysis/tree_traversal.h"
+#include "sql/catalog/routine.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/constant_folding.h"
 
@@ -74,7 +75,7 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
-      register_result(reference.get_overload().routine_oid != 0, reference.type);
+      register_call(reference.get_overload(), reference.type);
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -123,14 +124,27 @@ ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expressio
              : nullptr;
 }
 
-void QueryLowering::register_result(bool calls_routine, Type type) {
-  body_.calls_routine |= calls_routine;
-  body_.has_record_from_routine |= calls_routine && get_scalar_type(type).is(types::record);
+void QueryLowering::register_call(const FunctionDefinition& function, Type result_type) {
+  if (function.routine_oid == 0) {
+    return;
+  }
+  const auto may_be_record = [](Type type) {
+    return get_scalar_type(type).is(types::record) || is_polymorphic_type(type);
+  };
+  body_.calls_routine = true;
+  if (may_be_record(result_type)) {
+    const Routine* routine = context_.catalog->find_routine(function.routine_oid);
+    const std::vector<RecordField> fields =
+        routine != nullptr ? routine->list_result_fields() : std::vector<RecordField>();
+    body_.has_record_from_routine |=
+        fields.empty() || std::ranges::any_of(fields, may_be_record, &RecordField::type);
+  }
 }
 
 void QueryLowering::register_operation(Expression& operation) {
-  register_result(operation.calls_routine, operation.type);
+  body_.calls_routine |= operation.calls_routine;
   if (operation.kind == ExpressionKind::function) {
+    register_call(*operation.function.definition, operation.type);
     const std::string& name = operation.function.definition->name;
     body_.has_advisory_lock_call |= name.starts_with("pg_try_advisory_") ||
                                     name.starts_with("pg_advisory_lock") ||

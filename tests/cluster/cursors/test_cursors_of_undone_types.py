@@ -63,11 +63,22 @@ def test_held_cursor_survives_later_rollback(start_cluster):
     assert try_execute(connection, "FETCH c").rows == [(("1", "2"),)]
 
 
-def test_cursor_of_declared_type_survives_rollback_of_its_temporary_table(start_cluster):
+@pytest.mark.parametrize(
+    ("result", "body", "query"),
+    [
+        ("int", "RETURN a", "SELECT get_total(a) FROM {}"),
+        ("int", "RETURN a", "SELECT (ARRAY[ROW(get_total(a), 1)])[1]::text FROM {}"),
+        ("TABLE (x int, y int)", "RETURN QUERY SELECT a, a", "SELECT x FROM {}, get_total(a)"),
+    ],
+    ids=["scalar", "row_constructor", "table"],
+)
+def test_cursor_of_declared_type_survives_rollback_of_its_temporary_table(
+    start_cluster, result, body, query
+):
     connection = start_cluster(node_count=1).execute_setup(
-        """CREATE FUNCTION compute_total(a int) RETURNS int LANGUAGE plpgsql
-           AS 'BEGIN CREATE TEMP TABLE items (v int); DROP TABLE items; RETURN a; END'""",
-        "BEGIN; DECLARE c CURSOR FOR SELECT compute_total(a) FROM generate_series(1, 5) a",
+        f"""CREATE FUNCTION get_total(a int) RETURNS {result} LANGUAGE plpgsql
+            AS 'BEGIN CREATE TEMP TABLE items (v int); DROP TABLE items; {body}; END'""",
+        f"BEGIN; DECLARE c CURSOR FOR {query.format('generate_series(1, 5) a')}",
         "SAVEPOINT s; MOVE c; ROLLBACK TO s",
     )
-    assert try_execute(connection, "FETCH c").rows == [(2,)]
+    assert try_execute(connection, "FETCH c").rows in ([(2,)], [("(2,1)",)])
