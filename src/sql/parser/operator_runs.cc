@@ -71,12 +71,13 @@ bool has_long_operator_run(std::string_view text) {
   std::size_t comment_depth = 0;
   std::size_t run_size = 0;
   while (!text.empty() && run_size <= max_operator_run_size) {
-    // After a comment within an E'' literal, the scanner can take any later literal for code.
+    // After a comment within an E'' literal with a backslash, the scanner can take any later
+    // literal for code.
     bool is_continued = false;
-    if (comment_depth == 0) {
-      read_escape_literal(text, [&](std::string_view) { is_continued = true; });
-    }
-    if (is_continued) {
+    const auto record_comment = [&](std::string_view) { is_continued = true; };
+    if (comment_depth == 0 &&
+        read_escape_literal(text, record_comment).find('\\') != std::string_view::npos &&
+        is_continued) {
       return may_have_long_operator_run(text);
     }
     std::size_t size = 1;

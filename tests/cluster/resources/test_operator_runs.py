@@ -27,3 +27,9 @@ def test_long_run_is_accepted_in_literals_and_comments(start_cluster):
     connection = start_cluster(node_count=1).open_connection()
     statement = f"SELECT /*{run}*/ 'a''{run}', E'\\'{run}', $a$$${run}$a$ --{run}"
     assert try_execute(connection, statement).rows == [(f"a'{run}", f"'{run}", f"$${run}")]
+
+
+def test_long_run_is_accepted_after_continued_literal_without_escapes(start_cluster):
+    connection = start_cluster(node_count=1).open_connection()
+    statement = f"SELECT E'a' -- note\n'b', length('{'=' * 5000}')"
+    assert try_execute(connection, statement).rows == [("ab", 5000)]
