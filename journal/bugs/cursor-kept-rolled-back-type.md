@@ -20,3 +20,7 @@
 **Cost.** Such a cursor is closed even if the undone objects are not in its rows.
 
 **Test.** `tests/cluster/cursors/test_cursors_of_undone_types.py`.
+
+## Open: a field that is newer than the cursor
+
+Further testing (a model) added a field to a cursor's composite type after `DECLARE`. If that is rolled back, the field's label is printed as one of the type that takes the OID. Without a rollback, a routine that fetches the row stores NULL in that field; that cause was not traced. Closing every cursor that calls a routine had covered the first case, but not a cast to the type, and broke ordinary loops. No other fix was tried. `test_cursors_of_changed_row_types.py` has the expected failures.
