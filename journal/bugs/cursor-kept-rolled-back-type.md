@@ -21,6 +21,8 @@
 
 **Test.** `tests/cluster/cursors/test_cursors_of_undone_types.py`.
 
-## Open: a field that is newer than the cursor
+## A field that is newer than the cursor (partly open)
 
-Further testing (a model) added a field to a cursor's composite type after `DECLARE`. If that is rolled back, the field's label is printed as one of the type that takes the OID. Without a rollback, a routine that fetches the row stores NULL in that field; that cause was not traced. Closing every cursor that calls a routine had covered the first case, but not a cast to the type, and broke ordinary loops. No other fix was tried. `test_cursors_of_changed_row_types.py` has the expected failures.
+Further testing (a model) added a field to a cursor's composite type after `DECLARE`. After a rollback, its value was read as the type that took the OID, which could be stored or crash the node. Such a field now counts like a new label, so its rollback closes the cursor.
+
+Without a rollback, a routine that fetches the row stores NULL in that field. That cause was not traced, and no fix was tried. `test_cursors_of_changed_row_types.py` has both cases, the second as an expected failure.

@@ -216,7 +216,7 @@ void SchemaSession::finish_rollback() {
   }
   sequence_reset_counts.clear();
   has_put_type_or_role = false;
-  added_label_count = 0;
+  type_change_count = 0;
   constraint_timing.defers_all.reset();
   constraint_timing.defers_named.clear();
   first_freed_oid = std::exchange(first_uncommitted_oid_, {});

@@ -139,8 +139,9 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   std::set<std::uint64_t> rolled_back_enum_ids;
   // The lowest OID that the previous transaction's rollback freed. Others may have taken it since.
   std::optional<Oid> first_freed_oid;
-  // The session restores these three before finish_rollback_to().
-  std::uint32_t added_label_count = 0;
+  // The session restores these three before finish_rollback_to(). The first counts the new labels
+  // of enums, and the fields of a user-defined type that existing row types have gained.
+  std::uint32_t type_change_count = 0;
   ConstraintTiming constraint_timing;
   std::uint64_t fired_trigger_count = 0;
   // Whether the transaction has put a descriptor other than a routine's or a schema's, even before

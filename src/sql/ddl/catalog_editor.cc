@@ -136,6 +136,17 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
+bool has_new_user_typed_field(const Relation& old_relation, const Relation& relation) {
+  for (std::size_t index = 0; index < relation.columns.size(); ++index) {
+    if (const Type type = relation.columns[index].type;
+        type.get_declared_oid() >= first_user_oid &&
+        (index >= old_relation.columns.size() || type != old_relation.columns[index].type)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Those that `old_header` had not allocated.
 void declare_uncommitted_identifiers(TransactionLocks& locks, const Relation& table,
                                      const CatalogHeader& old_header) {
@@ -214,6 +225,8 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
+      SchemaSession::from_context(context_).type_change_count +=
+          has_new_user_typed_field(*old_relation, *relation) ? 1 : 0;
       cancel_invalid_reclustering(*old_relation, *relation);
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }

@@ -294,7 +294,7 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
     if (call->kind == ResolvedKind::set_call) {
       lowered.function = call->call->function;
       lowered.arguments = lower_arguments(*call);
-      register_call(*lowered.function.definition, call->type);
+      register_call(lowered.function, call->type);
     } else {
       lowered.arguments = {lower_expression(*call)};
     }

@@ -75,7 +75,7 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
-      register_call(reference.get_overload(), reference.type);
+      register_call(reference.call->function, reference.type);
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -124,27 +124,30 @@ ExpressionPtr QueryLowering::find_substitute(const ResolvedExpression& expressio
              : nullptr;
 }
 
-void QueryLowering::register_call(const FunctionDefinition& function, Type result_type) {
-  if (function.routine_oid == 0) {
+void QueryLowering::register_call(const ResolvedFunction& function, Type result_type) {
+  const Oid routine_oid = function.definition->routine_oid;
+  if (routine_oid == 0) {
     return;
   }
-  const auto may_be_record = [](Type type) {
-    return get_scalar_type(type).is(types::record) || is_polymorphic_type(type);
-  };
   body_.calls_routine = true;
-  if (may_be_record(result_type)) {
-    const Routine* routine = context_.catalog->find_routine(function.routine_oid);
-    const std::vector<RecordField> fields =
-        routine != nullptr ? routine->list_result_fields() : std::vector<RecordField>();
-    body_.has_record_from_routine |=
-        fields.empty() || std::ranges::any_of(fields, may_be_record, &RecordField::type);
+  const auto is_record = [](Type type) { return get_scalar_type(type).is(types::record); };
+  if (!is_record(result_type)) {
+    return;
   }
+  const Routine* routine = context_.catalog->find_routine(routine_oid);
+  const std::vector<RecordField> fields =
+      routine != nullptr ? routine->list_result_fields() : std::vector<RecordField>();
+  body_.has_record_from_routine |=
+      fields.empty() || std::ranges::any_of(fields, [&](const RecordField& field) {
+        return is_record(field.type) || (is_polymorphic_type(field.type) &&
+                                         std::ranges::any_of(function.argument_types, is_record));
+      });
 }
 
 void QueryLowering::register_operation(Expression& operation) {
   body_.calls_routine |= operation.calls_routine;
   if (operation.kind == ExpressionKind::function) {
-    register_call(*operation.function.definition, operation.type);
+    register_call(operation.function, operation.type);
     const std::string& name = operation.function.definition->name;
     body_.has_advisory_lock_call |= name.starts_with("pg_try_advisory_") ||
                                     name.starts_with("pg_advisory_lock") ||

@@ -79,7 +79,7 @@ class QueryLowering final : public ExpressionLowering {
   ExpressionPtr lower_reference(const ResolvedExpression& reference) override;
   ExpressionPtr find_substitute(const ResolvedExpression& expression) override;
   void register_operation(Expression& operation) override;
-  void register_call(const FunctionDefinition& function, Type result_type);
+  void register_call(const ResolvedFunction& function, Type result_type);
   ExpressionPtr lower_range_read(const ResolvedExpression& reference);
   // For the whole expression of a clause. Returns null for null.
   ExpressionPtr lower_clause(const ResolvedPtr& expression);

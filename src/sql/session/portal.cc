@@ -92,7 +92,7 @@ void Portal::record_visible_types(const StatementContext& statement_context) {
       !statement->plan->body) {
     return;
   }
-  added_label_count = SchemaSession::from_context(statement_context).added_label_count;
+  type_change_count = SchemaSession::from_context(statement_context).type_change_count;
   if (statement->plan->body->has_record_from_routine) {
     next_oid = statement_context.catalog->get_header().next_oid;
   }
@@ -103,7 +103,7 @@ void Portal::rewind() {
   view.reset();
   rows.clear();
   position = lock_position = 0;
-  next_oid = added_label_count = 0;
+  next_oid = type_change_count = 0;
   is_past_end = false;
 }
 

@@ -90,8 +90,8 @@ struct Portal {
   std::uint64_t lock_position = 0;
   // The values that its routines have returned may have any type with a lower OID.
   Oid next_oid = 0;
-  // Its values may have that many of the labels that its transaction has added.
-  std::uint32_t added_label_count = 0;
+  // Its values may reflect that many of the changes in SchemaSession::type_change_count.
+  std::uint32_t type_change_count = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;
   bool is_started = false;

@@ -10,7 +10,7 @@ Subtransaction::Subtransaction(SessionState& session)
     : settings_(session.transaction.get_settings().create_checkpoint()),
       constraint_timing_(session.environment.get_schema().constraint_timing),
       fired_trigger_count_(session.environment.get_schema().fired_trigger_count),
-      added_label_count_(session.environment.get_schema().added_label_count),
+      type_change_count_(session.environment.get_schema().type_change_count),
       portal_count_(session.portals.get_created_count()) {
   if (Transaction* attempt = session.transaction.find_attempt()) {
     savepoint_ = attempt->create_savepoint();
@@ -51,7 +51,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
   SchemaSession& schema = session.environment.get_schema();
   schema.constraint_timing = constraint_timing_;
   schema.fired_trigger_count = fired_trigger_count_;
-  schema.added_label_count = added_label_count_;
+  schema.type_change_count = type_change_count_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
     Savepoint savepoint = savepoint_;
     savepoint.lock_position = std::max(find_kept_lock_position(session), min_lock_position);
@@ -62,7 +62,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
     // values another meaning. No command can continue a portal that has failed.
     session.portals.close_portals_if([&](const Portal& portal) {
       return !portal.has_failed && !portal.is_held &&
-             (portal.added_label_count > added_label_count_ ||
+             (portal.type_change_count > type_change_count_ ||
               (portal.next_oid != 0 &&
                portal.next_oid > session.environment.get_catalog().get_header().next_oid));
     });

@@ -46,7 +46,7 @@ class Subtransaction {
   TransactionSettings::Checkpoint settings_;
   ConstraintTiming constraint_timing_;
   std::uint64_t fired_trigger_count_;
-  std::uint32_t added_label_count_;
+  std::uint32_t type_change_count_;
   // The portals that the session had ever created.
   std::uint64_t portal_count_;
 };

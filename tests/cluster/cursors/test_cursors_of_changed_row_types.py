@@ -17,7 +17,6 @@ def connection(start_cluster):
     )
 
 
-@pytest.mark.known_bug("a declared type's field can be newer than the cursor")
 @pytest.mark.parametrize(
     "end", [pytest.param("ROLLBACK TO", id="undone"), pytest.param("RELEASE", id="control")]
 )

@@ -82,3 +82,15 @@ def test_cursor_of_declared_type_survives_rollback_of_its_temporary_table(
         "SAVEPOINT s; MOVE c; ROLLBACK TO s",
     )
     assert try_execute(connection, "FETCH c").rows in ([(2,)], [("(2,1)",)])
+
+
+def test_cursor_of_polymorphic_fields_survives_rollback_of_its_temporary_table(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        """CREATE FUNCTION get_pair(a anyelement) RETURNS TABLE (x anyelement, y int)
+           LANGUAGE plpgsql AS 'BEGIN
+             CREATE TEMP TABLE items (v int); DROP TABLE items; RETURN QUERY SELECT a, 1;
+           END'""",
+        "BEGIN; DECLARE c CURSOR FOR SELECT x FROM generate_series(1, 5) a, get_pair(a)",
+        "SAVEPOINT s; MOVE c; ROLLBACK TO s",
+    )
+    assert try_execute(connection, "FETCH c").rows == [(2,)]
