@@ -103,3 +103,30 @@ def test_last_query_of_earlier_snapshot_gets_new_result(sessions):
     start_pipeline(caller, ["SELECT visit_count FROM series WHERE id = 1"], writer)
     writer.execute(COUNT_VISIT)
     assert finish_pipeline(caller, [COUNT_VISIT]) == [2]
+
+
+@pytest.mark.parametrize(
+    ("query", "change"),
+    [
+        pytest.param(
+            "SELECT count(*) FROM (TABLE invoices FOR UPDATE SKIP LOCKED) i",
+            "INSERT INTO invoices VALUES (1)",
+            marks=pytest.mark.known_bug("a search certifies only its rows", strict=False),
+        ),
+        ("SELECT count(*) FROM pg_class WHERE relname = 'added'", "CREATE TABLE added ()"),
+        ("SELECT is_called::int FROM numbers", "SELECT nextval('numbers')"),
+        pytest.param(
+            "SELECT count(to_regclass('added'))",
+            "CREATE TABLE added ()",
+            marks=pytest.mark.known_bug("the query names no relation", strict=False),
+        ),
+    ],
+    ids=["search", "catalog", "sequence", "catalog_function"],
+)
+def test_untraced_query_sees_commit_that_earlier_query_has_seen(sessions, query, change):
+    caller, writer = open_connections(sessions)
+    writer.execute("CREATE SEQUENCE numbers")
+    start_pipeline(caller, ["SELECT n FROM series WHERE id = 1", query], writer)
+    writer.execute(f"BEGIN; {change}; UPDATE series SET n = 1 WHERE id = 1; COMMIT")
+    first_count, second_count = finish_pipeline(caller, [COUNT_VISIT])
+    assert first_count <= second_count

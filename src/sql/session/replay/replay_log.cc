@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "runtime/fiber.h"
 #include "sql/functions/volatile_results.h"
+#include "sql/planner/plan_body.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
 #include "transaction/transaction.h"
@@ -71,6 +72,10 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   // A suspended portal returns the other rows of its first execution, which no replay compares.
   is_replayable = !portal.execution && values_.size() <= max_replay_size &&
                   can_replay_statement(transaction.get_statement_effects());
+  if (const auto& body = entry.statement->plan->body;
+      transaction.is_read_committed() && (body == nullptr || !body->required_privileges.empty())) {
+    entry.snapshot_sequence_number = transaction.get_snapshot_sequence_number();
+  }
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();
   entries_.reserve(initial_entry_capacity);
@@ -109,8 +114,16 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
   }
   const std::string_view values = values_;
   const Settings* settings = nullptr;
-  const CommandId outdated_reader =
-      environment_.get_context().transaction->find_last_outdated_reader(commands);
+  const Transaction& transaction = *environment_.get_context().transaction;
+  CommandId outdated_reader = transaction.find_last_outdated_reader(commands);
+  // The trace lacks reads of the catalog and of sequences.
+  for (const Entry& entry : entries_) {
+    if (entry.snapshot_sequence_number &&
+        *entry.snapshot_sequence_number != transaction.get_snapshot_sequence_number() &&
+        !std::ranges::binary_search(commands, entry.command)) {
+      outdated_reader = std::max(outdated_reader, entry.command);
+    }
+  }
   for (Entry& entry : entries_) {
     const bool is_selected = std::ranges::binary_search(commands, entry.command);
     const bool is_received = keeps_results || entry.command < outdated_reader ||

@@ -68,6 +68,8 @@ class ReplayLog final : public CommandEncoder {
     std::uint64_t output_end = 0;
     FormatList result_formats;
     ResultSummary result;
+    // Set if it has read a relation at READ COMMITTED, which leaves its snapshots unvalidated.
+    std::optional<SequenceNumber> snapshot_sequence_number;
     // The latest replay returns a new result for it.
     bool awaits_result = false;
   };
