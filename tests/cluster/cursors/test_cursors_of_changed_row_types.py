@@ -44,3 +44,16 @@ def test_stored_value_keeps_new_field(connection, statements):
            END$$; COMMIT"""
     )
     assert try_execute(connection, "TABLE results").rows == [("(1,q)",)]
+
+
+@pytest.mark.known_bug("a table that the undone fetch has created counts as an existing row type")
+def test_cursor_survives_rollback_of_its_altered_temporary_table(start_cluster):
+    connection = start_cluster(node_count=1).execute_setup(
+        """CREATE TYPE mood AS ENUM ('calm');
+           CREATE FUNCTION get_total(a int) RETURNS int LANGUAGE plpgsql AS 'BEGIN
+             CREATE TEMP TABLE items (); ALTER TABLE items ADD m mood; DROP TABLE items; RETURN a;
+           END'""",
+        "BEGIN; DECLARE c CURSOR FOR SELECT get_total(a) FROM generate_series(1, 5) a",
+        "SAVEPOINT s; MOVE c; ROLLBACK TO s",
+    )
+    assert try_execute(connection, "FETCH c").rows == [(2,)]

@@ -130,3 +130,13 @@ def test_untraced_query_sees_commit_that_earlier_query_has_seen(sessions, query,
     writer.execute(f"BEGIN; {change}; UPDATE series SET n = 1 WHERE id = 1; COMMIT")
     first_count, second_count = finish_pipeline(caller, [COUNT_VISIT])
     assert first_count <= second_count
+
+
+@pytest.mark.known_bug("a retained read of a system table is not certified", strict=False)
+def test_catalog_query_of_last_snapshot_sees_commit_that_earlier_query_has_seen(sessions):
+    caller, writer = open_connections(sessions)
+    query = "SELECT count(*) FROM pg_class WHERE relname = 'added'"
+    start_pipeline(caller, ["SELECT n FROM series WHERE id = 1", query, COUNT_VISIT], writer)
+    writer.execute("BEGIN; CREATE TABLE added (); UPDATE series SET n = 1 WHERE id = 1; COMMIT")
+    first_count, second_count = finish_pipeline(caller)
+    assert first_count <= second_count
