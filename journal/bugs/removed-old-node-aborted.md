@@ -1,9 +1,13 @@
-# A removed node of 0.4.0 aborted when the cluster version rose (open)
+# Removing the last node of 0.4.0 raised the cluster version too early (partly open)
 
 **Found by.** One promise run with `--upgrade-from`, in which `replace_node` removed the last node of 0.4.0.
 
-**Symptom.** The other nodes raised the version to 5. The removed node, which still ran, ended with an uncaught `DecodeError` for that version. The run counted that as a crash, and stopped before it checked its record.
+**Symptom.** That node, which still ran, ended with an uncaught `DecodeError` for version 5. In a cluster of two, the removal then never became stable.
 
-**Cause.** Not traced. The exception is thrown by the code of 0.4.0, on data from an upgraded node.
+**Cause.** The first view of a change raised the version once the new nodes supported it. That view also needs a quorum of the previous nodes, and the old one could not read it.
 
-**Not tried.** Withholding the new version from a removed node. The node is no longer a member, and is to be stopped anyway. There is no test.
+**Fix.** The version does not rise while a view has previous nodes.
+
+**Left.** The view that completes the change has the new version, and the removed node may still receive it. The abort was not seen again in the test below, and has no test of its own.
+
+**Test.** `tests/cluster/upgrades/test_removal_of_earlier_release.py`.

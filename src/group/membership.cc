@@ -236,6 +236,10 @@ void Membership::update_view_nodes(View& view) const {
 }
 
 void Membership::raise_cluster_version(View& view) const {
+  // A change needs a quorum of the previous nodes too, which may be unable to read a later version.
+  if (!view.previous_nodes.empty()) {
+    return;
+  }
   ClusterVersion version = latest_cluster_version;
   for (const ViewNode& node : view.nodes) {
     const auto observation = context_.nodes.observe_node(node.id);
