@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**Open.** In two of six later runs of the finder's case, both on a busy machine, a write to a log segment failed during the fill, and the node exited. No fix was tried, and it has no test.
+
 **Test.** `test_node_continues_after_manifest_write_lacked_space`.

@@ -8,6 +8,6 @@
 
 **Fix.** The version does not rise while a view has previous nodes.
 
-**Left.** The view that completes the change has the new version, and the removed node may still receive it. The abort was not seen again in the test below, and has no test of its own.
+**Left.** The view that completes the change has the new version, and the removed node may still receive it. Independent testing (a model) repeated the abort, which needs a log write in flight. With four nodes and a failure of the sequencer, those that lack that view still need the removed node's vote, so commits stop until it restarts. Raising the version in a view of its own, once the change is stable, should end that; it was not tried, and the case has no test.
 
 **Test.** `tests/cluster/upgrades/test_removal_of_earlier_release.py`.
