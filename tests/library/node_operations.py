@@ -208,3 +208,17 @@ def delay_lagging_node(cluster):
         time.sleep(1)
     time.sleep(3)
     cluster.assert_synced()
+
+
+def pause_node(cluster, node):
+    """Returns once every thread has stopped. They can still run when kill() returns."""
+    cluster.send_signal(node, signal.SIGSTOP)
+
+    def has_stopped():
+        paths = Path(f"/proc/{cluster.get_pid(node)}/task").glob("*/status")
+        try:
+            return all("State:\tT" in path.read_text() for path in paths)
+        except OSError:  # A thread has exited.
+            return False
+
+    assert poll_until(has_stopped, 30), f"node {node} has not stopped"

@@ -1,13 +1,13 @@
 """Every statement yields to others and obeys statement_timeout."""
 
 import random
-import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from node_operations import (
     get_sequencer_and_followers,
+    pause_node,
 )
 from outcomes import (
     SUCCESS,
@@ -163,7 +163,7 @@ def test_statement_timeout_ends_wait_for_quorum(start_cluster, preparation, stat
     connection.execute(preparation)
     connection.execute("SET statement_timeout = '100ms'")
     for node in (1, 2):
-        cluster.send_signal(node, signal.SIGSTOP)
+        pause_node(cluster, node)
 
     outcome = try_execute(connection, statement)
 
@@ -182,7 +182,7 @@ def test_statement_timeout_ends_wait_for_sequence_reservation(start_cluster, sta
     connection = cluster.open_connection(sequencer)
     connection.execute("SET statement_timeout = '100ms'")
     for node in followers:
-        cluster.send_signal(node, signal.SIGSTOP)
+        pause_node(cluster, node)
     outcome = try_execute(connection, statement)
     assert outcome.sqlstate != SUCCESS and outcome.duration_s < 1, outcome
 
