@@ -1,8 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
-project(quorate VERSION 0.5.0 LANGUAGES CXX)
+project(quorate VERSION 0.6.0 LANGUAGES CXX)
 
 option(QUORATE_BUILD_TESTS "Build the tests and microbenchmarks" OFF)
 set(QUORATE_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty")
+set(QUORATE_PROFILE "" CACHE STRING "Profile-guided optimization: use, generate, or empty")
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -14,6 +15,22 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wimplicit-fal
 if(QUORATE_SANITIZERS)
   add_compile_options(-fsanitize=${QUORATE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${QUORATE_SANITIZERS})
+endif()
+
+# See journal/profile-guided-optimization.md.
+if(QUORATE_PROFILE STREQUAL "use")
+  set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
+  # A function that has changed since the training is compiled without a profile.
+  add_compile_options(-fprofile-use=${PROJECT_SOURCE_DIR}/cmake/quorate.profdata -Wno-backend-plugin)
+elseif(QUORATE_PROFILE STREQUAL "generate")
+  add_compile_options(-fprofile-generate)
+  add_link_options(-fprofile-generate)
+elseif(QUORATE_PROFILE)
+  message(FATAL_ERROR "QUORATE_PROFILE=${QUORATE_PROFILE} is not use, generate, or empty")
+endif()
+if(QUORATE_PROFILE)
+  # Keeps the checkout's path out of the profile's function names.
+  add_compile_options("SHELL:-mllvm -static-func-full-module-prefix=false")
 endif()
 
 set_property(GLOBAL PROPERTY GLOBAL_DEPENDS_NO_CYCLES ON)

@@ -122,6 +122,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The archive lacks more than 5 minutes of commits.
+      - alert: QuorateSlotBehind
+        expr: quorate_slot_retention_ratio > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "A replication slot needs over half of the log of {{ $labels.instance }}."
+      - alert: QuorateSubscriptionFailed
+        expr: max(quorate_failed_subscriptions) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An error has stopped a subscription.
       - alert: QuorateBackupOld
         expr: time() - max(max_over_time(quorate_backup_timestamp_seconds[8d])) > 8 * 86400
         labels: {severity: warning}

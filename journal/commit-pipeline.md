@@ -22,7 +22,7 @@ log drops the duplicates. Outcomes now go from the applier straight to the SQL l
 Merging the network and protocol threads [had been rejected](transport-cpu.md) because of the sequencer's load. So the socket now
 moves: the protocol thread serves it, except on the sequencer and above 64 MiB/s.
 
-`tests/unit/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check` at `10bfd65`: 60,000 writes a second
+`tests/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check` at `10bfd65`: 60,000 writes a second
 over TLS on an otherwise idle 32-core virtual machine, three alternating rounds. The first round had 0.7 to 2.2 processors
 of steal, and the last under 0.1. Stages are the means of an east node in the last round.
 
@@ -117,5 +117,90 @@ the client, which takes 40 to 57.
 
 ## Against 0.2.0
 
+<<<<<<< HEAD
 [The alternating runs](measurements-of-earlier-releases.md#040-against-earlier-releases) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
 116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+[The alternating runs](../docs/performance.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
+116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.
+=======
+[The alternating runs](measurements-before-0.4.0.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
+116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. The logins were the cause: in one traced pair on a busy machine they took 28.6 s against 16.4, while the load took 11.0 s against 18.2. Four client threads opened 510 connections each to the west, and the [second barrier](unlogged-barriers.md#logins) adds 21 ms to every one. It is needed, so the benchmark now uses twelve threads, which is no gain of the server.
+
+
+## Every hop
+
+The stages above cannot separate a peer's sync from a link. A temporary build therefore wrote the time of each event of every batch, and each client's latency, to shared memory; all processes have
+one clock. It switched variants every 0.5 s in random order. The commit "Add temporary switches and an event trace to the commit pipeline" holds it, without the variant that the west clocks.
+All runs had five nodes on one disk of an otherwise idle 32-core virtual machine, and skipped the data check. Each column is one run; the last two mix several variants.
+
+| West, p50 / p99 in ms | 60,000/s, 10 million parcels, 130 s | 120,000/s, 3 million, 80 s | Full size, 25,000/s, 7.5 million, 35 s |
+|---|---|---|---|
+| The oldest submission waits for its message | 0.5 / 1.0 | 0.6 / 2.3 | 0.4 / 1.5 |
+| To the sequencer, above 10 ms | 0.5 / 1.1 | 0.9 / 6.3 | 0.4 / 1.4 |
+| Between two batches | 1.1 / 1.4 | 1.1 / 4.1 | 1.1 / 2.2 |
+| Certification | 0.1 / 0.4 | 0.3 / 1.8 | 0.1 / 0.3 |
+| Back, above 10 ms | 0.9 / 1.5 | 1.4 / 8.5 | 0.6 / 1.5 |
+| From the arrival until stable | 0.8 / **4.4** | 1.8 / 9.6 | 1.1 / **5.7** |
+| Meanwhile: the previous sync, and its own | 0.1 / 1.9, 0.4 / 2.3 | 0.2 / 3.6, 0.6 / 3.7 | 0.1 / 2.7, 0.5 / 2.9 |
+| Apply | 0.2 / 0.9 | 0.6 / 4.7 | 0.1 / 0.4 |
+| A plain read, for the client and the SQL loop | 0.5 / 1.2 | 1.2 / **87** | 0.9 / 2.5 |
+| Write p99 in east, central and west | 20.0, 19.3, 29.3 | 164, 106, 189 | 21.1, 20.5, 30.0 |
+| Steal, processors | 0.06 | 0.20 | 0.02 |
+
+**The roofline.** The medians add up to 24.3 ms, and the two waits for an interval spread that by 1 ms each way. In the sixth of the first run without a flush or merge, the median window's p99 was 17.6 ms in the east and 26.1 in
+the west; with them, 19.1 and 28.0. The west has no spare acknowledgement: it needs its own and both of central's, because east's arrive 11 ms later. No protocol makes it insensitive to one of those
+three nodes. The other sites need three of four.
+
+**Loss costs nothing.** Parity left 2 to 16 retransmitted packets per run on all links. Without loss the p99 was within the noise at both rates.
+
+**At 120,000 a second the SQL loops queue** whenever five nodes flush and merge together, which takes three to five processors. Without those, the median window had 33 and 40 ms in one run, and 24 and 34 in another. In the
+second, the disk also had a sync p99 of 35 ms, and the whole run 178, 106 and 301 ms. A run with four loops per node had 98, 92 and 90.
+
+**At full size** a write cost 1.47 disk reads, tracking and merges included. Reads had a p99 of 2.5 ms, so the 12 to 22 ms of [separate machines](separate-machines.md) do not come from the number of reads. That leaves
+their network, their disks and their steal time, which this machine cannot tell apart.
+
+### Designs
+
+The p99 is that of the median window, in ms. Variants that should be equal differ by about 0.5 ms at 60,000 a second, and by 10 ms at 120,000.
+
+| At 60,000/s | East, without and with | West | Verdict |
+|---|---|---|---|
+| **Replays start on arrival** | 19.8, 19.2; 20.7, 21.5 | 28.6, 28.8; 29.9, 30.6 | The median of depot counters was 0.6 to 0.9 ms above that of scans, and is now 0.2 to 0.3. No gain in the overall p99 |
+| The west's message triggers each batch | 19.8, 19.8 | 28.6, 29.1 | Its median gains 0.2 ms |
+| That, early replays, and one message per batch from every node | 19.8, 20.1 | 28.6, 28.3 | Saves no CPU either |
+| The west sends every 0.25 ms | 21.5, 20.6 | 30.6, 29.4 | Its median gains 0.4 ms for 2 us per write. Not kept: a node does not know that it is the farthest |
+| All send every 0.4 ms, with batches every 0.7 ms | 19.3, 19.0 | 28.3, 28.1 | Costs 9 us per write |
+| Direct I/O for the log | 19.8, 19.4; 19.3, 19.9 | 28.6, 28.2; 28.3, 28.6 | Saves 1 us |
+| Table writes of 64 KiB instead of 256 | 19.1, 19.3 | 27.9, 27.8 | |
+| Freeing files by 256 KiB instead of 2 MiB | 21.5, 20.7 | 30.6, 30.3 | Freeing nothing at all gave 21.1 and 31.4 |
+| One sync per spare segment instead of 256 | 21.5, 21.4 | 30.6, 30.8 | |
+| `SCHED_IDLE` for flushes and merges | 19.1, 19.8 | 27.9, 28.5 | |
+| `SCHED_FIFO` for the pipeline | 19.1, 22.7 | 27.9, 31.3 | Reads go from 1.3 to 6.6 ms |
+| Short slices for the SQL loops | 19.1, 18.7 | 27.9, 28.0 | |
+| `epoll_pwait2` instead of two calls | 19.8, 19.5 | 28.6, 28.6 | Saves no CPU |
+| Flushes and merges suspended, as a bound | 21.5, 18.2 | 30.6, 28.3 | The only large effect |
+
+The rows that start from 21.5 are of one run with two processors of steal, whose whole p99 was 32.6, 31.5 and 43.8 ms.
+
+| At 120,000/s | East | West | Verdict |
+|---|---|---|---|
+| Batches every 2 ms | 38, 36; 50, 39 | 53, 45; 60, 51 | The best candidate. It costs 1.3 ms at lower rates, so it needs a signal of processor shortage, which was not built |
+| A processor for each SQL loop | 50, 45 | 60, 56 | Their wait for a processor falls from 16 to 1 us per write, and the pipeline's rises |
+| No forwarding; no compression | 38, 56; 38, 53 | 53, 55; 53, 55 | |
+
+An early replay needs a timestamp that follows its arrival. A batch per arrival would be too small to compress, so the open batch's timestamp advances instead, unless a row that one of its
+entries has read would expire. Write-sets then join the same batch. Certifying those on arrival too was not built; it takes 0.1 ms.
+
+### Wrong guesses
+
+- A truncation blocks this disk for 0.5 ms per MiB, so we blamed the removal of merged files for the slow syncs. Suspending it changed nothing.
+- The worst two seconds of a run at 120,000, with a p99 of 270 ms, had every node's `storage-memory` thread busy. A profile of a shorter run showed `MADV_COLLAPSE` there, so we paced that. The two seconds remained, about
+  60 s after each start: the time of the row cache's sweep for the load's discarded fragments. It now takes up to 128 steps, 0.2 s apart. That change was not measured in a cluster.
+
+### CPU
+
+The applier descended the tree twice for each key, once only to prefetch. Using the first descent's leaf took `storage_benchmark` from 0.91 / 0.80 to 0.57 / 0.60 us per write-set in simultaneous pairs, and five appliers from 14 or 15 to 12 or 13 us per
+write at 60,000 a second, and from 10 to 8 at 120,000. The rest at 60,000 is 43 us for the protocol and network threads, 12 to 14 for the log, and 13 to 19 for flushes and merges. The kernel has 46% of the first and 88% of the second, and
+compression 10% of the first. **The pipeline's cost was not halved;** no variant above saved more than 2 us at that rate.
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)

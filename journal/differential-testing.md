@@ -120,3 +120,19 @@ none of which the generator's small pattern grammar could produce.
 This list also held a percentile above 1, the only case with a wrong value: over no rows it returned NULL
 instead of 22003. It is fixed, and generated now. In the other cases Quorate raises an error, is right where
 PostgreSQL overflows, or describes a column without its modifier.
+
+## A run of 300 seeds
+
+`differential.py --first-seed 980000 --seed-count 300`. That run has 1,030,923 statements, and passed at the first attempt against PostgreSQL 15.20:
+
+| Outcome | Statements |
+|---|---|
+| Same result | 805,424 |
+| Same SQLSTATE | 219,822 |
+| Quorate refuses with 0A000 | 5,380 |
+| Both fail a statement in which several rows can fail, with different SQLSTATEs | 254 |
+| 42883 instead of 42725 | 42 |
+| PostgreSQL refuses a statement that Quorate runs | 1 |
+| Mismatch | 0 |
+
+Every new generator has so far found differences in its first run.

@@ -55,3 +55,34 @@ outdated row. The lagging node also gets parameters, through unnamed statements 
 
 On 5d5bebd, the migrations differed in 4 of 18 seeds, the locking searches in 3, the queue in 8, and the
 parameters in all 6. Release 0.3.0 passed five times as many seeds.
+
+## Pairs of features
+
+Partitioning, row security, materialized views, exclusion constraints, user aggregates, GIN indexes, collations, temporary tables and
+notifications each had scripts of their own, but had met neither concurrency nor each other.
+
+One more topic per feature would have added about 30 s to the suite each, and still have kept them apart. Instead a case applies two
+features to the common schema, in a second database, and borrows five statements of a topic. All six tests take about a minute.
+
+| Comparison | Cases beyond those of the suite | Found |
+|---|---|---|
+| Lagging node and reruns | 1,500 steps, then 2,330 after the fix | `REFRESH MATERIALIZED VIEW` missed an acknowledged commit, 3 times |
+| Interleaving | 864 | Nothing. Refreshes are left out, because their reads are not certified by design |
+| Forced retries | 1,080 | Nothing |
+| Dump; backup and archive | 96 databases each | Nothing |
+| PostgreSQL, one statement at a time | 756 scripts of 40 statements | `ATTACH PARTITION` accepted a column of another collation |
+
+A refresh skips the certification of its reads, or a busy source would abort it forever. On a lagging node it therefore stored rows that
+lacked a commit which the client had seen, and they stayed until the next refresh. It now runs again after a barrier, as a search that
+found nothing does, and certifies its reads only if a cursor pins the snapshot. That costs one round trip.
+
+Other seeds of the comparison with PostgreSQL still differ in two ways. A statement of a non-owner that PostgreSQL answers with a
+warning, such as `GRANT`, is an error here. And after `DETACH` and `ATTACH`, PostgreSQL 15.18 can leave an updated row in a subpartition
+of the default partition although another partition has its key; its own answer is the wrong one there.
+
+Random pairs found less than I expected, because a template only does what its author thought of. About 700 handwritten statements
+that crossed two features on purpose, run beside PostgreSQL, found more in less time:
+
+- A referential action fired the statement triggers of the partition instead of the partitioned table.
+- The collation of a call did not reach a user aggregate's functions or a procedure, and did reach the parameters of `EXECUTE ... USING`.
+- `json_to_record` ignored `COLLATE` in its column list, and a view's text lost it from every such list.

@@ -24,7 +24,7 @@ the election as soon as the promises show that neither can win.
 
 ## Results
 
-`tests/unit/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check`: 60,000 writes a second over TLS on an
+`tests/benchmarks/commit_stages.py stages --parcels 1000000 --duration 12 --skip-check`: 60,000 writes a second over TLS on an
 otherwise idle 32-core virtual machine, alternating. The new figures are from three variants of the
 [pipeline](commit-pipeline.md), three runs each.
 

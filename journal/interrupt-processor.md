@@ -27,4 +27,5 @@ change remains the earlier experiment with `taskset`.
 
 Pinning the log threads *to* that processor, and keeping the emulator off it, saved 3 us per write and 0.3 ms of the median,
 since a sync's three wake-ups then cross no processors. It was not built: the busy interrupts need not be those of the log's
-disk, and a pinned log thread cannot leave a processor that another program fills.
+disk, and a pinned log thread cannot leave a processor that another program fills. [It was built later](thread-placement.md), when the
+flushes that were left on that processor turned out to delay every sync.

@@ -113,3 +113,11 @@ not measured again.
   partitioned filters, which cost three times as much to probe.
 - With all rows in the row cache, level 0 could hold 13 files instead of 8. By arithmetic that saves a
   fifth of the bytes and 0.6 us per write and node.
+
+## An hour on 80 GB, with table files
+
+`69fd303e` ran it once; [the manual](../docs/sizing.md#evidence) has the figures. The median second's p99, by five minutes, was
+15, 43, 340, 71, 4.8, 109, 299, a timeout, 203, 19, 98 and 152 ms. It shows no trend with the age of the data, and storage
+never stalled a write. The process had a niceness of -10, which I wrongly took to protect it: with
+scheduler autogroups, niceness counts only within one login. Nothing timed out after its group got that priority too, in minute 43.
+The run therefore shows sizes, reads and correctness, and says little about latency.

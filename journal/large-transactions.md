@@ -47,7 +47,7 @@ All figures are single runs with a 1 GiB budget, on a machine with a load of 50 
 | Five nodes on the emulated network, 2,000 writes a second: longest commit gap | 1,442 ms at 250 MiB | 68 ms at 300 MiB |
 | The same: p99 of the worst second, against 50 to 90 ms without it | 2,540 ms | 167 ms |
 
-    tests/unit/benchmarks/measure.py large-transaction --large-mib 300 --rate 2000 --parcels 100000 --duration 45
+    tests/benchmarks/measure.py large-transaction --large-mib 300 --rate 2000 --parcels 100000 --duration 45
 
 What remains of the p99 falls in the seconds in which fragments are sent. Smaller steps were not tried.
 

@@ -4,6 +4,9 @@ Each use was read against the other side's own text: the sources of Debian's Roc
 `HISTORY.md` from 7.9 to 9.7, and a running PostgreSQL 15. The kernel and OpenSSL rows come from
 reading our code against their documented contracts, with no experiment.
 
+This review precedes [the table files](table-files.md). RocksDB now only converts the storage of release 0.1.0, and
+`VACUUM` and `DISCARD ALL` after another statement of a pipeline give 25001.
+
 ## Found and fixed
 
 ### A scan ended early, without an error, at a damaged block

@@ -8,7 +8,7 @@ from west, and each of those steps was a burst that every small commit queued be
 
 ## Method
 
-`tests/unit/benchmarks/bulk_work.py` runs five nodes on the emulated network, beside `evening-sort` with one
+`tests/benchmarks/bulk_work.py` runs five nodes on the emulated network, beside `evening-sort` with one
 million parcels and 2,000 connections. Rows have 200 bytes and one index with random keys. The runs below
 used an idle 32-core machine, the table-file engine, a budget of 4 GiB, and tmpfs, because five nodes would
 otherwise share one disk. Each is a single run of 1,000 to 1,200 MB. The p99 is that of the median second,
@@ -95,3 +95,73 @@ The switch happens only where the transaction would have failed, so no `COPY` th
 - The advisory lock had the reservation's own key, and so blocked the commit that wrote it.
 - A transaction that had created the table kept its own catalog header, which lacked the reservation. The next `CREATE TABLE` received the loaded rows' storage.
 - The lock that keeps other schema changes from undoing a finished load also blocked the reservation of the same transaction's second load.
+
+## Sorted steps of index builds
+
+A step of 4,096 entries passed each through the write buffer's tree, the conflict index and the applier. The last two are single threads that small commits share.
+
+| Option | Verdict |
+|---|---|
+| Stage larger steps, and certify only their entries | Not built. Staging needs revalidation, which cannot see the removal of an absent entry |
+| Certify the whole table | Not built. Comparing snapshots would read the table once per step |
+| **Certify the rows of the step, and return to small steps after the first conflict** | Kept. It is an ordinary serializable transaction, and reuses the segments of `COPY` |
+
+Such a step gives up where a staged commit would lock its ranges, so it never makes a writer wait.
+`scan_speed.py --row-count 12000000 --memory-budget 3GiB --operations index`, alternating, on tmpfs at a load average of about 50:
+
+| | Million rows a second | Processor seconds |
+|---|---|---|
+| `69fd303e` | 1.9 / 2.2 / 1.9 | 20.0 / 18.8 / 20.2 |
+| Sorted steps | 3.2 / 3.1 / 3.1 | 14.4 / 15.1 / 15.3 |
+
+Wrong guess: 7 million. In a profile an entry still cost 510 ns on the workers, which sort it twice, and 130 ns on the one thread that builds fragments, and those
+phases do not overlap. Directly after a load, three single runs showed little or no gain; the load's flush is the suspected cause.
+
+## Foreign keys, domains and expressions
+
+Workers cannot record the locks that a reference needs, so the session checks the loaded table once at the end. That is proportional to the load only if the table was empty.
+The events of the first 2 MiB are dropped, because they name the old storage. Rows with domains or routines are encoded by the session, and still sorted and stored by the batch.
+
+Unique indexes at first did not use sorted steps. With them, an `INSERT ... ON CONFLICT DO NOTHING` 0.1 s into a build added a duplicate of the table's first row, and failed
+the build, in 19 of 20 runs. A small first step had not prevented that.
+That test assumed a time, and now waits until the first row is indexed, so unique indexes use sorted steps too. A row that no step has reached has never been protected.
+
+## Ten times more data than memory
+
+`scan_speed.py` now loads 35 million parcels (7.1 GB of text, with a random index) and 60 million events (3.3 GB) into one node with 8 processors, a budget of 1 GiB and a disk.
+The earlier figures had used tmpfs and 3 GiB, and hid most of this. At 512 MiB on a busy machine, events loaded at 58 MB/s, and an index took 33 s for 40 million rows.
+
+Elapsed times at a load average of 60 to 120 say little, so the table has processor seconds where it can. Each figure is one run, and only the last row was timed by itself.
+
+| Cause | Change | Evidence |
+|---|---|---|
+| The workers' workspaces counted against the half of the pool that rows may take, so with a small budget every segment was spilled and synced | Workspaces have three eighths of their own, and segments shrink with the pool | Found by reading |
+| One thread decoded, covered and encoded each put for the fragments | It copies a block of a run at once, and finds the cover's gaps by galloping | That thread: 146 to 43 ns per event |
+| The merge encoded each put again, sorted all of them, and copied them again | It merges the sorted slices and copies once | Not separated |
+| A batch was sorted only after the previous one had committed | It is sorted meanwhile, and only checked afterwards | Not separated |
+| A timestamp took a sixth of the processor time | The form of dumps is read without tokens. Short ASCII fields skip the UTF-8 decoder | With the two above: 950 to 790 ns per event on the workers |
+| One step that exceeded its size sent the rest of a build to small steps | It is repeated with an eighth | Found by reading |
+| The flush thread was half busy, and otherwise waited for its writes and syncs | Up to four threads flush a staged commit, each a key range | Parcels 103 to 142 MB/s, events 147 to 204, an index 1.8 to 2.7 million rows a second |
+
+Each part of a flush ends a file, and rows in key order are never rewritten. So parts are at least about a sixteenth of a memory table, and batches may now have 96 MiB.
+
+| Other option | Verdict |
+|---|---|
+| Write one flush while the previous one syncs | Not built. The row cache and the manifest need them in order, also after a failure |
+| Use reserved storage from the start, so that the first GiB overlaps its commit too | Not built. Every large `COPY` would lock its table. That GiB is still written twice, which matters less the larger the load is |
+| Check a unique index only at the end, by counting its entries | Not built. A duplicate would overwrite an entry that writers rely on |
+
+On an idle 32-core machine, with all changes; the host took 0.2, 10 and 14 processor seconds during the three runs:
+
+| | Runs |
+|---|---|
+| Parcels, MB/s | 223 / 186 / 225 |
+| Events, MB/s | 218 / 224 / 204 |
+| Index, million rows a second | 4.1 / 4.1 / 3.9 |
+| Unique index whose keys interleave with those of every earlier step | 1.0, one run |
+| Backup of 4.9 GB, MB/s | 519 / 693 / 350 |
+| Restore, MB/s | 579 / 609 / 500 |
+
+On 8 million events, in one run each, sorted steps raised a unique build from 1.3 to 1.7 million rows a second. On 60 million it spends 3 µs per key on a point read through up to 20 runs. Probing their filters by the batch is the next step. A backup passes through one TLS thread of the node, which allows about 690 MB/s.
+
+Wrong guess: that parsing and committing in turn was the main limit. The flush was.

@@ -30,7 +30,7 @@ root, `make build` and `python3-psycopg`.
 
 ## The evening peak
 
-`tests/unit/benchmarks/measure.py peak` at `34d8e15`: 60,000 writes a second for 300 s, 10 million parcels, 10,200
+`tests/benchmarks/measure.py peak` at `34d8e15`: 60,000 writes a second for 300 s, 10 million parcels, 10,200
 connections. All three runs passed the data check, and no transaction failed. Counts are the first run's.
 
 | | Count | p50 ms | p99 ms | p99.9 ms | Aborts |
@@ -321,7 +321,7 @@ own queue is empty, which took more than 35 s.
 
 ## Other workloads
 
-`tests/unit/benchmarks/workload_speed.py`: 36 pgbench clients, spread over the nodes, on loopback without
+`tests/benchmarks/workload_speed.py`: 36 pgbench clients, spread over the nodes, on loopback without
 delay, with synced commits, `SERIALIZABLE` and 500,000 rows. Each figure is the median of three 2 s
 runs, and PostgreSQL 15 alternates with the single node.
 
@@ -338,7 +338,7 @@ runs, and PostgreSQL 15 alternates with the single node.
 | COPY, rows | 393,843 (322,779) | 449,845 (415,790) | 556,148 (410,553) | 496,843 (342,137) |
 
 All nodes sync their logs to one disk here, which slows the writes of the larger clusters.
-[Schema](../docs/sql-schema.md#speed-beside-postgresql) has the times of bulk writes and schema changes.
+[The manual](../docs/sql-performance.md#writes-and-schema-changes) has the times of bulk writes and schema changes.
 
 ## Large transactions
 
@@ -356,6 +356,6 @@ On an 8-core AMD EPYC virtual machine, with small commits running beside the lar
 The third row is from this command. [The journal](large-transactions.md) describes the others.
 
 ```sh
-tests/unit/benchmarks/measure.py large-transaction --large-mib 1000 --rate 2000 --parcels 100000 --duration 100 \
+tests/benchmarks/measure.py large-transaction --large-mib 1000 --rate 2000 --parcels 100000 --duration 100 \
   --connections 1000 --memory-budget 1GiB
 ```

@@ -46,3 +46,11 @@ three statements; three alternating processes, on a machine with a load average 
 | `DELETE` with a cascade | 4,708, 3,061, 3,163 | 3,891, 3,119, 2,820 |
 
 No difference exceeds the noise.
+
+## Statement triggers of cascades
+
+The first version had one set of transition tables per table and event, and fired `AFTER STATEMENT` triggers
+after the last event. A row trigger therefore saw a table that grew between its calls, which PostgreSQL never shows.
+Statement triggers are now events of the same queue, and a trigger that receives a table closes it. Closed
+operations are freed after their last event, so a chain of any length keeps about two. Rather than copy the one known case,
+the test compares all 127 subsets of seven triggers, for eight statements, with PostgreSQL.

@@ -86,3 +86,47 @@ such entry needs. A large gain needs sorted runs that bypass certification.
 - **Skipping JSON containers without branches gained nothing.** In two alternating runs on a busy machine, a
   containment test went from 478 and 434 ms to 398 and 406, and a sum of nested fields from 258 and 283 to 597
   and 496. It was dropped. `jsonb` is stored as text, and only a binary form would close that gap.
+
+## A set of shapes that nobody had tuned for
+
+`billing` has 94 queries, written before any was run. The first run had a geometric mean of 0.62, at a load
+average of about 60. Each time is the best of up to six, in milliseconds, with 8 workers on both servers. Each row is one change.
+
+| Query | Cause | Before | After | PostgreSQL |
+|---|---|---|---|---|
+| Filter above a set function | SQL functions were not inlined | 1,787 | 0.1 | 0.4 |
+| Predicate function | The same | 283 | 0.5 | 0.7 |
+| Price function | The same, which also kept the scan in the session | 495 | 123 | 357 |
+| Twenty alternative keys | At most 16 alternatives used an index | 202 | 0.1 | 0.5 |
+| Latest of a union | `max` used an index only directly above a table | 41 | 0.1 | 0.3 |
+| Filter chosen by a `CASE` | A constant condition was not decided | 16 | 0.1 | 0.3 |
+| `~ '^prefix'`; `starts_with` | Only `LIKE` gave a range | 30; 26 | 0.2; 0.2 | 0.7; 0.6 |
+| Existence with `HAVING` | One probe, of the largest customer, was projected onto all 500, so a million rows were hashed | 271 | 18 | 25 |
+| Moving mean of numerics | Each frame was summed again | 1,921 | 507 | 711 |
+| Five fields of `jsonb` | Each field parses the text again. See below | 80 | | 26 |
+| `FETCH FIRST ... WITH TIES` | The session sorted all rows. See below; later runs took 216 to 481 | 183 | | 95 |
+
+Wrong guess: that a join of an integer to a numeric was not hashed. Three forms of it were at 0.4 to 1.2 of
+PostgreSQL's time before any change. All the large ratios were missing rewrites, and none a slow operator.
+
+Inlining happens in lowering, not in analysis, so stored views keep their calls. The plan lists the
+inlined functions, because it is shared between roles and each needs `EXECUTE`. A function that an index
+uses stays a call, or the query's expression would no longer equal the index's.
+
+## Ties, and fields of `jsonb`
+
+A sort directly below `WITH TIES`, with exactly its keys, now drops the rows past the last tie, on the workers too. The usual bound could not be used: it also reaches a subquery's sort by
+more keys, which would drop tied rows.
+
+A member look-up follows brackets and quotes 16 bytes at a time, by bit masks, and no longer calls `memmem`, whose preparation took longer than a small document.
+
+Time divided by PostgreSQL's, with literals and with parameters. Both versions ran at once, at a load average of about 70, so small differences mean nothing.
+
+| Query | Before | After |
+|---|---|---|
+| Ties, 400,000 rows, 8 workers | 1.1, 1.1 | 0.7, 0.4 |
+| Five fields, the same | 2.7, 2.7 | 2.0, 1.8 |
+| Five fields, 200,000 rows, processor time without workers | 8.1, 5.5 | 2.2, 1.9 |
+| Field totals, the same | 3.5, 2.4 | 1.2, 1.0 |
+
+In the last two rows PostgreSQL's own times doubled between the runs. Quorate's fell from 120 to 66 ms and from 66 to 39.

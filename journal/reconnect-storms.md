@@ -56,3 +56,32 @@ Every other queue was read for work that is done for a requester who has gone.
 | Replays on the sequencer | Bounded, and declined after their deadline |
 | Submissions on the sequencer | Bounded per origin, and their outcome is unknown to a client that has left |
 | HTTP | No queue; the oldest of 256 connections is closed |
+
+## At the peak
+
+`outages.py reconnects` adds 10,200 logins to 60,000 writes a second. On an idle 32-core machine they took 10.2 / 9.8 / 6.8 s, and the established
+clients' median second had a p99 of 120 / 120 / 132 ms, against 31 and 26 ms before the last two storms. The seconds before the first were already disturbed.
+
+I suspected the logins' work on the SQL loops. In a profile on a busy machine those loops ran 40% of the time, and a node's TLS threads used 0.4 cores together.
+The scheduler's statistics showed the wait: the load's own threads were runnable, but not running, for 17 to 54% of the time. The storm's 24 Python processes share
+their processors, and a niceness of 10 does not make them yield at once. With those processes under `SCHED_IDLE`, a storm did not end within 60 s in the only run, so that change was undone.
+
+## The server's part
+
+The storm now has a quarter of the servers' processors to itself. These runs had a third of the scale, on 14 processors of a busy machine: one loop per node, 20,000 writes a second and 3,400 logins.
+The p99 still rose, so the server has a part in it. A trace of context switches showed no blocking call on a loop. It was preempted for 30 to 35% of the time, for up to 20 ms, while the TLS threads added 1.1 processors
+to the seven that the servers had. A login costs a TLS thread about 0.45 ms.
+
+A handshake step resumes on its loop as late as any request would. So that delay now postpones new logins, by at most four times the step's processor time. A loop that keeps up is not slowed, and a late one
+still gets a quarter of a processor for handshakes. A fixed quarter would slow every storm, most of all with large RSA keys.
+
+| The median second's p99 before and during each storm, ms | Without the pause | With it |
+|---|---|---|
+| Separate runs | 45, 98; 105, 86; 38, 138; 47, 188; 41, 70; 42, 121 | 69, 81; 44, 72; 42, 68 |
+| Alternating in one run | 46, 98; 35, 89; 36, 52 | 34, 61; 38, 44; 44, 183 |
+| Seconds until all had committed | 1.7 to 3.1 | 1.4 to 2.0, and once 6.9 |
+
+The median ratio fell from 2.2 to 1.6, but the ranges overlap. With 6,000 logins it was 3.1, 2.3 and 2.5. **The target of 1.5 is not shown.**
+
+The only run at full scale on an idle machine failed: its first storm did not end within 60 s. A storm process had 1,700 clients, and needs about as long as their timeout to serve them all once. With 2,000 per process
+the server without the pause failed likewise. Each process now has at most 512 logins in progress, and 6,000 then took 2.9 to 3.0 s. That is a milder storm than 10,200 machines would make, and it has not been run at full scale.

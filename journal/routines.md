@@ -34,7 +34,7 @@ A domain is its base type plus an OID, so operators, indexes and storage do not 
 
 ## Speed
 
-`tests/benchmarks/compare_routines.py` produces the [table in the manual](../docs/routines.md#speed). Its first run showed two avoidable costs:
+`tests/benchmarks/compare_routines.py` produces the [table in the manual](../docs/sql-performance.md#routines). Its first run showed two avoidable costs:
 
 - A `RETURN` body took 975 ns per call, mostly to set its pinned search path. That is now skipped if the session has the same one.
 - `EXECUTE` took 26 µs, half of it in the parser library's protobuf encoding. A routine now keeps its last parsed text. It does not keep the plan, in which a literal such as `'now'` would be fixed.

@@ -51,7 +51,10 @@ for the block. That gave 56 / 58 / 61 beside it, and 239 / 193 / 249 instead of 
 | Option, not built | Why not |
 |---|---|
 | The sequencer answers a lock request before a quorum has logged it; about 180 a second | A deposed sequencer could answer, so a write might miss an acknowledged commit |
-| Not waiting for a table's lock when no row needs one | A schema change that arrives first would again give the block 40001 |
+| A node keeps the table's lock for 100 ms after a commit, for its next inserts | `LOCK TABLE NOWAIT` would fail although no block is open |
+
+A block that already holds locks now requests such a table's lock without waiting. The price is a 40001 if a schema change has asked first, and the block's
+node has not yet heard of it.
 
 ## Retries at SERIALIZABLE
 
@@ -69,3 +72,40 @@ Three clusters ran at the same time, with two warehouses or tables and 30 client
 Passing alone was first rejected. With 100 clients it took pgbench from 266 / 279 / 246 to 273 / 306 / 241, and the locks with counters from
 183 / 160 / 157 to 194 / 180 / 188. With shared locks it also gathers the readers into one turn. A request is passed at most eight times. An attempt can be
 aborted before it writes, so from the fourth loss on nothing is shared. sysbench gains nothing, because its retries draw new keys.
+
+## Rooflines
+
+A holder has its row from the grant's ordering until its commit is ordered: one round trip, or 13.6 ms on average over these sites, and about 18 ms with batching and
+the client's statements. Each lock request in between adds as much.
+
+| Workload | Turns per transaction | Limit a second at 13.6 and 18 ms | Twice PostgreSQL |
+|---|---|---|---|
+| pgbench, ten branches, `READ COMMITTED` | One; two while the insert waited | 735 and 555 | 525 |
+| The same, `SERIALIZABLE` | One | 735 and 555 | 1,060, so only replay can reach it |
+| `tpcc`, three warehouses, `SERIALIZABLE` | 0.43 for payments, and the orders' shared turns | Below 513 and 388 | 450 |
+
+At `READ COMMITTED`, an order of `tpcc` holds its district for about 23 round trips, and PostgreSQL's for 35 of 8.8 ms. Those are equal, and nothing below changes them.
+
+## Wasted turns
+
+- A retry locked the rows that had changed, so it could hold its branch and lose on its teller. It now locks all existing rows that it wrote, up to 16.
+- A retry passed waiting ones only at a release, and not when it arrived at a free row.
+- sysbench's retries locked the rows of transactions that they no longer were. Without any lock before the fourth loss it did 99 / 92 / 90 a second beside 62 / 56 / 57.
+  Now a loss on a key that the previous attempt did not certify starts a new history, since no lock could have prevented it.
+
+The first two together took pgbench from 280 / 291 / 241 to 336 / 414 / 301 on an overloaded machine; they were not measured apart. Allowing 64 passes gave
+330 / 454 / 356, and batch intervals of 0.1 ms on top of that 359 / 421 / 300. Neither is clear of the noise, and neither was kept.
+
+All changes, in runs of 4 to 5 s, with the clusters at the same time on 14 processors:
+
+| Workload | Before | After | PostgreSQL |
+|---|---|---|---|
+| pgbench, prepared, 100 clients, `READ COMMITTED` | 285 / 260 / 281 | 541 / 529 / 523 | 272 / 265 / 249 |
+| The same, `SERIALIZABLE` | 355 / 353 / 353 | 542 / 554 / 532 | 515 / 428 / 536 |
+| sysbench, read-write, two tables, 30 clients, `SERIALIZABLE` | 66 / 73 / 63 | 83 / 88 / 84 | |
+| `tpcc`, two warehouses, 30 clients, `SERIALIZABLE` | 140 / 138 / 140 | 148 / 147 / 147 | |
+| pgbench, simple, 100 clients, `READ COMMITTED` | | 420 / 461 / 432 | 279 / 276 / 290 |
+| The same, extended | | 471 / 492 / 498 | 291 / 294 / 290 |
+
+The last two rows are from a later run. Beside it, a lock and then counters did 161 / 176 / 167 blocks a second with 100 clients, and 2,131 / 2,152 / 2,268 with replay. In the
+other order they did 134 / 141 / 140 and 2,231 / 2,467 / 2,448. The first figures are below the earlier 199, but the old code did not run beside them.

@@ -10,7 +10,7 @@ the busiest parcel gets 37 scans a second, so an attempt of 30 ms wins one time 
 
 The same 40 scans a second on one parcel need only 600 parcels at 1,200 writes a second:
 
-    tests/unit/benchmarks/measure.py peak --parcels 600 --rate 1200 --duration 30 --retention 8 --connections 500
+    tests/benchmarks/measure.py peak --parcels 600 --rate 1200 --duration 30 --retention 8 --connections 500
 
 Old and new ran at the same time on a machine with a load of 40 to 60 from other work. That lengthens
 every wait and so every conflict window; compare within a pair only.

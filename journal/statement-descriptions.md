@@ -47,3 +47,6 @@ Two checks go beyond the transaction, both for `COPY` alone. A read-only block w
 node without a quorum, describes old types where PostgreSQL would describe new ones, so that catalog is
 kept. And asyncpg caches the named description without ever executing it. PostgreSQL then reads its
 bytes as the new type, as in the second row; the 0A000 stays, because it is no false error.
+
+It is a false error if that description came from a block's old snapshot. Two remedies were rejected unbuilt. Decoding the data as the described types
+would store wrong values for a client that knows the new ones. Describing the current types would make the same query fail in that read-only block.

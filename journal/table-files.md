@@ -57,7 +57,7 @@ recent tables now shrink to a quarter in that state, which frees about 125 of 90
 
 ## Costs elsewhere
 
-`tests/unit/benchmarks/storage_costs.py`: one node with a budget of 512 MiB and an ample page cache. One run, with both builds
+`tests/benchmarks/storage_costs.py`: one node with a budget of 512 MiB and an ample page cache. One run, with both builds
 side by side on a busy machine. The builds also differ outside storage. Each cell is 951e4d8, then the table files.
 
 | Workload | Writes, s | Flush and merge CPU, s | Written MB | On disk, MB | Read CPU, s |

@@ -9,9 +9,9 @@
 | Size | Estimated at 2,500 lines; not built | About 500 lines |
 | New mechanisms | A catalog overlay with its own OIDs and version; a second write buffer beneath reads, savepoints and commits; exceptions in locking, certification, sequences and parallel scans | An entry in the search path, and removal |
 | A write costs | No round trip | A commit |
-| Creation conflicts with | Nothing | Every concurrent schema change |
+| Creation conflicts with | Nothing | At first every concurrent schema change; see [merges](catalog-merges.md) |
 
-The second was chosen because it leaves the commit path unchanged. Its weakness is the last row: many clients that each create a table with `ON COMMIT DROP` per request run one after another, and each creation empties the plan caches. That workload needs the local store.
+The second was chosen because it leaves the commit path unchanged. Its weakness remains that many clients that each create a table with `ON COMMIT DROP` per request commit one after another, and each creation empties the plan caches. That workload needs the local store.
 
 ## Decisions
 

@@ -6,7 +6,7 @@ A statement read the clock once per 256 rows. With rows of 1.1 MB that blocked a
 
 Reading the clock for each row would cost a narrow scan a large part of its time, and a ticking thread would wake an idle node. Instead the number of steps between two readings adapts to about 10 us, and a large value or a JSON token counts as steps too. A fiber whose slice has expired enters a second queue, ordered by the present time plus its run time, capped at 10 ms. A turn of the loop runs one 100 us slice from there, or as many as fit into an eighth of the time that its other work took, so nothing starves.
 
-`tests/unit/benchmarks/interference.py` runs `evening-sort` at 25,000 a second with 5,000 TLS clients on five emulated nodes, for 6 s per case. Three runs each, alternating, on an otherwise idle 32-core virtual machine:
+`tests/benchmarks/interference.py` runs `evening-sort` at 25,000 a second with 5,000 TLS clients on five emulated nodes, for 6 s per case. Three runs each, alternating, on an otherwise idle 32-core virtual machine:
 
 | | Write p99 alone, ms | Beside 12 scans | Median beside them | Scans finished |
 |---|---|---|---|---|

@@ -47,3 +47,13 @@ latency for its whole duration. The bound of 1.2 times is therefore shown only i
 
 The catch-up of 45 million entries has no result on this design. Its one run, on the same host, was stopped after 380 s, of which
 building the backlog probably took most.
+
+A later run on a quieter host (`transfers.py snapshot --duration 55 --parcels 1000000`) sent one snapshot within a site and one between sites, at 180 and 186 MB/s.
+The median second's p99 went from 37.5 to 37.1 ms, and from 22.7 to 24.2 ms. The first had 2.6 cores of steal time, and a worst second of 2.3 s, which came from the clients of
+central and not from the donor's site. The second's worst was 29 ms.
+
+Ten catch-ups of 45 million entries were attempted on a machine with a load average of 80 to 150. The cluster could not carry 25,000 writes a second there, and held 58 elections.
+The first catch-up had not ended after 12 minutes, and was stopped. It says nothing about the target.
+
+On an idle machine, one catch-up of 48 million entries took 106 s, at a mean budget of 108 MB/s. The median second's p99 went from 25.5 to 27.4 ms, and the worst second had 178 ms.
+The joiner shares the disk with the others there, so the budget trades the time for the p99. [Separate machines](separate-machines.md#release-040-again-a-lost-site-and-the-long-catch-up) were no faster.

@@ -1,12 +1,14 @@
 include(GNUInstallDirs)
 
-install(FILES quorate@.service quorate-archive@.service DESTINATION lib/systemd/system)
+install(FILES quorate@.service quorate-archive@.service quorate-repository-archive@.service
+        DESTINATION lib/systemd/system)
 install(FILES quorate.sysctl DESTINATION lib/sysctl.d RENAME 60-quorate.conf)
 install(FILES quorate.1 quorate-bench.1 DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples/ DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples
         PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
-install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md ${PROJECT_SOURCE_DIR}/NOTICE
+        DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 
 set(CPACK_PACKAGE_CONTACT "The Quorate authors")

@@ -36,6 +36,8 @@ class KeyIntervalSet {
 
   // Takes constant amortized time. Precondition: no interval begins after `key`.
   void append_key(std::string_view key, std::size_t max_size);
+  // Whether an interval that begins at `begin` becomes part of the last one.
+  [[nodiscard]] bool should_merge(std::string_view begin) const;
   // Appends a read of `key_kind` for each single key, and a range for each other interval.
   void append_reads(std::string& read_set, ReadKind key_kind) const;
 
@@ -51,8 +53,6 @@ class KeyIntervalSet {
  private:
   // Returns the first interval that ends after `key`, or null.
   [[nodiscard]] const KeyInterval* find_next_interval(std::string_view key) const;
-  // Whether an interval that begins at `begin` becomes part of the last one.
-  [[nodiscard]] bool should_merge(std::string_view begin) const;
   void append_interval(KeyInterval interval);
   void widen_intervals(std::size_t max_size);
 

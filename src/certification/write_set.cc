@@ -39,6 +39,13 @@ ReadSetHeader decode_read_set_header(Decoder& decoder) {
 }
 
 [[gnu::flatten]] CertifiedRead decode_read(Decoder& decoder) {
+  // Nearly every read is of one key, whose kind and size take a byte each.
+  if (const std::string_view bytes = decoder.get_remaining();
+      bytes.size() >= 2 && static_cast<ReadKind>(bytes[0]) < ReadKind::range &&
+      static_cast<std::uint8_t>(bytes[1]) < 0x80) {
+    return {static_cast<ReadKind>(bytes[0]),
+            decoder.read_raw(2 + static_cast<std::uint8_t>(bytes[1])).substr(2)};
+  }
   CertifiedRead read;
   decoder(read.kind, read.key);
   if (read.kind > ReadKind::range) {

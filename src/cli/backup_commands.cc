@@ -6,42 +6,19 @@
 #include <thread>
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/time/time.h>
 
+#include "cli/archiver.h"
 #include "cli/backup_directory.h"
 #include "cli/backup_writer.h"
 #include "cli/checkpoint_fetcher.h"
 #include "cli/cluster_client.h"
 #include "cli/copy_progress.h"
-#include "cli/log_fetcher.h"
+#include "cli/output.h"
 #include "common/status_macros.h"
 #include "server/errors.h"
 
 namespace quorate {
 namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration checkpoint_timeout = 10min;
-constexpr Duration archive_poll_interval = 200ms;
-constexpr Duration archive_stall_timeout = 5min;
-// With --once, a synced node has already applied the target.
-constexpr Duration catch_up_stall_timeout = 10s;
-
-std::string choose_backup_node(ClusterClient& client) {
-  const NodeStatus sequencer = client.find_synced_node();
-  for (const NodeStatus& status : client.fetch_all_statuses()) {
-    if (status["state"] == "synced" && status["name"] != sequencer["name"]) {
-      return status["name"];
-    }
-  }
-  return sequencer["name"];
-}
-
-SequenceNumber submit_barrier(const Configuration& configuration) {
-  ClusterClient client(configuration);
-  return require_value(client.call_node(client.find_synced_node()["name"], BarrierRequest{}));
-}
 
 // NotFound: the node no longer has the checkpoint. Precondition: a backup has begun.
 absl::Status copy_checkpoint(const Configuration& configuration, BackupWriter& writer) {
@@ -124,10 +101,6 @@ void write_backup(const Configuration& configuration, const std::string& node_na
 
 }  // namespace
 
-std::string format_time(WallTime time) {
-  return absl::FormatTime("%FT%H:%M:%E6SZ", absl::FromChrono(time), absl::UTCTimeZone());
-}
-
 void back_up_cluster(const Configuration& configuration, const std::string& node_name,
                      const std::filesystem::path& directory) {
   const auto has_file = [&](const char* name) { return std::filesystem::exists(directory / name); };
@@ -143,6 +116,7 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,
                  bool exits_when_current) {
   BackupDirectory backup(directory, AccessMode::read_write);
+<<<<<<< HEAD
   Log& log = backup.get_log();
   const BackupDescription& description = backup.get_description();
   const SequenceNumber target = exits_when_current
@@ -160,12 +134,33 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
   LogPosition last_position = log.get_state().last_position;
   const SequenceNumber& last = last_position.sequence_number;
   fmt::print("Archiving from sequence number {}\n", last + 1);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  Log& log = backup.get_log();
+  const BackupDescription& description = backup.get_description();
+  const SequenceNumber target = exits_when_current
+                                    ? submit_barrier(configuration)
+                                    : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
+  const std::uint64_t archive_id =
+      (description.manifest.checkpoint_id & checkpoint_id_mask) |
+      (hash_value(std::filesystem::canonical(directory)) & ~checkpoint_id_mask);
+  LogFetcher fetcher(configuration, description.cluster_id, archive_id,
+                     exits_when_current ? catch_up_stall_timeout : archive_stall_timeout);
+  LogPosition last_position = log.get_state().last_position;
+  const SequenceNumber& last = last_position.sequence_number;
+  fmt::print("Archiving from sequence number {}\n", last + 1);
+=======
+  Archiver archiver(
+      configuration, backup.get_description(), std::filesystem::canonical(directory),
+      exits_when_current ? std::optional(submit_barrier(configuration)) : std::nullopt);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // Reading a large archive takes long, and new entries must not wait for it.
   std::atomic<bool> is_exiting = false;
-  std::future<void> verification = std::async(std::launch::async, [&, last_verified = last] {
-    backup.read_archive(last_verified, [&](const std::vector<Batch>&) { return !is_exiting; });
-  });
+  std::future<void> verification =
+      std::async(std::launch::async, [&, last_verified = backup.get_last_sequence_number()] {
+        backup.read_archive(last_verified, [&](const std::vector<Batch>&) { return !is_exiting; });
+      });
   const absl::Cleanup cancel_verification = [&] { is_exiting = true; };
+<<<<<<< HEAD
   do {
     if (verification.valid() && verification.wait_for(0s) == std::future_status::ready) {
       verification.get();
@@ -195,6 +190,47 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
       std::this_thread::sleep_for(archive_poll_interval);
     }
   } while (last < target);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  do {
+    if (verification.valid() && verification.wait_for(0s) == std::future_status::ready) {
+      verification.get();
+    }
+    const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
+    if (!batches.empty()) {
+      require_ok(log.append(batches));
+      last_position = batches.back().get_last_position();
+    } else if (last > target) {
+      throw OperationError(
+          "the archive ends at entry {}, but the cluster at entry {}: its data directories were "
+          "rolled back; take a new backup",
+          last, target);
+    }
+    // The next request tells the node that these entries are archived.
+    backup.check_paths();
+    // A short answer means that the archive is current; a pause lets the next one be large.
+    std::size_t byte_count = 0;
+    for (const Batch& batch : batches) {
+      byte_count += batch.get_bytes().size();
+    }
+    if (byte_count < std::size_t{1} << 20U && last < target) {
+      std::this_thread::sleep_for(archive_poll_interval);
+    }
+  } while (last < target);
+=======
+  const SequenceNumber last = archiver.copy_log(
+      backup.get_last_position(),
+      [&](std::span<const Batch> batches) {
+        if (verification.valid() &&
+            verification.wait_for(Duration::zero()) == std::future_status::ready) {
+          verification.get();
+        }
+        if (!batches.empty()) {
+          backup.append_batches(batches);
+        }
+        backup.check_paths();
+      },
+      /*poll_interval=*/std::chrono::milliseconds(200));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (verification.valid()) {
     verification.get();
   }

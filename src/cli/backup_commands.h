@@ -19,6 +19,4 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,
                  bool exits_when_current);
 
-std::string format_time(WallTime time);
-
 }  // namespace quorate

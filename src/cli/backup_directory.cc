@@ -1,5 +1,8 @@
 #include "cli/backup_directory.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <sys/file.h>
+
 #include "cli/backup_format.h"
 #include "server/errors.h"
 
@@ -12,12 +15,27 @@ using backup_format::manifest_name;
 constexpr std::size_t archive_read_size = std::size_t{16} << 20U;
 constexpr std::size_t segment_count_per_check = 16;
 
+std::unique_ptr<FileSystem> open_directory(const std::filesystem::path& path,
+                                           AccessMode access_mode) {
+  return require_value(access_mode == AccessMode::read_only ? open_unlocked_file_system(path)
+                                                            : open_posix_file_system(path));
+}
+
 std::unique_ptr<FileSystem> open_complete_backup(const std::filesystem::path& path,
                                                  AccessMode access_mode) {
   if (!std::filesystem::exists(path / manifest_name) || !std::filesystem::exists(path / "log")) {
     throw OperationError("--directory={} holds no complete backup", path.string());
   }
-  return require_value(open_posix_file_system(path, access_mode));
+  return open_directory(path, access_mode);
+}
+
+// Keeps a reader from opening the log during a write, which would look like damage.
+auto lock_log_end(const File& manifest_file, AccessMode access_mode) {
+  const int descriptor = manifest_file.get_descriptor();
+  if (flock(descriptor, access_mode == AccessMode::read_only ? LOCK_SH : LOCK_EX) != 0) {
+    require_ok(absl::ErrnoToStatus(errno, "cannot lock the backup's manifest"));
+  }
+  return absl::MakeCleanup([descriptor] { flock(descriptor, LOCK_UN); });
 }
 
 }  // namespace
@@ -29,7 +47,8 @@ BackupDirectory::BackupDirectory(const std::filesystem::path& path, AccessMode a
   backup_format::Record record = backup_format::read_record(*files_, manifest_name);
   description_ = std::move(record.description);
   checkpoint_checksum_ = record.checksum;
-  log_files_ = require_value(open_posix_file_system(path / "log", access_mode));
+  log_files_ = open_directory(path / "log", access_mode);
+  const auto lock = lock_log_end(*manifest_file_, access_mode);
   // The entries after a gap may be the last copy, and the missing file may still turn up.
   const auto refuse_repair = [](const std::string& damage) {
     return absl::DataLossError(
@@ -61,6 +80,7 @@ std::optional<std::string> BackupDirectory::find_log_damage() const {
   return std::nullopt;
 }
 
+<<<<<<< HEAD
 bool BackupDirectory::needs_catch_up() const {
   return std::filesystem::exists(files_->get_path(backup_format::catch_up_name));
 }
@@ -68,6 +88,24 @@ bool BackupDirectory::needs_catch_up() const {
 void BackupDirectory::finish_catch_up() {
   require_ok(files_->remove_file(backup_format::catch_up_name));
   require_ok(files_->sync_directory());
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+SequenceNumber BackupDirectory::get_last_sequence_number() const {
+  const LogPosition base = description_.manifest.state.position;
+  return (log_->get_base_position() == base ? get_last_position() : base).sequence_number;
+}
+
+WallTime BackupDirectory::read_last_time() const {
+  const StorageState& base = description_.manifest.state;
+  const SequenceNumber last = get_last_sequence_number();
+  return last == base.position.sequence_number ? base.timestamp
+                                               : require_value(log_->read_timestamp(last));
+}
+
+void BackupDirectory::append_batches(std::span<const Batch> batches) {
+  const auto lock = lock_log_end(*manifest_file_, AccessMode::read_write);
+  require_ok(log_->append(batches));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void BackupDirectory::check_paths() {
@@ -76,8 +114,7 @@ void BackupDirectory::check_paths() {
   require_ok(log_->check_paths(segment_count_per_check));
 }
 
-void BackupDirectory::read_archive(
-    SequenceNumber last, absl::FunctionRef<bool(std::vector<Batch>&)> handle_batches) const {
+void BackupDirectory::read_archive(SequenceNumber last, BatchHandler handle_batches) const {
   SequenceNumber position = description_.manifest.state.position.sequence_number;
   for (bool continues = true; continues && position < last;) {
     absl::StatusOr<SharedBytes> bytes = log_->read(position + 1, archive_read_size);
@@ -92,8 +129,7 @@ void BackupDirectory::read_archive(
   }
 }
 
-void BackupDirectory::read_checkpoint(
-    absl::FunctionRef<void(std::uint64_t offset, std::string_view chunk)> handle_chunk) const {
+void BackupDirectory::read_checkpoint(ChunkHandler handle_chunk) const {
   const std::uint64_t total_size = description_.manifest.get_total_size();
   if (const std::uint64_t size = require_value(checkpoint_file_->get_size()); size != total_size) {
     throw OperationError("{} has {} bytes, expected {}", files_->get_path(checkpoint_name), size,

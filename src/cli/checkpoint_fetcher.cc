@@ -12,13 +12,28 @@ constexpr Duration chunk_timeout = std::chrono::minutes(2);
 
 }  // namespace
 
+std::string choose_backup_node(ClusterClient& client, std::string_view preferred_name) {
+  const std::string sequencer_name = client.find_synced_node()["name"];
+  std::string chosen_name = sequencer_name;
+  for (const NodeStatus& status : client.fetch_all_statuses()) {
+    if (const std::string name = status["name"];
+        status["state"] == "synced" && name == preferred_name) {
+      return name;
+    }
+    if (status["state"] == "synced" && chosen_name == sequencer_name) {
+      chosen_name = status["name"];
+    }
+  }
+  return chosen_name;
+}
+
 CheckpointFetcher::CheckpointFetcher(const Configuration& configuration, std::string node_name,
                                      const CheckpointManifest& manifest, std::uint64_t start_offset)
     : node_name_(std::move(node_name)),
       checkpoint_id_(manifest.checkpoint_id),
       total_size_(manifest.get_total_size()),
       is_parallel_(decode_applied_view(manifest.state).cluster_version >= ClusterVersion::v4),
-      requested_offset_(start_offset) {
+      ranges_{{start_offset, total_size_}} {
   while (clients_.size() < connection_count) {
     clients_.emplace_back(configuration);
   }
@@ -27,18 +42,23 @@ CheckpointFetcher::CheckpointFetcher(const Configuration& configuration, std::st
 absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_size) {
   if (!is_parallel_) {
     auto chunk = clients_.front().call_node(
-        node_name_, ReadBackupRequest{checkpoint_id_, requested_offset_}, chunk_timeout);
-    requested_offset_ += chunk.ok() ? chunk->size() : 0;
+        node_name_, ReadBackupRequest{checkpoint_id_, ranges_.front().begin}, chunk_timeout);
+    ranges_.front().begin += chunk.ok() ? chunk->size() : 0;
     return chunk;
   }
-  for (; chunks_.size() < connection_count && requested_offset_ < total_size_;
-       requested_offset_ += chunk_size) {
-    chunks_.push_back(std::async(
-        std::launch::async,
-        [this, &client = clients_[request_count_++ % connection_count],
-         request = ReadBackupRequest{checkpoint_id_, requested_offset_, chunk_size, stored_size}] {
-          return client.call_node(node_name_, request, chunk_timeout);
-        }));
+  while (chunks_.size() < connection_count && !ranges_.empty()) {
+    const auto [offset, end] = ranges_.front();
+    const std::uint64_t size = std::min(chunk_size, end - offset);
+    ranges_.front().begin += size;
+    if (offset + size == end) {
+      ranges_.pop_front();
+    }
+    chunks_.push_back(
+        std::async(std::launch::async,
+                   [this, &client = clients_[request_count_++ % connection_count],
+                    request = ReadBackupRequest{checkpoint_id_, offset, size, stored_size}] {
+                     return client.call_node(node_name_, request, chunk_timeout);
+                   }));
   }
   const std::uint64_t offset = requested_offset_ - chunks_.size() * chunk_size;
   absl::StatusOr<SharedBytes> chunk = chunks_.front().get();

@@ -9,12 +9,29 @@
 
 namespace quorate {
 
+inline constexpr Duration checkpoint_timeout = std::chrono::minutes(10);
+
+// A synced node: `preferred_name` if possible, and otherwise not the sequencer if possible.
+std::string choose_backup_node(ClusterClient& client, std::string_view preferred_name = {});
+
 // Reads a node's checkpoint in order, over parallel connections.
 class CheckpointFetcher {
  public:
+  // The bytes [begin, end) of the stream.
+  struct Range {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+  };
+
   CheckpointFetcher(const Configuration& configuration, std::string node_name,
                     const CheckpointManifest& manifest, std::uint64_t start_offset);
 
+  // Fetches only these ascending ranges, and no chunk spans two. Call it first. Precondition: the
+  // node runs release 0.4 or later.
+  void select_ranges(std::deque<Range> ranges) {
+    ranges_ = std::move(ranges);
+    is_parallel_ = true;
+  }
   // Returns the next bytes. The node may release those before stored_size. For both, NotFound means
   // that it no longer has the checkpoint.
   absl::StatusOr<SharedBytes> fetch_chunk(std::uint64_t stored_size);
@@ -27,8 +44,9 @@ class CheckpointFetcher {
   const std::uint64_t checkpoint_id_;
   const std::uint64_t total_size_;
   // A node of release 0.3 chooses the size of each chunk, and so answers one request at a time.
-  const bool is_parallel_;
-  std::uint64_t requested_offset_;
+  bool is_parallel_;
+  // Those that have not been requested.
+  std::deque<Range> ranges_;
   std::uint64_t request_count_ = 0;
   std::deque<ClusterClient> clients_;
   std::deque<std::future<absl::StatusOr<SharedBytes>>> chunks_;

@@ -9,6 +9,7 @@
 #include <openssl/rand.h>
 
 #include "cli/cluster_client.h"
+#include "cli/output.h"
 #include "cli/recovery_commands.h"
 #include "common/random.h"
 #include "group/quorum.h"
@@ -18,25 +19,8 @@ namespace quorate {
 namespace {
 
 using namespace std::chrono_literals;
-using Table = std::vector<std::vector<std::string>>;
 
 constexpr std::chrono::seconds initialization_timeout = 30s;
-
-void print_table(const Table& rows) {
-  std::vector<std::size_t> widths(rows.front().size());
-  for (const auto& row : rows) {
-    // A row's last cell is not padded, so it may be long.
-    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
-      widths[index] = std::max(widths[index], row[index].size() + 2);
-    }
-  }
-  for (const auto& row : rows) {
-    for (std::size_t index = 0; index + 1 < row.size(); ++index) {
-      fmt::print("{:<{}}", row[index], widths[index]);
-    }
-    fmt::print("{}\n", row.back());
-  }
-}
 
 std::string describe_transfer(const NodeStatus& transfer) {
   if (transfer.is_null()) {
@@ -278,6 +262,7 @@ bool print_status(const Configuration& configuration, bool is_json) {
       row.push_back(status["error"]);
       continue;
     }
+    row.back() += status.value("is_drained", false) ? ", drained" : "";
     const std::uint64_t applied = status["applied_sequence_number"];
     row.insert(row.end(),
                {status["is_sequencer"] == true ? "sequencer" : "-", status["view_id"].dump(),

@@ -11,9 +11,15 @@
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
 #include "cli/dev_cluster.h"
+#include "cli/maintenance_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
+<<<<<<< HEAD
 #include "runtime/fiber.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "cli/repository/repository_commands.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "server/errors.h"
 #include "server/node_process.h"
 
@@ -25,10 +31,18 @@ struct Arguments {
   std::string node_name;
   std::string directory;
   std::string report_directory;
+  std::string client_name;
+  std::string role_name;
+  std::string time;
   bool is_json = false;
   std::optional<int> wait_seconds;
   bool exits_when_current = false;
   RestoreTarget restore_target;
+  std::string repository_name;
+  std::size_t kept_count = 0;
+  ClusterId removed_cluster_id;
+  std::string work_directory;
+  sql::TableScriptOptions table_options;
   std::optional<std::string> confirmation;
   DevClusterOptions dev_options;
   std::string signal_name = "KILL";
@@ -135,8 +149,30 @@ class CommandLine {
                 create_credentials);
     add_command(certificates, "reload", "Make every node read its certificate again",
                 reload_node_certificates);
-    add_command(add_group("config", "Work with the configuration file"), "check",
-                "Validate the file and list the failures that it survives",
+    CLI::App* issue = add_command(certificates, "issue", "Create a SQL client's certificate",
+                                  [this](const auto& configuration) {
+                                    issue_certificate(configuration, arguments_.client_name,
+                                                      arguments_.role_name);
+                                  });
+    issue->add_option("--role", arguments_.role_name, "The role that it logs in as")->required();
+    CLI::App* revoke =
+        add_command(certificates, "revoke", "Add a SQL client to the revocation list",
+                    [this](const auto& configuration) {
+                      revoke_certificate(configuration, arguments_.client_name);
+                    });
+    for (CLI::App* command : {issue, revoke}) {
+      command->add_option("--client", arguments_.client_name, "The device's or person's name")
+          ->required();
+    }
+    add_command(
+        add_group("audit", "Manage quorate.audit_events"), "prune", "Remove old events",
+        [this](const auto& configuration) { prune_audit_events(configuration, arguments_.time); })
+        ->add_option("--before", arguments_.time, "A time, such as 2027-01-07T18:30:00Z")
+        ->required();
+    CLI::App* file = add_group("config", "Work with the configuration file");
+    add_command(file, "reload", "Make every node apply its file and certificates",
+                reload_node_configurations);
+    add_command(file, "check", "Validate the file and list the failures that it survives",
                 print_failure_tolerance);
   }
 
@@ -172,42 +208,139 @@ class CommandLine {
     add_change("update", "Apply a node's weight, site and peer_address from the file", update_node);
     add_change("remove", "Remove a node", remove_node);
     add_change("confirm", "Attest that a restarted node's disk was not restored", confirm_node);
+<<<<<<< HEAD
     add_change("move-log", "Move a stopped node's log after a change of log_directory",
                move_node_log);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    add_change("drain", "Stop serving clients; the node keeps voting", drain_node);
+    add_change("resume", "Serve clients again", resume_node);
+    group = add_group("sequencer", "Choose the node that orders the commits");
+    add_change("move", "Hand the role to a node", move_sequencer);
+  }
+
+  CLI::App* require_backup_location(CLI::App* command, const char* directory_description) {
+    CLI::App* location = command->add_option_group("location");
+    require_directory(location, directory_description)->get_option("--directory")->required(false);
+    location->add_option("--repository", arguments_.repository_name,
+                         "The name of a [[repositories]] table");
+    location->require_option(1);
+    return command;
+  }
+
+  [[nodiscard]] BackupLocation get_backup_location() const {
+    return {arguments_.directory, arguments_.repository_name};
+  }
+
+  void add_restore_options(CLI::App* command) {
+    RestoreTarget& target = arguments_.restore_target;
+    CLI::App* limit = require_backup_location(command, "The backup")
+                          ->add_option_group("limit")
+                          ->require_option(0, 1);
+    limit
+        ->add_option("--sequence-number", target.sequence_number,
+                     "Restore nothing after this entry")
+        ->check(CLI::NonNegativeNumber);
+    limit
+        ->add_option_function<std::uint64_t>(
+            "--before", [&target](std::uint64_t number) { target.sequence_number = number - 1; },
+            "Restore the entries before this one, such as that of an audit event")
+        ->check(CLI::PositiveNumber);
+    limit->add_option("--time", target.time,
+                      "Restore nothing after this time, such as 2027-01-07T18:30:00Z");
+    command->add_option("--backup", target.backup_name, "Start from this backup of the repository");
+  }
+
+  void define_backup_subcommands(CLI::App* backup) {
+    CLI::App* list =
+        add_command(backup, "list", "Print the backups and the times that they can restore",
+                    [this](const auto& configuration) {
+                      print_backups(configuration, get_backup_location(), arguments_.is_json);
+                    });
+    require_backup_location(list, "The backup")
+        ->add_flag("--json", arguments_.is_json, "Print an array");
+    require_backup_location(
+        add_command(backup, "check", "Read every byte, and compare the checksums",
+                    [this](const auto& configuration) {
+                      check_backups(configuration, get_backup_location());
+                    }),
+        "The backup");
+    CLI::App* prune = add_command(
+        backup, "prune", "Remove old backups and their log", [this](const auto& configuration) {
+          prune_repository(configuration, arguments_.repository_name, arguments_.kept_count,
+                           arguments_.removed_cluster_id);
+        });
+    prune
+        ->add_option("--repository", arguments_.repository_name,
+                     "The name of a [[repositories]] table")
+        ->required();
+    prune
+        ->add_option("--keep", arguments_.kept_count,
+                     "The number of each cluster's backups that remain")
+        ->required()
+        ->check(CLI::Range(1, 1'000'000));
+    prune->add_option("--remove-cluster", arguments_.removed_cluster_id.value,
+                      "Remove all backups of this other cluster ID");
+    CLI::App* extract =
+        add_command(backup, "extract", "Print a psql script that creates a copy of one table",
+                    [this](const auto& configuration) {
+                      std::setvbuf(stdout, nullptr, _IOFBF, 0);
+                      extract_table(configuration, get_backup_location(), arguments_.restore_target,
+                                    arguments_.work_directory, arguments_.table_options);
+                    });
+    add_restore_options(extract);
+    sql::TableScriptOptions& options = arguments_.table_options;
+    extract->add_option("--database", options.database_name)->capture_default_str();
+    extract->add_option("--table", options.table_name, "The table in the backup")->required();
+    extract->add_option("--as", options.new_table_name, "The table to create")->required();
+    extract
+        ->add_option("--work-directory", arguments_.work_directory,
+                     "Has room for the whole database")
+        ->required()
+        ->check(CLI::ExistingDirectory);
+    for (CLI::App* command :
+         backup->get_subcommands([](CLI::App* each) { return !each->get_name().empty(); })) {
+      command->preparse_callback([backup](std::size_t) {
+        backup->get_option("--config")->required(false);
+        backup->get_option_group("location")->require_option(0);
+        backup->callback({});
+      });
+    }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
   void define_backup_commands() {
     CLI::App* backup =
         add_command(&app_, "backup", "Copy the data, online", [this](const auto& configuration) {
-          back_up_cluster(configuration, arguments_.node_name, arguments_.directory);
+          if (arguments_.directory.empty()) {
+            back_up_to_repository(configuration, arguments_.repository_name, arguments_.node_name);
+          } else {
+            back_up_cluster(configuration, arguments_.node_name, arguments_.directory);
+          }
         });
-    require_directory(backup, "A new directory")
+    require_backup_location(backup, "A new directory")
         ->add_option("--node", arguments_.node_name, "The node to copy from");
+    define_backup_subcommands(backup);
 
     CLI::App* archive = add_command(
         &app_, "archive", "Append later commits to a backup, continuously",
         [this](const auto& configuration) {
-          archive_log(configuration, arguments_.directory, arguments_.exits_when_current);
+          if (arguments_.directory.empty()) {
+            archive_to_repository(configuration, arguments_.repository_name,
+                                  arguments_.exits_when_current);
+          } else {
+            archive_log(configuration, arguments_.directory, arguments_.exits_when_current);
+          }
         });
-    require_directory(archive, "The backup")
+    require_backup_location(archive, "The backup")
         ->add_flag("--once", arguments_.exits_when_current, "Exit after catching up");
 
-    CLI::App* restore =
+    add_restore_options(require_node(
         add_command(&app_, "restore", "Make an empty node the seed of a new cluster, from a backup",
                     [this](const auto& configuration) {
-                      restore_backup(configuration, arguments_.node_name, arguments_.directory,
+                      restore_backup(configuration, arguments_.node_name, get_backup_location(),
                                      arguments_.restore_target);
-                    });
-    require_node(require_directory(restore, "The backup"));
-    CLI::Option* sequence_number =
-        restore
-            ->add_option("--sequence-number", arguments_.restore_target.sequence_number,
-                         "Restore nothing after this entry")
-            ->check(CLI::NonNegativeNumber);
-    restore
-        ->add_option("--time", arguments_.restore_target.time,
-                     "Restore nothing after this time, such as 2027-01-07T18:30:00Z")
-        ->excludes(sequence_number);
+                    })));
 
     CLI::App* recover = add_command(
         &app_, "recover", "Continue from one stopped node after losing a majority; may lose data",

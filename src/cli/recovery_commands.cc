@@ -2,17 +2,30 @@
 
 #include <iostream>
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
+<<<<<<< HEAD
 #include <absl/time/time.h>
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+#include <absl/time/time.h>
+=======
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
-#include "cli/backup_commands.h"
-#include "cli/backup_directory.h"
 #include "cli/cluster_client.h"
+<<<<<<< HEAD
 #include "cli/copy_progress.h"
 #include "cli/target_time_check.h"
 #include "common/codec.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+#include "cli/copy_progress.h"
+=======
+#include "cli/output.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "common/random.h"
-#include "replication/entry.h"
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
@@ -26,6 +39,7 @@
 namespace quorate {
 namespace {
 
+<<<<<<< HEAD
 // In the directory of a salvage's report, until the recovery record names that report.
 constexpr const char* unconfirmed_marker_name = "unconfirmed";
 
@@ -130,13 +144,80 @@ ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target)
   return limit;
 }
 
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+struct ReplayLimit {
+  SequenceNumber sequence_number;
+  WallTime time = WallTime::max();
+
+  [[nodiscard]] bool excludes_batch(const Batch& batch) const {
+    return batch.get_header().first_sequence_number > sequence_number ||
+           batch.get_header().timestamp > time;
+  }
+};
+
+WallTime parse_time(const std::string& text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
+      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", text, &time, nullptr)) {
+    throw OperationError("--time={:?}: expected a time with a zone, such as 2027-01-07T18:30:00Z",
+                         text);
+  }
+  return WallTime(Duration(absl::ToUnixMicros(time)));
+}
+
+// Fails unless the backup can reach the target, so that a bad target changes nothing.
+ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
+  const StorageState& base = backup.get_description().manifest.state;
+  const Log& log = backup.get_log();
+  const SequenceNumber first = base.position.sequence_number;
+  const LogState state = log.get_state();
+  const SequenceNumber last =
+      state.base_position == base.position ? state.last_position.sequence_number : first;
+  ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
+  if (const auto damage = backup.find_log_damage();
+      damage && !target.sequence_number && !target.time) {
+    throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
+                         *damage, last);
+  }
+  if (limit.sequence_number < first || limit.sequence_number > last) {
+    throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
+                         first, last);
+  }
+  if (target.time) {
+    limit.time = parse_time(*target.time);
+    WallTime reached_time = base.timestamp;
+    backup.read_archive(last, [&](const std::vector<Batch>& batches) {
+      for (const Batch& batch : batches) {
+        if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
+          throw OperationError(
+              "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
+              "--sequence-number={} restores all entries before it",
+              *target.time, batch.get_header().first_sequence_number,
+              format_time(batch.get_header().timestamp), format_time(read_latest_time(batch)),
+              batch.get_header().first_sequence_number.value - 1);
+        }
+      }
+      reached_time = batches.back().get_header().timestamp;
+      return limit.time < base.timestamp || reached_time < limit.time;
+    });
+    if (limit.time < base.timestamp || limit.time > reached_time) {
+      throw OperationError("--time={}: the backup covers {} to {}", *target.time,
+                           format_time(base.timestamp), format_time(reached_time));
+    }
+  }
+  return limit;
+}
+
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
-                       DataDirectory& data_directory, std::string_view mutations = {}) {
+                       DataDirectory& data_directory, std::string_view mutations,
+                       bool has_lost_rows) {
   Storage& storage = data_directory.get_storage();
   const StorageState state = storage.get_applied_state();
   const ClusterId cluster_id{generate_random_id()};
   require_ok(seed_cluster(configuration.get_descriptors(), cluster_id, data_directory.get_log(),
-                          storage, mutations));
+                          storage, mutations, has_lost_rows));
   require_ok(storage.flush());
   require_ok(storage.check_path());
   require_ok(data_directory.get_log().check_paths());
@@ -234,10 +315,9 @@ std::string publish_salvage_report(FileSystem& files, const std::string& summary
 }  // namespace
 
 void restore_backup(const Configuration& configuration, const std::string& node_name,
-                    const std::filesystem::path& directory, const RestoreTarget& target) {
+                    const BackupLocation& location, const RestoreTarget& target) {
   const NodeConfiguration& node = configuration.get_node(node_name);
-  BackupDirectory backup(directory, AccessMode::read_only);
-  const ReplayLimit limit = resolve_target(backup, target);
+  const RestorePoint point = find_restore_point(configuration, location, target);
 
   DataDirectory data_directory(configuration, node);
   if (data_directory.has_stores() && !data_directory.has_flag(DirectoryFlag::recovery_incomplete)) {
@@ -256,28 +336,34 @@ void restore_backup(const Configuration& configuration, const std::string& node_
   Storage& storage = data_directory.get_storage();
   storage.stop_waiting_for_disk_space();
 
-  const CheckpointManifest& manifest = backup.get_description().manifest;
-  require_ok(storage.begin_staging(manifest).status());
-  CopyProgress progress(0, manifest.get_total_size());
-  backup.read_checkpoint([&](std::uint64_t offset, std::string_view chunk) {
-    require_ok(storage.stage_chunk(offset, chunk));
-    progress.report_if_due(offset + chunk.size());
-  });
-  require_ok(storage.install_staged_checkpoint());
-  backup.read_archive(limit.sequence_number, [&](std::vector<Batch>& batches) {
-    const auto end = std::ranges::find_if(
-        batches, [&](const Batch& batch) { return limit.excludes_batch(batch); });
-    if (end != batches.begin()) {
-      *std::prev(end) = remove_later_entries(*std::prev(end), limit.sequence_number);
-      require_ok(replay_batches({batches.begin(), end}, storage));
-    }
-    return end == batches.end();
-  });
+  point.load_storage(storage);
   std::string mutations;
   sql::append_change_cancellations(mutations, *storage.get_snapshot());
   append_mutation(mutations, {.kind = MutationKind::put, .key = expiry_pause_key});
-  start_new_cluster(configuration, node, data_directory, mutations);
+  start_new_cluster(configuration, node, data_directory, mutations, /*has_lost_rows=*/false);
   fmt::print("{}", describe_paused_expiry(configuration));
+}
+
+void extract_table(const Configuration& configuration, const BackupLocation& location,
+                   const RestoreTarget& target, const std::filesystem::path& work_directory,
+                   const sql::TableScriptOptions& options) {
+  const RestorePoint point = find_restore_point(configuration, location, target);
+  // The host may also run a node, which has most of its memory.
+  const NodeConfiguration node{
+      .name = "extraction",
+      .data_directory = std::filesystem::absolute(work_directory) /
+                        fmt::format("extraction-{:016x}", generate_random_id()),
+      .settings = {.memory_budget = std::uint64_t{1} << 30U}};
+  const absl::Cleanup remove_copy = [&] { remove_tree(node.data_directory).IgnoreError(); };
+  DataDirectory data_directory(configuration, node);
+  data_directory.open_stores(compute_resources(node.settings, 1), DamagePolicy::refuse);
+  Storage& storage = data_directory.get_storage();
+  storage.stop_waiting_for_disk_space();
+  point.load_storage(storage);
+  const std::uint64_t row_count = require_value(sql::write_table_script(storage, options, stdout));
+  const StorageState state = storage.get_applied_state();
+  fmt::print(stderr, "Extracted {} rows as of sequence number {} ({})\n", row_count,
+             state.position.sequence_number, format_time(state.timestamp));
 }
 
 std::string describe_paused_expiry(const Configuration& configuration) {
@@ -399,7 +485,8 @@ void force_recovery(const Configuration& configuration, const std::string& node_
   } else {
     data_directory.replay_stores(resources, state);
   }
-  start_new_cluster(configuration, node, data_directory);
+  start_new_cluster(configuration, node, data_directory, {},
+                    /*has_lost_rows=*/report_files != nullptr);
 }
 
 }  // namespace quorate

@@ -6,20 +6,20 @@
 #include <optional>
 #include <string>
 
+#include "cli/restore_point.h"
 #include "server/configuration.h"
+#include "sql/salvage/table_script.h"
 
 namespace quorate {
 
-// With neither limit, everything archived is restored.
-struct RestoreTarget {
-  std::optional<std::uint64_t> sequence_number;
-  // RFC 3339, with a time zone.
-  std::optional<std::string> time;
-};
-
 // The new cluster's row expiry is paused at the restored timestamp.
 void restore_backup(const Configuration& configuration, const std::string& node_name,
-                    const std::filesystem::path& directory, const RestoreTarget& target);
+                    const BackupLocation& location, const RestoreTarget& target);
+
+// Restores into a temporary directory under work_directory, and prints a script for psql.
+void extract_table(const Configuration& configuration, const BackupLocation& location,
+                   const RestoreTarget& target, const std::filesystem::path& work_directory,
+                   const sql::TableScriptOptions& options);
 
 // Tells the operator that row expiry is paused, and the command that resumes it.
 [[nodiscard]] std::string describe_paused_expiry(const Configuration& configuration);

@@ -13,10 +13,11 @@ enum class ClusterVersion : std::uint32_t {
   v3 = 3,  // Release 0.3.
   v4 = 4,  // Release 0.4.
   v5 = 5,  // Release 0.5.
+  v6 = 6,  // Release 0.6.
 };
 
 // Data of earlier versions can be opened, but no process that lacks this one can be a member.
 inline constexpr ClusterVersion min_member_cluster_version = ClusterVersion::v3;
-inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v5;
+inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v6;
 
 }  // namespace quorate

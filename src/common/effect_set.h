@@ -15,6 +15,8 @@ enum class Effect : std::uint8_t {
   // It has returned rows as locked.
   row_lock,
   setting_change,
+  // It has sent a notification, or changed the channels that its session listens to.
+  notification,
   schema_change,
   // It has run a user's function, procedure or trigger, which only its origin may do.
   routine_call,

@@ -88,4 +88,7 @@ class FileSystem {
 absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(
     const std::string& directory, AccessMode access_mode = AccessMode::read_write);
 
+// As with read_only, but without the lock, so that another process may be writing.
+absl::StatusOr<std::unique_ptr<FileSystem>> open_unlocked_file_system(const std::string& directory);
+
 }  // namespace quorate

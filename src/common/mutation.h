@@ -68,6 +68,8 @@ enum class MutationKind : std::uint8_t {
   remove,
   // Removes [key, value), which no later transaction reads or writes. Not certified.
   discard_range,
+  // Only readers of the log see it. See transaction/workspace/log_record.h. Cluster version 4.
+  log_record,
 };
 
 struct Mutation {
@@ -81,7 +83,8 @@ namespace mutation_encoding {
 inline constexpr std::uint8_t expiry_flag = 0x10;
 }
 
-// Within one transaction, puts and removes come first, in strictly ascending key order.
+// Within one transaction, puts and removes come first, in strictly ascending key order. Log records
+// come last.
 inline void append_mutation(std::string& mutations, const Mutation& mutation) {
   Encoder encoder(mutations);
   const bool has_expiry = mutation.expiry != no_expiry;
@@ -98,7 +101,7 @@ inline Mutation read_mutation(Decoder& decoder) {
   Mutation mutation;
   const auto tag = decoder.read_fixed<std::uint8_t>();
   mutation.kind = static_cast<MutationKind>(tag & ~mutation_encoding::expiry_flag);
-  if (mutation.kind > MutationKind::discard_range) [[unlikely]] {
+  if (mutation.kind > MutationKind::log_record) [[unlikely]] {
     throw DecodeError(fmt::format("unknown mutation tag {}", tag));
   }
   decoder(mutation.key, mutation.value);
@@ -109,7 +112,7 @@ inline Mutation read_mutation(Decoder& decoder) {
 }
 
 // Iterates encoded mutations without copying: for (const Mutation& m : MutationReader(bytes)).
-// Throws DecodeError on malformed input.
+// Ends before the log records. Throws DecodeError on malformed input.
 class MutationReader {
  public:
   class Iterator {
@@ -118,7 +121,8 @@ class MutationReader {
 
     const Mutation& operator*() const { return mutation_; }
     Iterator& operator++() {
-      is_at_end_ = decoder_.is_at_end();
+      is_at_end_ = decoder_.is_at_end() ||
+                   decoder_.get_remaining().front() == static_cast<char>(MutationKind::log_record);
       if (!is_at_end_) {
         mutation_ = read_mutation(decoder_);
       }

@@ -288,4 +288,10 @@ absl::StatusOr<std::unique_ptr<FileSystem>> open_posix_file_system(const std::st
   return std::make_unique<PosixFileSystem>(std::move(descriptor), directory, access_mode);
 }
 
+absl::StatusOr<std::unique_ptr<FileSystem>> open_unlocked_file_system(
+    const std::string& directory) {
+  QUORATE_DECLARE_OR_RETURN(descriptor, open_descriptor(directory, O_RDONLY | O_DIRECTORY));
+  return std::make_unique<PosixFileSystem>(std::move(descriptor), directory, AccessMode::read_only);
+}
+
 }  // namespace quorate

@@ -38,6 +38,7 @@ struct GroupContext {
   NodeTable nodes{identity};
   std::mt19937_64 random{identity.random_seed};
   MonotonicTime current_time = start_time;
+  WallTime wall_time;
   // When this boot was last in a working primary component.
   std::optional<MonotonicTime> last_quorum_time;
   MonotonicTime next_heartbeat_time;
@@ -47,6 +48,15 @@ struct GroupContext {
   [[nodiscard]] LogPosition get_last_position() const { return disk.get_log().get_last_position(); }
   [[nodiscard]] const View& get_latest_view() const { return disk.get_log().get_latest_view(); }
 
+  // Makes `view`, which becomes the next entry, abandon the positions after this node's log. A
+  // seed entry has taken the first abandoned sequence number. A new cluster has none to abandon.
+  void start_position_history(View& view) {
+    const SequenceNumber last_entry = get_last_position().sequence_number;
+    if (last_entry) {
+      view.position_history.start_history(get_latest_view().is_seed() ? last_entry - 1 : last_entry,
+                                          last_entry + 1, wall_time, random());
+    }
+  }
   // For a change that peers act on.
   void request_heartbeat() { next_heartbeat_time = current_time; }
   template <typename... Arguments>

@@ -66,14 +66,22 @@ std::optional<DurableProgress> GroupMember::get_confirmed_progress() const {
 
 void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) {
   context_.current_time = current_time;
-  wall_time_ = wall_time;
+  context_.wall_time = wall_time;
   failure_detector_.detect_own_pause();
 }
 
 void GroupMember::handle_tick() {
   failure_detector_.record_tick();
   failure_detector_.update_reachability();
+<<<<<<< HEAD
   context_.nodes.record_reference_time(context_.get_latest_view(), get_clock_reading());
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  context_.nodes.record_reference_time(context_.get_latest_view(), wall_time_,
+                                       context_.current_time);
+=======
+  context_.nodes.record_reference_time(context_.get_latest_view(), context_.wall_time,
+                                       context_.current_time);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   DiskQueue& disk = context_.disk;
   if (context_.current_time >= next_record_time_) {
     next_record_time_ = context_.current_time + context_.options.peer_record_interval;
@@ -208,7 +216,8 @@ void GroupMember::order_view_change() {
   }
 }
 
-absl::Status GroupMember::propose_configuration(const std::vector<NodeDescriptor>& nodes) {
+absl::Status GroupMember::propose_configuration(const std::vector<NodeDescriptor>& nodes,
+                                                std::string mutations) {
   update_own_status();
   if (!can_order() || !has_quorum()) {
     return absl::UnavailableError("this node is not the sequencer of a primary component");
@@ -225,13 +234,31 @@ absl::Status GroupMember::propose_configuration(const std::vector<NodeDescriptor
     handover_.start_handover(*successor, "it is being removed");
     return absl::UnavailableError("the sequencer is handing its role over before it is removed");
   }
-  membership_.accept_proposal(nodes);
+  membership_.accept_proposal(nodes, std::move(mutations));
   is_view_check_due_ = true;
   return absl::OkStatus();
 }
 
+absl::Status GroupMember::move_sequencer(NodeId node) {
+  if (!can_order() || handover_.get_successor()) {
+    return absl::UnavailableError("the node is not the sequencer, or is handing the role over");
+  }
+  return handover_.choose_sequencer(node)
+             ? absl::OkStatus()
+             : absl::FailedPreconditionError(
+                   "only a synced voter with weight can be the sequencer");
+}
+
 ClusterTime GroupMember::estimate_cluster_time() const {
+<<<<<<< HEAD
   return context_.nodes.estimate_cluster_time(context_.get_latest_view(), get_clock_reading());
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), wall_time_,
+                                              context_.current_time);
+=======
+  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), context_.wall_time,
+                                              context_.current_time);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {
@@ -515,7 +542,7 @@ void GroupMember::send_heartbeats() {
         {{node},
          Heartbeat{.counter = heartbeat_counter_,
                    .send_time = current_time,
-                   .wall_time = wall_time_,
+                   .wall_time = context_.wall_time,
                    .echo = peer.make_echo(current_time),
                    .status = make_status_for(peer),
                    .destination_record = peer.get_record(),

@@ -37,6 +37,8 @@ class GroupMember {
   // Something outside the disk shows that it holds all of this incarnation's promises and
   // acknowledgements. Until then, the restart rule of Quorum limits this node's vote.
   void confirm_process(std::string_view reason);
+  // See HandoverPolicy::choose_sequencer(). Unavailable unless this node is ordering.
+  absl::Status move_sequencer(NodeId node);
   // Precondition: current_time never decreases. Every other call happens at this time.
   void advance_clock(MonotonicTime current_time, WallTime wall_time);
   // Acts on timeouts. Call it several times per heartbeat interval.
@@ -87,8 +89,9 @@ class GroupMember {
   void order_batch(std::uint32_t entry_count, WallTime timestamp, std::string_view payload);
   // Orders a view entry if members, incarnations or the configuration have changed.
   void order_view_change();
-  // Accepts a change for the next order_view_change().
-  absl::Status propose_configuration(const std::vector<NodeDescriptor>& nodes);
+  // Accepts a change for the next order_view_change(). See View::mutations.
+  absl::Status propose_configuration(const std::vector<NodeDescriptor>& nodes,
+                                     std::string mutations = {});
   [[nodiscard]] bool can_order() const {
     return role_ == Role::sequencer && !handover_.get_successor();
   }
@@ -218,7 +221,6 @@ class GroupMember {
   bool is_applier_stalled_ = false;
 
   std::vector<NodeId> file_nodes_;
-  WallTime wall_time_;
   ServiceStatus service_status_;
   std::uint64_t heartbeat_counter_ = 0;
   // What this boot found on its disk, to compare with peers' records.

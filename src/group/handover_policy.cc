@@ -235,7 +235,7 @@ void HandoverPolicy::compare_sequencers() {
     return tenure_.gain_timers.at(node).for_quorum.is_lasting();
   });
   const bool is_urgent = successor.has_value();
-  if (!is_urgent) {
+  if (!is_urgent && !tenure_.is_chosen_by_operator) {
     successor = find_best_peer(latencies, [&](NodeId node, const Peer& peer) {
       return has_lasting_mean_gain(node, peer);
     });
@@ -262,6 +262,20 @@ void HandoverPolicy::start_handover(NodeId successor, std::string_view reason) {
                        (route != nullptr ? route->round_trip_time : Duration::zero());
   context_.add_notice("handing the sequencer's role to {}: {}",
                       context_.nodes.get_node_name(successor), reason);
+}
+
+bool HandoverPolicy::choose_sequencer(NodeId node) {
+  if (node == context_.identity.node) {
+    tenure_.is_chosen_by_operator = true;
+    return true;
+  }
+  const auto peer = context_.nodes.get_peers().find(node);
+  if (peer == context_.nodes.get_peers().end() || !can_become_sequencer(node, peer->second) ||
+      !peer->second.get_status().service.is_synced) {
+    return false;
+  }
+  start_handover(node, "the operator has chosen it");
+  return true;
 }
 
 }  // namespace quorate

@@ -35,6 +35,9 @@ class HandoverPolicy {
   // The synced node with the lowest estimated commit latency.
   [[nodiscard]] std::optional<NodeId> find_successor() const;
   void start_handover(NodeId successor, std::string_view reason);
+  // The operator's choice. Another node gets the role. This node keeps it for the epoch, unless it
+  // becomes unfit or slows a quorum. Returns false if `node` is not a synced voter with weight.
+  [[nodiscard]] bool choose_sequencer(NodeId node);
   // Zero unless a handover is in progress, during which the sequencer orders nothing.
   [[nodiscard]] NodeId get_successor() const { return tenure_.successor; }
   // See MemberStatus::requests_election.
@@ -56,6 +59,7 @@ class HandoverPolicy {
     // The handover continues as an election if the successor does not receive the log in time.
     bool is_urgent = false;
     bool is_election_requested = false;
+    bool is_chosen_by_operator = false;
     std::map<NodeId, GainTimers> gain_timers;
     ConditionTimer higher_promise_timer;
     ConditionTimer stall_timer;

@@ -152,6 +152,7 @@ absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescrip
 }
 
 Batch Membership::make_opening_entry(View view) const {
+  view.mutations.clear();
   update_view_nodes(view);
   raise_cluster_version(view);
   return encode_next_view(std::move(view));
@@ -160,6 +161,7 @@ Batch Membership::make_opening_entry(View view) const {
 std::optional<Batch> Membership::take_view_change() {
   View view = context_.get_latest_view();
   view.reason.clear();
+  view.mutations.clear();
   if (proposed_nodes_) {
     QUORATE_ASSERT(view.previous_nodes.empty(),
                    "the change at sequence_number={} is still in progress",
@@ -172,6 +174,7 @@ std::optional<Batch> Membership::take_view_change() {
     }
     if (view.cluster_version >= ClusterVersion::v4) {
       view.previous_nodes = view.nodes;
+      view.mutations = proposed_mutations_;
     }
     view = replace_configuration(std::move(view), *std::exchange(proposed_nodes_, std::nullopt));
     view.configuration_sequence_number = context_.get_last_position().sequence_number + 1;
@@ -249,6 +252,10 @@ void Membership::raise_cluster_version(View& view) const {
   // A log of release 0.1.0 or 0.2.0 can be opened, but no process of those can be a member.
   version = std::max(version, ClusterVersion::v3);
   if (version > view.cluster_version) {
+    // The data may be a restored backup of a cluster that went on to issue positions.
+    if (view.cluster_version < ClusterVersion::v4 && version >= ClusterVersion::v4) {
+      context_.start_position_history(view);
+    }
     view.cluster_version = version;
     add_reason(view, fmt::format("cluster version raised to {}", fmt::underlying(version)));
   }

@@ -34,7 +34,10 @@ class Membership {
   [[nodiscard]] absl::StatusOr<View> validate_proposal(
       const std::vector<NodeDescriptor>& nodes) const;
   // Precondition: validate_proposal() succeeded.
-  void accept_proposal(const std::vector<NodeDescriptor>& nodes) { proposed_nodes_ = nodes; }
+  void accept_proposal(const std::vector<NodeDescriptor>& nodes, std::string mutations) {
+    proposed_nodes_ = nodes;
+    proposed_mutations_ = std::move(mutations);
+  }
 
   // Returns the view entry that continues the log and opens the promised epoch.
   [[nodiscard]] Batch make_opening_entry(View view) const;
@@ -66,6 +69,7 @@ class Membership {
   std::map<NodeId, StreamPause> stream_pauses_;
   std::uint64_t streamed_byte_count_ = 0;
   std::optional<std::vector<NodeDescriptor>> proposed_nodes_;
+  std::string proposed_mutations_;
 };
 
 }  // namespace quorate

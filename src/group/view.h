@@ -13,6 +13,7 @@
 #include "common/identifiers.h"
 #include "common/tagged_fields.h"
 #include "group/epoch_history.h"
+#include "group/position_history.h"
 
 namespace quorate {
 
@@ -75,6 +76,13 @@ struct View {
   // From cluster version 4 on, a configuration change takes two view entries. From the first until
   // the second, these are the nodes before the change, and every decision needs their quorum too.
   std::vector<ViewNode> previous_nodes;
+  // From cluster version 4 on, the last epoch that copies elected, which may have abandoned
+  // commits.
+  Epoch history_epoch;
+  // From cluster version 4 on.
+  PositionHistory position_history;
+  // From cluster version 4 on, what this entry commits with a configuration change, uncertified.
+  std::string mutations;
 
   bool operator==(const View&) const = default;
   [[nodiscard]] const ViewNode* find_node(NodeId id) const;
@@ -99,12 +107,14 @@ struct View {
       archive(cluster_version);
       require_supported_cluster_version(cluster_version);
     }
-    if (archive.has_trailing_fields(!epoch_history.empty())) {
+    if (archive.has_trailing_fields(!epoch_history.empty() || position_history.first_position)) {
       archive(epoch_history);
       for (ViewNode& node : nodes) {
         archive(node.index);
       }
-      serialize_trailing_tagged_fields(archive, tag_field<1>(previous_nodes));
+      serialize_trailing_tagged_fields(archive, tag_field<1>(previous_nodes),
+                                       tag_field<140>(history_epoch),
+                                       tag_field<280>(position_history), tag_field<281>(mutations));
     }
   }
 };

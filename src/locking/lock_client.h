@@ -86,7 +86,7 @@ class LockClient {
   [[nodiscard]] std::size_t get_table_size() const;
   // The requests without a time limit that are first in the queues in which request `number` waits.
   [[nodiscard]] std::set<LockId> list_lasting_blockers(std::uint64_t number) const;
-  // The sessions, of any node, for which this node's session `process_id` waits.
+  // The sessions for which the session `process_id` waits. All may be on any node.
   [[nodiscard]] std::set<std::int32_t> list_blocking_processes(std::int32_t process_id) const;
   [[nodiscard]] std::vector<QueuedLock> list_locks() const;
 

@@ -38,6 +38,10 @@ void LockTable::acquire_lock(LockRequest request, bool may_wait) {
   queues_.insert_lock(std::move(request), is_blocked ? rank : granted_rank);
   owners_to_check_.insert(owner);
   restore_invariants();
+  if (const QueuedLock* lock = is_blocked ? queues_.find_lock(id) : nullptr;
+      lock != nullptr && !lock->is_granted() && is_small_retry_lock(lock->request)) {
+    try_overtake_waiters(*lock);
+  }
 }
 
 void LockTable::remove_lock(LockId id, LockState state) {

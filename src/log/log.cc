@@ -702,6 +702,14 @@ absl::StatusOr<SharedBytes> Log::read(SequenceNumber first_sequence_number,
   return implementation_->read(first_sequence_number, max_bytes);
 }
 
+absl::StatusOr<SharedBytes> Log::read_from_entry(SequenceNumber sequence_number,
+                                                 std::size_t max_bytes) const {
+  QUORATE_DECLARE_OR_RETURN(result, implementation_->read_extent(
+                                        {sequence_number, max_bytes, /*allows_earlier_start=*/true},
+                                        implementation_->get_rewrite_count()));
+  return std::move(result.batches);
+}
+
 absl::StatusOr<WallTime> Log::read_timestamp(SequenceNumber sequence_number) const {
   QUORATE_DECLARE_OR_RETURN(
       result, implementation_->read_extent(

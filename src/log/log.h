@@ -156,6 +156,9 @@ class Log {
   //   DataLoss         corrupt; the message names the file and offset
   absl::StatusOr<SharedBytes> read(SequenceNumber first_sequence_number,
                                    std::size_t max_bytes) const;
+  // The same from the batch that contains the entry, and at most to the end of its segment.
+  absl::StatusOr<SharedBytes> read_from_entry(SequenceNumber sequence_number,
+                                              std::size_t max_bytes) const;
   // The timestamp of the batch that contains the entry. Errors as for read().
   absl::StatusOr<WallTime> read_timestamp(SequenceNumber sequence_number) const;
 

@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+struct ssl_st;
+
 namespace quorate::pgwire {
 
 // A client's bytes, as the protocol code sees them. Every method that transfers or waits throws
@@ -25,6 +27,8 @@ class ByteStream {
   // Later reads perform the handshake.
   virtual void start_tls() = 0;
   [[nodiscard]] virtual bool is_encrypted() const = 0;
+  // Null without TLS, and while another thread may be running its handshake.
+  [[nodiscard]] virtual ssl_st* find_tls() const { return nullptr; }
   // The tls-server-end-point value of RFC 5929, if the stream has one.
   [[nodiscard]] virtual std::optional<std::string> get_channel_binding() const = 0;
 };

@@ -5,6 +5,7 @@
 
 #include "common/codec.h"
 #include "pgwire/bind_message.h"
+#include "sql/types/text_encoding.h"
 
 namespace quorate::pgwire {
 namespace {
@@ -21,6 +22,7 @@ bool CommandDispatcher::handle_message(const Message& message) {
   if (message.type == 'd' || message.type == 'c' || message.type == 'f') {
     return true;
   }
+  query_encoding_ = channel_.text_encoding;
   if (!try_handle_message(message)) {
     do {
       handle_logged_messages();
@@ -124,7 +126,8 @@ void CommandDispatcher::dispatch_message(const Message& message) try {
     case 'Q': {
       const std::string_view text = fields.read_string();
       fields.require_end();
-      session_.execute_simple_query(text);
+      session_.execute_simple_query(query_encoding_ != nullptr ? query_encoding_->decode_text(text)
+                                                               : text);
       break;
     }
     case 'P':
@@ -159,7 +162,9 @@ void CommandDispatcher::handle_parse(FieldReader& fields) {
     type_hints.push_back(sql::Type{fields.read_integer<sql::Oid>()});
   }
   fields.require_end();
-  session_.prepare_statement(name, text, type_hints);
+  const sql::TextEncoding* encoding = channel_.text_encoding;
+  session_.prepare_statement(name, encoding != nullptr ? encoding->decode_text(text) : text,
+                             type_hints);
   channel_.send_parse_complete();
 }
 

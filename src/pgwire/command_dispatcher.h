@@ -41,6 +41,8 @@ class CommandDispatcher {
   // The type and body of each completed message since the session's restart point.
   std::string restart_log_;
   bool is_restart_log_complete_ = false;
+  // As of the arrival of a Query, which may change it and then run again from a later statement.
+  const sql::TextEncoding* query_encoding_ = nullptr;
   bool is_skipping_until_sync_ = false;
   bool is_between_requests_ = true;
 };

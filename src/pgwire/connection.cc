@@ -21,6 +21,8 @@ constexpr Duration disconnected_statement_timeout = std::chrono::seconds(1);
 constexpr Duration handshake_check_interval = std::chrono::seconds(1);
 constexpr Duration max_contended_handshake_duration = std::chrono::seconds(10);
 constexpr Duration liveness_check_interval = std::chrono::seconds(4);
+// The checks that are due within such a period share one wake-up.
+constexpr Duration liveness_check_resolution = std::chrono::milliseconds(100);
 constexpr Duration unresponsive_client_timeout = std::chrono::seconds(20);
 
 }  // namespace
@@ -29,9 +31,10 @@ Connection::Connection(ConnectionLoop& loop, std::uint64_t id, int descriptor, C
     : loop_(loop),
       stream_(descriptor, loop.get_context().options.get_tls_context, loop.get_login_queue()),
       reader_(stream_, [this](std::size_t size) { session_->check_memory(size); }),
-      channel_(stream_, reader_),
+      channel_(stream_, reader_, [&loop, id] { loop.wake_connection(id); }),
       handshake_(std::make_unique<Handshake>(loop.get_context().engine, stream_, reader_, channel_,
-                                             std::move(origin))),
+                                             std::move(origin),
+                                             loop.get_context().options.get_client_access)),
       id_(id) {
   set_deadline(loop.get_context().options.authentication_timeout);
   schedule_handshake_check(handshake_check_interval);
@@ -64,12 +67,16 @@ void Connection::schedule_handshake_check(Duration age) {
 // Keep-alive probes are sent only while no output is outstanding. TCP_USER_TIMEOUT would cover the
 // rest, but it also ends the connection of a client that is slow to read.
 void Connection::schedule_liveness_check() {
-  loop_.get_executor().post_after(liveness_check_interval, [&loop = loop_, id = id_] {
+  const Duration delay =
+      liveness_check_interval -
+      SystemClock().get_monotonic_time().time_since_epoch() % liveness_check_resolution;
+  loop_.get_executor().post_after(delay, [&loop = loop_, id = id_] {
     Connection* connection = loop.find_connection(id);
     if (connection == nullptr) {
       return;
     }
-    if (connection->stream_.is_peer_unresponsive(unresponsive_client_timeout)) {
+    if (!std::exchange(connection->has_received_input_, false) &&
+        connection->stream_.is_peer_unresponsive(unresponsive_client_timeout)) {
       connection->terminate(SqlError(SqlState::connection_failure, "connection to client lost"));
     } else {
       connection->schedule_liveness_check();
@@ -159,9 +166,6 @@ void Connection::process_input() {
 bool Connection::process_handshake() {
   const HandshakeResult result = handshake_->process_input();
   has_handshake_progressed_ = true;
-  if (const auto& key = handshake_->get_cancellation_key()) {
-    loop_.get_context().options.forward_cancel_request(*key);
-  }
   if (result != HandshakeResult::authenticated) {
     return result == HandshakeResult::incomplete;
   }
@@ -209,6 +213,14 @@ bool Connection::prepare_for_idle() {
     finish_drain();
     return false;
   }
+  while (session_->has_notifications() && dispatcher_->is_between_requests()) [[unlikely]] {
+    session_->send_notifications();
+    channel_.flush_output();
+    // Input that arrived during a suspension has started no other fiber.
+    if (fatal_error_ || !process_commands()) {
+      return false;
+    }
+  }
   channel_.release_idle_memory();
   session_->finish_fiber();
   if (const Duration timeout = session_->get_idle_timeout().duration; timeout > Duration::zero()) {
@@ -250,8 +262,8 @@ void Connection::close_connection() {
   if (fatal_error_) {
     loop_.get_context().refused_connection_count +=
         fatal_error_->sqlstate == SqlState::too_many_connections ? 1 : 0;
-    if (fatal_error_->sqlstate == SqlState::invalid_password && handshake_) {
-      loop_.get_context().record_authentication_failure(handshake_->get_request());
+    if (handshake_ && !handshake_->get_request().user_name.empty()) {
+      loop_.get_context().record_login_failure(*handshake_, *fatal_error_);
     }
     try {
       channel_.send_fatal_error(*fatal_error_);
@@ -267,7 +279,22 @@ void Connection::close_connection() {
 void Connection::close_when_idle() {
   if (!session_) {
     terminate(SqlError(SqlState::cannot_connect_now, "the database system is shutting down"));
+  } else if (channel_.has_begun_replication()) {
+    terminate(make_shutdown_error());
   } else if (!has_fiber_) {
+    start_fiber();
+  }
+}
+
+void Connection::terminate_if_revoked(const ClientAccess& access) {
+  if (!is_closed_ && access.is_certificate_revoked(stream_.find_tls())) {
+    terminate(SqlError(SqlState::invalid_authorization_specification,
+                       "terminating connection because its certificate is revoked"));
+  }
+}
+
+void Connection::send_notifications() {
+  if (!is_closed_ && !has_fiber_ && session_ && session_->has_notifications()) {
     start_fiber();
   }
 }

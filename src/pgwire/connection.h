@@ -25,8 +25,11 @@ class Connection final : public DescriptorHandler {
 
   // Ends the connection with 57P01 as soon as it is outside a transaction.
   void close_when_idle();
+  // Does nothing unless the connection is idle and outside a transaction.
+  void send_notifications();
   // Ends the connection with `error` as soon as its statement can be interrupted.
   void terminate(sql::SqlError error);
+  void terminate_if_revoked(const ClientAccess& access);
 
  private:
   // `age` is that of the connection at the check.
@@ -49,6 +52,7 @@ class Connection final : public DescriptorHandler {
   bool has_fiber_ = false;
   bool is_closed_ = false;
   bool is_handshake_queued_ = false;
+  // Since the accept or the last liveness check.
   bool has_received_input_ = false;
   // Since the last handshake check.
   bool has_handshake_progressed_ = false;

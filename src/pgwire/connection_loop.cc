@@ -20,13 +20,23 @@ void ServerContext::record_handshake_end(bool was_stalled) {
   }
 }
 
-void ServerContext::record_authentication_failure(const sql::StartupRequest& request) {
+void ServerContext::record_login_failure(const Handshake& handshake, const sql::SqlError& error) {
+  const sql::StartupRequest& request = handshake.get_request();
+  const std::string& reason =
+      handshake.get_failure_detail().empty() ? error.message : handshake.get_failure_detail();
+  sql::audit_login_failure(engine, request, reason);
+  const bool is_password_wrong = error.sqlstate == sql::SqlState::invalid_password;
+  if (!is_password_wrong && error.sqlstate != sql::SqlState::invalid_authorization_specification) {
+    return;
+  }
   const std::uint64_t failure_count = ++authentication_failure_count;
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   if (current_time - last_failure_log_time.load() >= std::chrono::seconds(1)) {
     last_failure_log_time = current_time;
-    spdlog::warn("password authentication failed: user={:?} client_address={} failure_count={}",
-                 request.user_name, request.client_address, failure_count);
+    spdlog::warn("{}: user={:?} client_address={} failure_count={}{}",
+                 is_password_wrong ? "password authentication failed" : "login refused",
+                 request.user_name, request.client_address, failure_count,
+                 is_password_wrong ? "" : fmt::format(" reason={:?}", reason));
   }
 }
 
@@ -37,16 +47,16 @@ void ServerContext::admit_session() {
   }
 }
 
-void ServerContext::record_closed_connection() {
-  if (--open_connection_count == 0) {
+void ServerContext::decrement_count(std::atomic<std::uint64_t>& count) {
+  if (--count == 0) {
     const std::lock_guard lock(mutex);
     connections_closed.notify_all();
   }
 }
 
-bool ServerContext::wait_until_connections_close(Duration timeout) {
+bool ServerContext::wait_until_zero(const std::atomic<std::uint64_t>& count, Duration timeout) {
   std::unique_lock lock(mutex);
-  return connections_closed.wait_for(lock, timeout, [this] { return open_connection_count == 0; });
+  return connections_closed.wait_for(lock, timeout, [&count] { return count == 0; });
 }
 
 ConnectionLoop::ConnectionLoop(ServerContext& context, std::string thread_name)
@@ -64,7 +74,12 @@ ConnectionLoop::~ConnectionLoop() {
 
 void ConnectionLoop::add_connection(int descriptor, ClientOrigin origin) {
   loop_.post([this, descriptor, origin = std::move(origin)]() mutable {
+    origin.is_node_drained = is_draining_;
     const std::uint64_t id = next_connection_id_++;
+    if (is_draining_) {
+      drained_connection_ids_.insert(id);
+      context_.decrement_count(context_.undrained_connection_count);
+    }
     Connection& connection = *(
         connections_[id] = std::make_unique<Connection>(*this, id, descriptor, std::move(origin)));
     if (!loop_.watch_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
@@ -79,6 +94,14 @@ void ConnectionLoop::terminate_connection(std::uint64_t id) {
   loop_.post([this, id] {
     if (Connection* connection = find_connection(id)) {
       connection->terminate(make_shutdown_error());
+    }
+  });
+}
+
+void ConnectionLoop::wake_connection(std::uint64_t id) {
+  loop_.post([this, id] {
+    if (Connection* connection = find_connection(id)) {
+      connection->send_notifications();
     }
   });
 }
@@ -100,6 +123,19 @@ void ConnectionLoop::terminate_connections() {
   });
 }
 
+void ConnectionLoop::stop_draining() {
+  loop_.post([this] { is_draining_ = false; });
+}
+
+void ConnectionLoop::terminate_revoked_connections() {
+  loop_.post([this] {
+    const std::shared_ptr<const ClientAccess> access = context_.options.get_client_access();
+    for (const auto& [id, connection] : connections_) {
+      connection->terminate_if_revoked(*access);
+    }
+  });
+}
+
 Connection* ConnectionLoop::find_connection(std::uint64_t id) {
   const auto position = connections_.find(id);
   return position == connections_.end() ? nullptr : position->second.get();
@@ -108,7 +144,10 @@ Connection* ConnectionLoop::find_connection(std::uint64_t id) {
 void ConnectionLoop::remove_connection(std::uint64_t id) {
   loop_.post([this, id] {
     connections_.erase(id);
-    context_.record_closed_connection();
+    if (drained_connection_ids_.erase(id) == 0) {
+      context_.decrement_count(context_.undrained_connection_count);
+    }
+    context_.decrement_count(context_.open_connection_count);
   });
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "pgwire/connection.h"
 #include "pgwire/login_queue.h"
@@ -20,16 +21,17 @@ namespace quorate::pgwire {
 
 // What the loops of one server share. Thread-safe. No statement touches it.
 struct ServerContext {
-  // Counts the failure, and logs at most one a second.
-  void record_authentication_failure(const sql::StartupRequest& request);
+  // Tells the audit log. Of the failed authentications, counts all and logs at most one a second.
+  void record_login_failure(const Handshake& handshake, const sql::SqlError& error);
   // Throws 53300 if the node has max_session_count sessions. Else call record_closed_session()
   // later.
   void admit_session();
   void record_handshake_end(bool was_stalled);
   void record_closed_session() { --session_count; }
-  void record_closed_connection();
-  // Returns false on timeout.
-  bool wait_until_connections_close(Duration timeout);
+  // `count` is open_connection_count or undrained_connection_count. The wait returns false on
+  // timeout.
+  void decrement_count(std::atomic<std::uint64_t>& count);
+  bool wait_until_zero(const std::atomic<std::uint64_t>& count, Duration timeout);
 
   sql::Engine& engine;
   const SqlServerOptions options;
@@ -37,6 +39,8 @@ struct ServerContext {
   std::atomic<std::uint64_t> max_session_count = 0;
   std::atomic<std::uint64_t> session_count = 0;
   std::atomic<std::uint64_t> open_connection_count = 0;
+  // Without those that arrived during a drain, which only get its refusal.
+  std::atomic<std::uint64_t> undrained_connection_count = 0;
   // Handshakes hold the last sockets.
   std::atomic<bool> is_handshake_limit_reached = false;
   // Of the handshakes that ended at that limit: those that their clients ended, minus those that
@@ -58,11 +62,14 @@ class ConnectionLoop {
   // Precondition: every connection has closed.
   ~ConnectionLoop();
 
-  // These four are thread-safe.
+  // These are thread-safe.
   void add_connection(int descriptor, ClientOrigin origin);
   void terminate_connection(std::uint64_t id);
+  void wake_connection(std::uint64_t id);
   void close_connections_when_idle();
   void terminate_connections();
+  void stop_draining();
+  void terminate_revoked_connections();
 
   // Null once the connection has been destroyed.
   [[nodiscard]] Connection* find_connection(std::uint64_t id);
@@ -76,6 +83,7 @@ class ConnectionLoop {
  private:
   ServerContext& context_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Connection>> connections_;
+  absl::flat_hash_set<std::uint64_t> drained_connection_ids_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
   EpollLoop loop_;

@@ -7,6 +7,7 @@
 #include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/predefined_roles.h"
 #include "sql/types/integer.h"
 #include "sql/types/text.h"
 
@@ -75,12 +76,14 @@ sql::SqlError make_connection_limit_error() {
 }
 
 Handshake::Handshake(sql::Engine& engine, ByteStream& stream, MessageReader& reader,
-                     ProtocolChannel& channel, ClientOrigin origin)
+                     ProtocolChannel& channel, ClientOrigin origin,
+                     const ClientAccessSource& get_client_access)
     : engine_(engine),
       stream_(stream),
       reader_(reader),
       channel_(channel),
-      origin_(std::move(origin)) {
+      origin_(std::move(origin)),
+      get_client_access_(get_client_access) {
   request_.client_address = origin_.address;
   request_.client_port = origin_.port;
 }
@@ -102,7 +105,7 @@ HandshakeResult Handshake::process_input() {
 HandshakeResult Handshake::handle_startup_packet(FieldReader& fields) {
   const auto code = fields.read_integer<std::uint32_t>();
   if (code == cancel_request_code) {
-    sql::CancellationKey& key = cancellation_key_.emplace();
+    sql::CancellationKey key;
     key.process_id = fields.read_integer<std::int32_t>();
     key.secret = fields.read_integer<std::uint32_t>();
     sql::cancel_statement(engine_, key);
@@ -114,7 +117,7 @@ HandshakeResult Handshake::handle_startup_packet(FieldReader& fields) {
     answer_encryption_request(was_gss_requested_, false);
   } else {
     read_startup_parameters(code, fields);
-    begin_authentication();
+    return begin_authentication();
   }
   return HandshakeResult::incomplete;
 }
@@ -130,6 +133,9 @@ void Handshake::answer_encryption_request(bool& was_requested, bool is_accepted)
   stream_.write_all(is_accepted ? "S" : "N");
   if (is_accepted) {
     stream_.start_tls();
+    if (ssl_st* tls = stream_.find_tls()) {
+      get_client_access_()->request_certificate(*tls);
+    }
     request_.is_encrypted = true;
   }
 }
@@ -155,8 +161,9 @@ void Handshake::read_startup_parameters(std::uint32_t version, FieldReader& fiel
       const auto settings = parse_options(value);
       request_.settings.insert(request_.settings.begin(), settings.begin(), settings.end());
     } else if (name == "replication") {
-      if (value == "database" || sql::parse_boolean(value)) {
-        sql::throw_unsupported("the streaming replication protocol");
+      request_.is_replication = value == "database";
+      if (!request_.is_replication && sql::parse_boolean(value)) {
+        sql::throw_unsupported("physical replication");
       }
     } else if (name.starts_with("_pq_.")) {
       protocol_options.push_back(name);
@@ -173,13 +180,27 @@ void Handshake::read_startup_parameters(std::uint32_t version, FieldReader& fiel
   }
 }
 
-void Handshake::begin_authentication() {
+void Handshake::require_certificate(const ClientAccess& access) {
+  request_.certificate_subject = format_client_subject(stream_.find_tls());
+  if (auto error = access.find_certificate_error(stream_.find_tls(), request_.user_name)) {
+    failure_detail_ = *std::move(error);
+    throw FatalError(
+        SqlState::invalid_authorization_specification,
+        fmt::format("certificate authentication failed for user \"{}\"", request_.user_name));
+  }
+}
+
+HandshakeResult Handshake::begin_authentication() {
   if (request_.user_name.empty()) {
     throw FatalError(SqlState::invalid_authorization_specification,
                      "no PostgreSQL user name specified in startup packet");
   }
   if (origin_.is_node_stalled) {
     throw FatalError(sql::SqlError(SqlState::cannot_connect_now, "a thread of the node has stalled")
+                         .with_hint("Use another node."));
+  }
+  if (origin_.is_node_drained) {
+    throw FatalError(sql::SqlError(SqlState::cannot_connect_now, "the node is drained")
                          .with_hint("Use another node."));
   }
   if (origin_.exceeds_connection_limit) {
@@ -190,10 +211,31 @@ void Handshake::begin_authentication() {
                                    fmt::format("connections from {} require TLS", origin_.address))
                          .with_hint("Connect with sslmode=require or sslmode=verify-full."));
   }
-  const std::optional<std::string> verifier = sql::find_password_verifier(engine_, request_);
-  scram_.emplace(request_.user_name, verifier, request_.salt_key, stream_.get_channel_binding());
+  const std::shared_ptr<const sql::Catalog> catalog = sql::look_up_credentials(engine_, request_);
+  const std::shared_ptr<const ClientAccess> access = get_client_access_();
+  const LoginMethod method = access->choose_method(origin_.address, [&](const auto& patterns) {
+    return sql::matches_role_patterns(*catalog, request_.user_name, patterns);
+  });
+  if (method.is_rejection()) {
+    throw FatalError(SqlState::invalid_authorization_specification,
+                     fmt::format("client_rules reject user \"{}\" from {}", request_.user_name,
+                                 origin_.address));
+  }
+  if (method.needs_certificate) {
+    require_certificate(*access);
+  }
+  sql::Credentials& credentials = request_.credentials.value();
+  if (!method.needs_password) {
+    credentials.kind = sql::CredentialKind::certificate;
+    channel_.send_authentication_request(authentication_ok);
+    return HandshakeResult::authenticated;
+  }
+  scram_.emplace(request_.user_name, credentials.verifier, request_.salt_key,
+                 stream_.get_channel_binding());
+  scram_->add_second_verifier(credentials.second_verifier);
   channel_.send_authentication_request(authentication_sasl, scram_->list_mechanisms());
   phase_ = Phase::first_scram_message;
+  return HandshakeResult::incomplete;
 }
 
 HandshakeResult Handshake::handle_scram_message(const Message& message) {
@@ -216,6 +258,9 @@ HandshakeResult Handshake::handle_scram_message(const Message& message) {
     return HandshakeResult::incomplete;
   }
   const std::optional<std::string> reply = scram_->handle_final_message(message.body);
+  if (scram_->has_used_second_verifier()) {
+    request_.credentials.value().kind = sql::CredentialKind::second_password;
+  }
   if (!reply || !sql::confirm_credentials(engine_, request_)) {
     throw FatalError(
         SqlState::invalid_password,

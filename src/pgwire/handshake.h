@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "pgwire/client_access.h"
 #include "pgwire/message_reader.h"
 #include "pgwire/protocol_channel.h"
 #include "pgwire/scram.h"
@@ -20,6 +21,8 @@ struct ClientOrigin {
   bool exceeds_connection_limit = false;
   // The same, because a thread of the node has stalled.
   bool is_node_stalled = false;
+  // The same, after `quorate node drain`.
+  bool is_node_drained = false;
 };
 
 [[nodiscard]] sql::SqlError make_connection_limit_error();
@@ -36,16 +39,15 @@ class Handshake {
  public:
   // All references must outlive the handshake.
   Handshake(sql::Engine& engine, ByteStream& stream, MessageReader& reader,
-            ProtocolChannel& channel, ClientOrigin origin);
+            ProtocolChannel& channel, ClientOrigin origin,
+            const ClientAccessSource& get_client_access);
 
   // Handles the messages that are available. Throws FatalError, SqlError or
   // sql::ConnectionClosedError. On success AuthenticationOk is buffered but not flushed.
   [[nodiscard]] HandshakeResult process_input();
   [[nodiscard]] const sql::StartupRequest& get_request() const { return request_; }
-  // Set once a CancelRequest has arrived.
-  [[nodiscard]] const std::optional<sql::CancellationKey>& get_cancellation_key() const {
-    return cancellation_key_;
-  }
+  // What the logs, but not the client, may learn about a failed login.
+  [[nodiscard]] const std::string& get_failure_detail() const { return failure_detail_; }
   [[nodiscard]] bool is_authenticating() const { return phase_ != Phase::startup; }
 
  private:
@@ -54,7 +56,8 @@ class Handshake {
   HandshakeResult handle_startup_packet(FieldReader& fields);
   void answer_encryption_request(bool& was_requested, bool is_accepted);
   void read_startup_parameters(std::uint32_t version, FieldReader& fields);
-  void begin_authentication();
+  HandshakeResult begin_authentication();
+  void require_certificate(const ClientAccess& access);
   HandshakeResult handle_scram_message(const Message& message);
 
   sql::Engine& engine_;
@@ -62,11 +65,12 @@ class Handshake {
   MessageReader& reader_;
   ProtocolChannel& channel_;
   ClientOrigin origin_;
+  const ClientAccessSource& get_client_access_;
   Phase phase_ = Phase::startup;
   bool was_tls_requested_ = false;
   bool was_gss_requested_ = false;
   sql::StartupRequest request_;
-  std::optional<sql::CancellationKey> cancellation_key_;
+  std::string failure_detail_;
   std::optional<ScramExchange> scram_;
 };
 

@@ -1,6 +1,7 @@
 #include "pgwire/login_queue.h"
 
 #include <algorithm>
+#include <ctime>
 #include <utility>
 
 #include "runtime/offload.h"
@@ -16,6 +17,14 @@ constexpr std::size_t max_scheduled_step_count = 256;
 // A client that leaves sooner is a health check, or has to ask its user for a password.
 constexpr Duration min_client_timeout = std::chrono::milliseconds(200);
 constexpr Duration client_timeout_lifetime = std::chrono::seconds(10);
+// However late the loop runs, its TLS thread may use one processor divided by this.
+constexpr int max_pause_ratio = 4;
+
+Duration get_thread_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
 
 }  // namespace
 
@@ -46,20 +55,29 @@ void LoginQueue::record_abandoned_login(MonotonicTime accept_time) {
 
 void LoginQueue::run_tls_step(absl::FunctionRef<void()> step) {
   ++tls_step_count_;
-  Duration step_duration{};
+  MonotonicTime start_time;
+  MonotonicTime end_time;
+  Duration processor_time{};
   run_offloaded([this](Task task) { tls_thread_.post(std::move(task)); },
                 [&] {
-                  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+                  start_time = SystemClock().get_monotonic_time();
+                  processor_time = -get_thread_processor_time();
                   step();
-                  step_duration = SystemClock().get_monotonic_time() - start_time;
+                  processor_time += get_thread_processor_time();
+                  end_time = SystemClock().get_monotonic_time();
                 });
-  mean_tls_step_duration_ += (step_duration - mean_tls_step_duration_) / 8;
+  mean_tls_step_duration_ += (end_time - start_time - mean_tls_step_duration_) / 8;
+  // The requests of established sessions have waited for the loop as long as this fiber.
+  const MonotonicTime current_time = SystemClock().get_monotonic_time();
+  pause_end_time_ = std::max(pause_end_time_, start_time) +
+                    std::min(current_time - end_time, max_pause_ratio * processor_time);
   --tls_step_count_;
   schedule_steps();
 }
 
 std::size_t LoginQueue::count_runnable_steps() const {
-  const bool can_start_login = tls_step_count_ * mean_tls_step_duration_ < max_tls_backlog;
+  const bool can_start_login =
+      !is_paused_ && tls_step_count_ * mean_tls_step_duration_ < max_tls_backlog;
   return started_logins_.size() + (can_start_login ? new_logins_.size() : 0);
 }
 
@@ -80,6 +98,13 @@ std::uint64_t LoginQueue::take_next_connection() {
 // A task chooses its connection only when it runs. As a long task, it yields to the requests of
 // established sessions.
 void LoginQueue::schedule_steps() {
+  if (const Duration pause = pause_end_time_ - SystemClock().get_monotonic_time();
+      pause > Duration::zero() && !std::exchange(is_paused_, true)) {
+    loop_.post_after(pause, [this] {
+      is_paused_ = false;
+      schedule_steps();
+    });
+  }
   while (scheduled_step_count_ < std::min(count_runnable_steps(), max_scheduled_step_count)) {
     ++scheduled_step_count_;
     loop_.post_long_task(Duration::zero(), [this] {

@@ -16,6 +16,7 @@ namespace quorate::pgwire {
 // Orders the steps of one loop's logins, so that the rate of completed logins holds under overload.
 // Logins that have already cost processor time go first. The others start in order of arrival,
 // except for those that are close to the timeout after which other clients have left.
+// While the loop is short of processor time, new logins start at a lower rate.
 // Confined to the loop's thread. See journal/reconnect-storms.md.
 class LoginQueue {
  public:
@@ -46,6 +47,9 @@ class LoginQueue {
   Duration client_timeout_{};
   MonotonicTime client_timeout_expiry_time_;
   std::size_t scheduled_step_count_ = 0;
+  // No new login starts until then.
+  MonotonicTime pause_end_time_;
+  bool is_paused_ = false;
   int tls_step_count_ = 0;
   Duration mean_tls_step_duration_ = std::chrono::milliseconds(1);
   // A TLS handshake cannot yield. At a lower priority, the thread would starve on saturated

@@ -78,6 +78,13 @@ Message MessageReader::wait_for_message() {
   }
 }
 
+bool MessageReader::has_input() {
+  if (!retained_buffer_) {
+    retained_buffer_ = replace_buffer(std::max(end_ - begin_, initial_capacity));
+  }
+  return fill_buffer(1);
+}
+
 // Returns whether `required_size` unconsumed bytes are buffered.
 bool MessageReader::fill_buffer(std::size_t required_size) {
   while (end_ - begin_ < required_size) {

@@ -44,6 +44,8 @@ class MessageReader {
   // For the messages of a COPY. Suspends the fiber until one arrives. Its body is valid until the
   // next call of either method.
   Message wait_for_message();
+  // Whether a part of the next such message has arrived. Invalidates the body of the last one.
+  [[nodiscard]] bool has_input();
   // Returns the next buffered command that has been neither read nor previewed, without consuming
   // it. It does not pass a Parse message, which changes the meaning of later ones.
   std::optional<Message> preview_message();

@@ -42,7 +42,11 @@ void ProtocolChannel::append_int32(std::int64_t value) {
 
 // A zero byte quoted from a client's input would otherwise end the field early.
 void ProtocolChannel::append_string(std::string_view text) {
+  const std::size_t offset = output_.size();
   output_.append(text.substr(0, text.find('\0')));
+  if (text_encoding != nullptr) [[unlikely]] {
+    text_encoding->encode_suffix(output_, offset, /*is_lossy=*/true);
+  }
   output_.push_back('\0');
 }
 
@@ -95,7 +99,7 @@ void ProtocolChannel::send_row(std::span<const sql::Value> row, sql::RowFormat f
       if (sql::get_format(format.formats, index) == sql::ValueFormat::binary) {
         sql::append_binary_value(output_, row[index], format.columns[index].type, context);
       } else {
-        sql::append_text_value(output_, row[index], format.columns[index].type, context);
+        sql::append_client_text(output_, row[index], format.columns[index].type, context);
       }
       overwrite_int32(value_offset - 4, output_.size() - value_offset);
       if (output_.size() - offset > max_row_message_size) [[unlikely]] {
@@ -149,6 +153,16 @@ void ProtocolChannel::send_parameter_status(std::string_view name, std::string_v
   append_string(name);
   append_string(value);
   finish_message(offset);
+}
+
+void ProtocolChannel::send_notification(std::int32_t process_id, std::string_view channel,
+                                        std::string_view payload) {
+  const std::size_t offset = begin_message('A');
+  append_int32(process_id);
+  append_string(channel);
+  append_string(payload);
+  finish_message(offset);
+  flush_output_if_full();
 }
 
 void ProtocolChannel::send_copy_response(char type, std::size_t column_count,

@@ -19,7 +19,9 @@ inline constexpr std::size_t flush_threshold = std::size_t{64} << 10U;
 // Encodes and buffers the backend's messages, and reads the client's side of COPY.
 class ProtocolChannel final : public sql::ClientChannel {
  public:
-  ProtocolChannel(ByteStream& stream, MessageReader& reader) : stream_(stream), reader_(reader) {}
+  ProtocolChannel(ByteStream& stream, MessageReader& reader,
+                  std::function<void()> wake_connection = {})
+      : stream_(stream), reader_(reader), wake_connection_(std::move(wake_connection)) {}
 
   void send_parameter_description(std::span<const sql::Type> parameter_types) override;
   void send_row_description(sql::RowFormat format) override;
@@ -35,12 +37,20 @@ class ProtocolChannel final : public sql::ClientChannel {
   }
   void flush_notices() override { flush_output_if_full(); }
   void send_parameter_status(std::string_view name, std::string_view value) override;
+  void send_notification(std::int32_t process_id, std::string_view channel,
+                         std::string_view payload) override;
+  [[nodiscard]] std::function<void()> make_wake_function() override { return wake_connection_; }
 
   void begin_copy_in(std::size_t column_count, sql::ValueFormat format) override;
   std::optional<std::string_view> read_copy_data() override;
   void begin_copy_out(std::size_t column_count, sql::ValueFormat format) override;
   void send_copy_data(std::string_view data) override;
   void end_copy_out() override { send_empty_message('c'); }
+  void begin_copy_both() override {
+    has_begun_replication_ = true;
+    send_copy_response('W', 0, sql::ValueFormat::text);
+  }
+  [[nodiscard]] bool has_copy_input() override { return reader_.has_input(); }
   void preview_binds(absl::FunctionRef<bool(const sql::BindRequest&)> visit) override;
   [[nodiscard]] bool may_continue_pipeline() const override {
     return reader_.may_continue_pipeline();
@@ -63,7 +73,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   // Offers protocol 3.0 and refuses the named protocol options.
   void send_protocol_negotiation(std::span<const std::string_view> option_names);
 
-  void flush_output();
+  void flush_output() override;
   void flush_output_if_full() {
     if (output_.size() >= flush_threshold && output_.size() >= min_flush_size) {
       flush_output();
@@ -72,6 +82,7 @@ class ProtocolChannel final : public sql::ClientChannel {
   // An idle connection has no buffer, so each request gets one that the thread has just used.
   void reserve_output();
   void release_idle_memory();
+  [[nodiscard]] bool has_begun_replication() const { return has_begun_replication_; }
 
  private:
   std::size_t begin_message(char type);
@@ -88,6 +99,8 @@ class ProtocolChannel final : public sql::ClientChannel {
   MessageReader& reader_;
   std::string output_;
   std::uint64_t flushed_position_ = 0;
+  std::function<void()> wake_connection_;
+  bool has_begun_replication_ = false;
 };
 
 }  // namespace quorate::pgwire

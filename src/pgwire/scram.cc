@@ -118,21 +118,28 @@ std::optional<std::string> ScramExchange::handle_final_message(std::string_view 
   if (get_attribute(attributes, 1, 'r') != nonce_) {
     throw_malformed("The nonce does not match.");
   }
-  std::string client_key = decode_base64(get_attribute(attributes, attributes.size() - 1, 'p'));
-  if (client_key.size() != SHA256_DIGEST_LENGTH) {
+  const std::string proof = decode_base64(get_attribute(attributes, attributes.size() - 1, 'p'));
+  if (proof.size() != SHA256_DIGEST_LENGTH) {
     throw_malformed("The proof is not 32 bytes of Base64.");
   }
   transcript_ += message.substr(0, message.rfind(','));
-  const std::string signature = sql::compute_hmac_sha256(stored_key_, transcript_);
-  for (std::size_t index = 0; index < client_key.size(); ++index) {
-    client_key[index] = static_cast<char>(client_key[index] ^ signature[index]);
-  }
-  const std::string client_key_hash = sql::compute_sha256(client_key);
-  if (stored_key_.empty() ||
-      CRYPTO_memcmp(client_key_hash.data(), stored_key_.data(), SHA256_DIGEST_LENGTH) != 0) {
-    return std::nullopt;
+  if (!is_valid_proof(proof)) {
+    has_used_second_verifier_ = parse_verifier(second_verifier_) && is_valid_proof(proof);
+    if (!has_used_second_verifier_) {
+      return std::nullopt;
+    }
   }
   return "v=" + absl::Base64Escape(sql::compute_hmac_sha256(server_key_, transcript_));
+}
+
+bool ScramExchange::is_valid_proof(std::string proof) const {
+  const std::string signature = sql::compute_hmac_sha256(stored_key_, transcript_);
+  for (std::size_t index = 0; index < proof.size(); ++index) {
+    proof[index] = static_cast<char>(proof[index] ^ signature[index]);
+  }
+  const std::string client_key_hash = sql::compute_sha256(proof);
+  return !stored_key_.empty() &&
+         CRYPTO_memcmp(client_key_hash.data(), stored_key_.data(), SHA256_DIGEST_LENGTH) == 0;
 }
 
 }  // namespace quorate::pgwire

@@ -17,6 +17,10 @@ class ScramExchange {
   ScramExchange(std::string_view user_name, const std::optional<std::string>& verifier,
                 std::string_view salt_key, std::optional<std::string> channel_binding);
 
+  // Also accepts the password of `verifier`, which has the same salt and iteration count.
+  void add_second_verifier(std::string verifier) { second_verifier_ = std::move(verifier); }
+  [[nodiscard]] bool has_used_second_verifier() const { return has_used_second_verifier_; }
+
   // The body of AuthenticationSASL.
   [[nodiscard]] std::string list_mechanisms() const;
   // Returns server-first-message.
@@ -27,6 +31,7 @@ class ScramExchange {
 
  private:
   bool parse_verifier(std::string_view verifier);
+  [[nodiscard]] bool is_valid_proof(std::string proof) const;
 
   std::string iteration_count_;
   std::string encoded_salt_;
@@ -38,6 +43,8 @@ class ScramExchange {
   std::string expected_binding_;
   std::string nonce_;
   std::string transcript_;
+  std::string second_verifier_;
+  bool has_used_second_verifier_ = false;
 };
 
 }  // namespace quorate::pgwire

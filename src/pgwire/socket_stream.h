@@ -40,6 +40,9 @@ class SocketStream final : public ByteStream {
   [[nodiscard]] bool can_start_tls() const override;
   void start_tls() override;
   [[nodiscard]] bool is_encrypted() const override { return tls_ != nullptr; }
+  [[nodiscard]] ssl_st* find_tls() const override {
+    return is_in_tls_handshake_ && has_run_tls_step_ ? nullptr : tls_;
+  }
   [[nodiscard]] std::optional<std::string> get_channel_binding() const override;
 
   // Records epoll's `events` and resumes a waiting fiber.

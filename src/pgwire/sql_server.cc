@@ -68,7 +68,17 @@ absl::StatusOr<std::vector<FileDescriptor>> open_listeners(const SqlServerOption
     constexpr int max_retransmission_timeout_option = 44;
     set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
   }
+<<<<<<< HEAD
   return listeners;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return descriptor;
+=======
+  // Bounds the interval between the probes of a closed window, which otherwise grows to 2 minutes.
+  // Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
+  constexpr int max_retransmission_timeout_option = 44;
+  set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
+  return descriptor;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 pgwire::ClientOrigin describe_address(const sockaddr_storage& address, socklen_t address_size) {
@@ -109,8 +119,8 @@ struct SqlServer::State final : DescriptorHandler {
   // Table files take descriptors as the data grows.
   void update_connection_limit() {
     descriptor_reserve = DescriptorReserve();
-    const std::size_t limit = std::min(context.options.max_connection_count,
-                                       descriptor_reserve.count_client_descriptors());
+    const std::size_t limit =
+        std::min(max_connection_count, descriptor_reserve.count_client_descriptors());
     context.max_session_count = limit;
     if (limit < min_unreported_limit) {
       spdlog::warn("max_connections is lowered to {}: {}", limit,
@@ -200,12 +210,14 @@ struct SqlServer::State final : DescriptorHandler {
     pgwire::ConnectionLoop& loop =
         origin.is_node_stalled ? *loops.back() : *loops[next_loop_index++ % (loops.size() - 1)];
     ++context.open_connection_count;
+    ++context.undrained_connection_count;
     loop.add_connection(descriptor, std::move(origin));
   }
 
   pgwire::ServerContext context;
   DescriptorReserve descriptor_reserve;
-  std::size_t min_unreported_limit = context.options.max_connection_count;
+  std::size_t max_connection_count = context.options.max_connection_count;
+  std::size_t min_unreported_limit = max_connection_count;
   const int refusing_count =
       static_cast<int>(std::min(max_refusing_connection_count, descriptor_reserve.count / 16));
   // The last one gets only the connections that arrive while the node is stalled.
@@ -240,7 +252,8 @@ SqlServer::SqlServer(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 SqlServer::~SqlServer() {
   drain(Duration::zero());
-  while (!state_->context.wait_until_connections_close(std::chrono::seconds(5))) {
+  while (!state_->context.wait_until_zero(state_->context.open_connection_count,
+                                          std::chrono::seconds(5))) {
     spdlog::warn("waiting for commits in flight: open_connection_count={}",
                  state_->context.open_connection_count.load());
   }
@@ -251,16 +264,40 @@ void SqlServer::drain(Duration timeout) {
     state_->accept_loop.stop();
     state_->listeners.clear();
   });
+  suspend_service(timeout);
+}
+
+void SqlServer::resume_service() {
+  state_->context.engine.set_draining(false);
+  for (const auto& loop : state_->loops) {
+    loop->stop_draining();
+  }
+}
+
+void SqlServer::terminate_revoked_connections() {
+  for (const auto& loop : state_->loops) {
+    loop->terminate_revoked_connections();
+  }
+}
+
+void SqlServer::set_max_connection_count(std::size_t count) {
+  state_->accept_loop.post([&state = *state_, count] {
+    state.max_connection_count = state.min_unreported_limit = count;
+  });
+}
+
+void SqlServer::suspend_service(Duration timeout) {
+  pgwire::ServerContext& context = state_->context;
+  context.engine.set_draining(true);
   for (const auto& loop : state_->loops) {
     loop->close_connections_when_idle();
   }
-  if (!state_->context.wait_until_connections_close(timeout)) {
+  if (!context.wait_until_zero(context.undrained_connection_count, timeout)) {
     for (const auto& loop : state_->loops) {
       loop->terminate_connections();
     }
-    // An interrupted online schema change needs one more commit, to remove itself.
     constexpr Duration termination_timeout = std::chrono::seconds(2);
-    std::ignore = state_->context.wait_until_connections_close(termination_timeout);
+    std::ignore = context.wait_until_zero(context.undrained_connection_count, termination_timeout);
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "common/executor.h"
 #include "common/time.h"
+#include "pgwire/client_access.h"
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
@@ -18,7 +19,6 @@ namespace quorate {
 
 namespace sql {
 class Engine;
-struct CancellationKey;
 }  // namespace sql
 
 struct SqlServerOptions {
@@ -38,8 +38,8 @@ struct SqlServerOptions {
   // While it returns true, new connections are refused with 57P03 on a thread that serves no
   // session.
   std::function<bool()> is_node_stalled = [] { return false; };
-  // Called on a fiber for each cancel request, whose connection stays open meanwhile.
-  std::function<void(const sql::CancellationKey&)> forward_cancel_request = [](const auto&) {};
+  // Called for each login.
+  ClientAccessSource get_client_access = [] { return std::make_shared<const ClientAccess>(); };
 };
 
 struct SqlServerStatistics {
@@ -65,6 +65,13 @@ class SqlServer {
   // Stops listening and ends each connection with 57P01 once it is outside a transaction. After
   // `timeout`, cancels the remaining statements and closes their connections, and returns.
   void drain(Duration timeout);
+  // The same, but it keeps listening, and refuses logins with 57P03 until resume_service().
+  void suspend_service(Duration timeout);
+  void resume_service();
+  // Ends the connections whose certificates the current ClientAccess revokes.
+  void terminate_revoked_connections();
+  // Existing connections continue.
+  void set_max_connection_count(std::size_t count);
 
   [[nodiscard]] std::uint16_t get_port() const;
   [[nodiscard]] SqlServerStatistics get_statistics() const;

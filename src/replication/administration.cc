@@ -37,8 +37,8 @@ void Administration::initialize_cluster(ClusterId cluster_id, StatusCallback cal
        std::move(callback)});
 }
 
-void Administration::change_configuration(Replica::ConfigurationEdit edit,
-                                          StatusCallback callback) {
+void Administration::change_configuration(Replica::ConfigurationEdit edit, StatusCallback callback,
+                                          std::string mutations) {
   GroupMember& group = parts_.group;
   std::vector<NodeDescriptor> nodes;
   for (const ViewNode& node : group.get_log().get_latest_view().nodes) {
@@ -46,7 +46,8 @@ void Administration::change_configuration(Replica::ConfigurationEdit edit,
   }
   edit(nodes);
   const SequenceNumber last_sequence_number = group.get_log().get_last_position().sequence_number;
-  if (absl::Status status = group.propose_configuration(nodes); !status.ok()) {
+  if (absl::Status status = group.propose_configuration(nodes, std::move(mutations));
+      !status.ok()) {
     callback(std::move(status));
     return;
   }

@@ -31,7 +31,8 @@ class Administration {
         status_publisher_(status_publisher) {}
 
   void initialize_cluster(ClusterId cluster_id, StatusCallback callback);
-  void change_configuration(Replica::ConfigurationEdit edit, StatusCallback callback);
+  void change_configuration(Replica::ConfigurationEdit edit, StatusCallback callback,
+                            std::string mutations);
   void leave_group(StatusCallback callback);
 
   // Ends the operations that have a result or have timed out.

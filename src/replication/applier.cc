@@ -212,11 +212,12 @@ std::optional<OrderedTail> Applier::read_applied_commits(SequenceNumber after,
   }
   const std::size_t max_byte_count = parts_.options.max_apply_byte_count;
   // Only the cache has the entries that are not synced yet.
-  if (const auto batches = parts_.cache.read(after + 1, through, max_byte_count);
+  if (const auto batches =
+          parts_.cache.read(parts_.cache.find_batch_start(after + 1), through, max_byte_count);
       !batches.empty()) {
     return extract_commits(batches);
   }
-  absl::StatusOr<SharedBytes> bytes = parts_.log.read(after + 1, max_byte_count);
+  absl::StatusOr<SharedBytes> bytes = parts_.log.read_from_entry(after + 1, max_byte_count);
   if (!bytes.ok()) {
     return std::nullopt;
   }

@@ -73,6 +73,14 @@ std::optional<WallTime> BatchCache::find_timestamp(SequenceNumber sequence_numbe
              : std::nullopt;
 }
 
+SequenceNumber BatchCache::find_batch_start(SequenceNumber sequence_number) const {
+  const std::scoped_lock lock(mutex_);
+  const auto batch =
+      std::ranges::lower_bound(batches_, sequence_number, {}, get_last_sequence_number);
+  return batch != batches_.end() ? std::min(sequence_number, get_first_sequence_number(*batch))
+                                 : sequence_number;
+}
+
 std::vector<Batch> BatchCache::read(SequenceNumber first_sequence_number,
                                     SequenceNumber last_sequence_number,
                                     std::size_t max_byte_count) const {

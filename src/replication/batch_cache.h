@@ -27,6 +27,8 @@ class BatchCache {
                                         std::size_t max_byte_count) const;
   // Of the batch that contains the entry, if that is cached.
   [[nodiscard]] std::optional<WallTime> find_timestamp(SequenceNumber sequence_number) const;
+  // The first entry of the batch that contains this one, or sequence_number if that is not cached.
+  [[nodiscard]] SequenceNumber find_batch_start(SequenceNumber sequence_number) const;
 
  private:
   // These require mutex_.

@@ -23,8 +23,10 @@ struct BatchPacing {
 
 // The round trip within which this node reaches a majority of its reachable peers and itself.
 [[nodiscard]] Duration estimate_majority_round_trip(const GroupMember& group);
+// True if this node's round trips to its peers add up to much more than those of any peer do.
+[[nodiscard]] bool is_farthest_node(const GroupMember& group);
 // `pending_count` is the number of this node's submissions that await their outcomes.
 [[nodiscard]] BatchPacing compute_batch_pacing(const ReplicaOptions& options, Duration round_trip,
-                                               std::size_t pending_count);
+                                               std::size_t pending_count, bool is_farthest);
 
 }  // namespace quorate

@@ -1,6 +1,7 @@
 #include "replication/batch_replay.h"
 
 #include <algorithm>
+#include <forward_list>
 
 #include "replication/entry.h"
 
@@ -26,6 +27,8 @@ Outcome make_outcome(const Entry& entry, SequenceNumber sequence_number) {
 struct PendingEntries {
   std::vector<CommittedMutations> commits;
   std::vector<std::string_view> markers;
+  // What the commits of view entries refer to.
+  std::forward_list<std::string> view_mutations;
   // The entry of the latest batch, if that is a staged commit.
   std::optional<StagedMutations> staged_commit;
 };
@@ -76,6 +79,11 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
       if (header.kind == BatchKind::view) {
         result.views.push_back(decode_view_batch(batch));
         state.metadata = batch.get_payload();
+        if (const std::string& mutations = result.views.back().mutations; !mutations.empty()) {
+          pending.commits.push_back({header.first_sequence_number,
+                                     pending.view_mutations.emplace_front(mutations),
+                                     std::max(state.timestamp, header.timestamp)});
+        }
       } else {
         collect_entries(batch, std::max(state.timestamp, header.timestamp), local_boot, pending,
                         result);
@@ -123,10 +131,12 @@ OrderedTail extract_commits(std::span<const Batch> batches) {
       const Entry entry = read_entry(decoder);
       if (entry.kind == EntryKind::staged_commit) {
         tail.staged_commits.push_back(decode<StagedMutations>(entry.detail));
+        tail.staged_entries.push_back({header.first_sequence_number + index, {}, header.timestamp});
       }
       if (!entry.mutations.empty()) {
         tail.commits.push_back({header.first_sequence_number + index,
-                                batch.get_bytes().share_subview(entry.mutations)});
+                                batch.get_bytes().share_subview(entry.mutations),
+                                header.timestamp});
       }
     }
   }

@@ -7,6 +7,15 @@
 #include "common/assert.h"
 
 namespace quorate {
+namespace {
+
+WallTime read_earliest_expiry(std::string_view read_set) {
+  std::ignore = detach_lock_claim(read_set);
+  Decoder decoder(read_set);
+  return read_set.empty() ? no_expiry : decode_read_set_header(decoder).earliest_expiry;
+}
+
+}  // namespace
 
 // Returns the spans of the blocks of an encoded StagedMutations. Throws DecodeError.
 KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
@@ -51,6 +60,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       is_active_ && group.get_promised_epoch() == epoch_,
       "entries certified in epoch={} cannot be ordered in promised_epoch={}: is_active={}", epoch_,
       group.get_promised_epoch(), is_active_);
+<<<<<<< HEAD
   const auto advance_timestamp = [&] {
     const ClusterTime time = group.estimate_cluster_time();
     if (release_key_.empty()) {
@@ -62,6 +72,18 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
     encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
     return time;
   };
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  const auto advance_timestamp = [&] {
+    const ClusterTime time = group.estimate_cluster_time();
+    if (release_key_.empty()) {
+      timestamp_ = std::max(timestamp_, time.earliest);
+    }
+    const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
+    encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
+  };
+=======
+  const ClusterTime time = group.estimate_cluster_time();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
     for (const OpenBatch& batch : open_batches_) {
@@ -69,14 +91,13 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       byte_count += batch.payload.size();
     }
     open_batches_.clear();
+    open_batch_expiry_ = no_expiry;
   };
   // The timestamp of the open batches may precede the statements of `submissions`.
-  if (!submissions.empty()) {
+  if (!can_set_timestamp(time)) {
     order_open_batches();
   }
-  if (open_batches_.empty()) {
-    advance_timestamp();
-  }
+  set_timestamp(time);
   update_locks(group, current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
@@ -89,10 +110,16 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                  last_sequence_number_);
   group.order_view_change();
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
+<<<<<<< HEAD
   record_clock_step(advance_timestamp(), group.get_wall_time(), current_time);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  advance_timestamp();
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   return byte_count;
 }
 
+<<<<<<< HEAD
 // Only this node's two clocks measure a step, so no delay on a link can look like one. The others'
 // clocks must have followed. Two equal readings exclude a pause between the reads of the two.
 void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time,
@@ -110,6 +137,32 @@ void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(time.latest)});
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(step)});
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+bool EntryOrderer::try_advance_timestamp(const GroupMember& group) {
+  const ClusterTime time = group.estimate_cluster_time();
+  const std::scoped_lock lock(mutex_);
+  if (!can_set_timestamp(time)) {
+    return false;
+  }
+  set_timestamp(time);
+  return true;
+}
+
+// The first entry of an open batch has already decided whether the clocks disagree.
+bool EntryOrderer::can_set_timestamp(const ClusterTime& time) const {
+  return open_batches_.empty() ||
+         (time.earliest < open_batch_expiry_ && encoded_latest_time_.empty() &&
+          time.latest - timestamp_ <= max_clock_disagreement);
+}
+
+void EntryOrderer::set_timestamp(const ClusterTime& time) {
+  if (release_key_.empty()) {
+    timestamp_ = std::max(timestamp_, time.earliest);
+  }
+  const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
+  encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
@@ -302,6 +355,8 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
                                    timestamp_);
   }
   if (verdict.kind == VerdictKind::commit) {
+    open_batch_expiry_ = std::min({open_batch_expiry_, read_earliest_expiry(write_set.read_set),
+                                   read_earliest_expiry(retained_read_set)});
     append_commit(id, mutations, result);
     append_lock_effects();
     request_flush_once();

@@ -40,6 +40,9 @@ class EntryOrderer final : public OrderingService {
   // group, followed by any view change. Returns the number of bytes. Precondition: can_order().
   std::size_t flush(std::span<const AcceptedSubmission> submissions, GroupMember& group,
                     MonotonicTime current_time);
+  // Moves the timestamp of the open batches and of later entries to the present. Returns false if
+  // an open batch needs its timestamp, and so must be flushed first.
+  [[nodiscard]] bool try_advance_timestamp(const GroupMember& group);
   // See TimestampFreeze. Call before the first flush().
   void freeze_timestamp(std::string release_key) { release_key_ = std::move(release_key); }
   [[nodiscard]] bool has_unflushed_entries() const;
@@ -65,8 +68,14 @@ class EntryOrderer final : public OrderingService {
 
   void append_refusal(const Entry& entry);
   // These require mutex_.
+<<<<<<< HEAD
   // See read_clock_step(). Precondition: no batch is open.
   void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  [[nodiscard]] bool can_set_timestamp(const ClusterTime& time) const;
+  void set_timestamp(const ClusterTime& time);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,
@@ -90,8 +99,9 @@ class EntryOrderer final : public OrderingService {
   // The view that locks_ knows. Zero while the cluster version has no locks.
   std::uint64_t lock_view_id_ = 0;
   SequenceNumber last_sequence_number_;
-  // Of the open batches. Certification and the log must agree on it, so it changes only in flush().
+  // Of the open batches. Their verdicts are valid for any timestamp below open_batch_expiry_.
   WallTime timestamp_;
+  WallTime open_batch_expiry_ = no_expiry;
   // Empty unless timestamp_ is frozen.
   std::string release_key_;
   // While the clocks disagree, the latest that the time can be; else empty.

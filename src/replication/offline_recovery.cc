@@ -152,15 +152,26 @@ absl::Status replay_log(const Log& log, Storage& storage) {
 }
 
 absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
-                          Storage& storage, std::string_view mutations) {
+                          Storage& storage, std::string_view mutations, bool has_lost_rows) {
   View view = make_seed_view(cluster_id, nodes);
   absl::Status status = validate_configuration_change(view, view);
   StorageState state = storage.get_applied_state();
   state.position = {state.position.epoch + 1, state.position.sequence_number + 1};
   view.sequence_number = state.position.sequence_number;
+  const View applied_view = decode_applied_view(state);
+  if (applied_view.cluster_version >= ClusterVersion::v4) {
+    PositionHistory& history = view.position_history = applied_view.position_history;
+    // The first election chooses the new history's first position.
+    if (!applied_view.is_seed()) {
+      history.start_history(view.sequence_number - 1, view.sequence_number, WallTime(), 0);
+    }
+    history.first_sequence_number = view.sequence_number;
+    if (has_lost_rows) {
+      history.inherited_ranges.clear();
+    }
+  }
   // An earlier release might apply `mutations` differently, or misread the data.
-  view.cluster_version =
-      mutations.empty() ? decode_applied_view(state).cluster_version : latest_cluster_version;
+  view.cluster_version = mutations.empty() ? applied_view.cluster_version : latest_cluster_version;
   state.metadata = encode(view);
   // A flush of the seed entry that is interrupted must leave no rows that the log cannot restore.
   if (status.ok()) {

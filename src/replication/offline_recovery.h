@@ -55,7 +55,9 @@ absl::Status replay_logs(const Log& log, const Log& later_log, Storage& storage)
 // Makes the storage's applied state the first state of a new cluster with the given nodes, and
 // empties the log. The old cluster's nodes cannot join it. It starts by itself once this node and
 // all the others, with empty data directories, are running. Its first entry commits `mutations`.
+// With `has_lost_rows`, it accepts no client position of the old cluster.
 absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cluster_id, Log& log,
-                          Storage& storage, std::string_view mutations = {});
+                          Storage& storage, std::string_view mutations = {},
+                          bool has_lost_rows = false);
 
 }  // namespace quorate

@@ -93,7 +93,7 @@ void Replica::Implementation::post_deferrable_event(TimedTask task) {
 
 void Replica::Implementation::handle_tick() {
   pacing_ = compute_batch_pacing(options_, estimate_majority_round_trip(group_),
-                                 origin_.get_pending_count());
+                                 origin_.get_pending_count(), is_farthest_node(group_));
   group_.set_sequencer_silent(environment_.network.is_peer_silent(group_.get_sequencer()));
   if (thread_.current_time >= next_delay_time_) {
     next_delay_time_ = thread_.current_time + delay_interval;
@@ -496,11 +496,19 @@ void Replica::initialize_cluster(StatusCallback callback) {
   });
 }
 
-void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callback) {
-  implementation_->thread_.post_event(
-      [this, edit = std::move(edit), callback = std::move(callback)]() mutable {
-        implementation_->administration_.change_configuration(std::move(edit), std::move(callback));
-      });
+void Replica::change_configuration(ConfigurationEdit edit, StatusCallback callback,
+                                   std::string mutations) {
+  implementation_->thread_.post_event([this, edit = std::move(edit), callback = std::move(callback),
+                                       mutations = std::move(mutations)]() mutable {
+    implementation_->administration_.change_configuration(std::move(edit), std::move(callback),
+                                                          std::move(mutations));
+  });
+}
+
+void Replica::move_sequencer(NodeId node, StatusCallback callback) {
+  implementation_->thread_.post_event([this, node, callback = std::move(callback)]() mutable {
+    callback(implementation_->group_.move_sequencer(node));
+  });
 }
 
 void Replica::confirm_process(absl::AnyInvocable<void(bool)> callback) {

@@ -113,8 +113,8 @@ class Replica {
   // Bypasses the log. The message may be lost, and is dropped below cluster version 4.
   void send_direct_message(NodeId destination, std::string payload);
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
-  // at most through `through`. Both are the sequence numbers of snapshots of the storage, and
-  // differ. Nullopt if the log does not have those commits.
+  // at most through `through`. That is greater, and the sequence number of a snapshot of the
+  // storage. The result starts with a whole batch. Nullopt if the log does not have those commits.
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
   // Blocks for the disk. The timestamp of an applied entry's batch, unless the log lacks it.
@@ -126,8 +126,12 @@ class Replica {
   // Applies `edit` to the latest configuration, so that concurrent changes never undo each other;
   // OK once the result is stable. Only the sequencer accepts it, others answer Unavailable, as does
   // a sequencer that first has to hand over because it loses its weight; retry on the current
-  // sequencer. Add a node with weight 0, and raise that once the node is synced.
-  void change_configuration(ConfigurationEdit edit, StatusCallback callback);
+  // sequencer. Add a node with weight 0, and raise that once the node is synced. From
+  // cluster version 4 on, `mutations` commit atomically with the change, without certification.
+  void change_configuration(ConfigurationEdit edit, StatusCallback callback,
+                            std::string mutations = {});
+  // See GroupMember::move_sequencer(). A successful handover ends after the callback.
+  void move_sequencer(NodeId node, StatusCallback callback);
   // Attests that the disk was not restored, which confirms this process under the restart rule.
   void confirm_process(absl::AnyInvocable<void(bool was_confirmed)> callback);
   // Refuses new submissions, waits for the pending ones, hands the sequencer's role over and leaves

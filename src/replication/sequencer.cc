@@ -61,6 +61,7 @@ std::optional<SubmissionGap> Sequencer::accept_batch(NodeId sender, BootId boot,
   }
   for (std::uint64_t index = expected_counter - batch.first_counter;
        index < batch.submissions.size(); ++index) {
+    has_new_request_ |= batch.submissions[index].kind == SubmissionKind::forwarded_request;
     accepted_.push_back({{boot, expected_counter++}, std::move(batch.submissions[index])});
   }
   return std::nullopt;
@@ -103,6 +104,9 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
   const bool may_admit = !accepted_.empty() && has_capacity();
   const bool has_work = may_admit || orderer_->has_unflushed_entries();
   if (has_work && current_time - last_batch_time_ < batch_interval) {
+    if (may_admit) {
+      start_forwarded_requests();
+    }
     return last_batch_time_ + batch_interval;
   }
   // Without work, a flush still advances the timestamp and orders view changes.
@@ -164,6 +168,31 @@ bool Sequencer::has_capacity() {
          group.has_write_capacity() &&
          parts_.lag_meter.compute_lag(group.get_quorum_applied_sequence_number(),
                                       parts_.thread.current_time) <= parts_.options.max_lag / 2;
+}
+
+// A request that starts only with a flush would wait one more interval for its batch. It passes no
+// marker, which may be the lock request that it depends on.
+void Sequencer::start_forwarded_requests() {
+  if (!std::exchange(has_new_request_, false) || !handle_forwarded_requests_ ||
+      !orderer_->try_advance_timestamp(parts_.group)) {
+    return;
+  }
+  const auto is_request = [](const AcceptedSubmission& accepted) {
+    return accepted.submission.kind == SubmissionKind::forwarded_request;
+  };
+  std::vector<ForwardedRequest> requests;
+  auto end = accepted_.begin();
+  for (; end != accepted_.end(); ++end) {
+    if (is_request(*end)) {
+      requests.push_back({end->id, std::move(end->submission.body)});
+    } else if (end->submission.kind != SubmissionKind::write_set) {
+      break;
+    }
+  }
+  if (!requests.empty()) {
+    accepted_.erase(std::remove_if(accepted_.begin(), end, is_request), end);
+    handle_forwarded_requests_(orderer_, std::move(requests));
+  }
 }
 
 void Sequencer::flush(bool may_admit) {

@@ -16,7 +16,8 @@
 namespace quorate {
 
 // Admits submissions for one epoch: exactly once, in each origin's order, paced, and no faster than
-// a quorum makes them stable and applies them. Exists while this node is the sequencer.
+// a quorum makes them stable and applies them. Only a forwarded request may pass an earlier
+// write-set. Exists while this node is the sequencer.
 class Sequencer {
  public:
   struct Dependencies {
@@ -61,6 +62,7 @@ class Sequencer {
   // Starts to read it at the first call. Precondition: the opening entry is applied.
   [[nodiscard]] bool has_read_opening_state();
   [[nodiscard]] bool has_capacity();
+  void start_forwarded_requests();
   void flush(bool may_admit);
 
   Dependencies parts_;
@@ -75,6 +77,8 @@ class Sequencer {
   std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
   // Bounded by the origins' max_outstanding_byte_count.
   std::deque<AcceptedSubmission> accepted_;
+  // accepted_ has a forwarded request that start_forwarded_requests() has not examined.
+  bool has_new_request_ = false;
   std::deque<UnstableFlush> unstable_flushes_;
   std::size_t unstable_byte_count_ = 0;
   MonotonicTime opening_time_ = parts_.thread.current_time;

@@ -84,6 +84,8 @@ struct ForwardedRequest {
 struct OrderedCommit {
   SequenceNumber sequence_number;
   SharedBytes mutations;
+  // That of its batch. Only from Replica::read_applied_commits().
+  WallTime timestamp;
 };
 
 // Ordered state that the sequencer's storage may not hold yet.
@@ -95,6 +97,8 @@ struct OrderedTail {
   std::vector<OrderedCommit> commits;
   // Only from Replica::read_applied_commits(). `commits` has their fragments, not their mutations.
   std::vector<StagedMutations> staged_commits;
+  // The entry of each of those, without mutations.
+  std::vector<OrderedCommit> staged_entries;
 };
 
 // The sequencer of one epoch, as a forwarded request's handler sees it. Thread-safe. Outlives its

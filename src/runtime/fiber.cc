@@ -23,6 +23,7 @@
 #include "common/assert.h"
 #include "common/prefetch.h"
 #include "runtime/epoll_loop.h"
+#include "runtime/fiber_run_time.h"
 #include "runtime/thread_allocations.h"
 #include "runtime/wait_event.h"
 
@@ -49,10 +50,14 @@ constexpr std::size_t guard_size = std::size_t{64} << 10U;
 constexpr std::size_t max_pooled_fiber_count = 2048;
 // After this many bodies, the pool frees one fiber if none of them needed it.
 constexpr std::size_t pool_shrink_interval = 256;
+// The number of waiting commits varies by less. Unmapping a stack interrupts all running threads.
+constexpr std::size_t min_pooled_fiber_count = 64;
 // A pooled stack keeps at most this many bytes of memory, as far as its probe can tell.
 constexpr std::size_t retained_stack_size = std::size_t{256} << 10U;
 // The frames of a connection that waits for its commit.
 constexpr std::size_t prefetched_stack_size = 1536;
+// A fiber's state is still cached after this many switches to others, as between a turn's stages.
+constexpr std::uint32_t max_cached_switch_count = 32;
 // An ordinary request finishes within its first slice. Each later one delays such requests.
 constexpr Duration first_time_slice{250};
 constexpr Duration later_time_slice{100};
@@ -82,6 +87,7 @@ void swap_exception_state(ExceptionState& state) {
 }
 
 constinit thread_local Fiber* current_fiber = nullptr;
+constinit thread_local std::uint32_t switch_count = 0;
 
 }  // namespace
 
@@ -132,7 +138,8 @@ class Fiber {
   }
 
   void switch_in() {
-    if (working_set_count_ > 0) {
+    const std::uint32_t previous_switch = std::exchange(last_switch_, ++switch_count);
+    if (working_set_count_ > 0 && last_switch_ - previous_switch > max_cached_switch_count) {
       prefetch_bytes(context_, prefetched_stack_size);
       // For trim_stack(), whose page is no longer in the TLB.
       __builtin_prefetch(stack_bottom_ + fiber_stack_size - retained_stack_size - 1);
@@ -231,6 +238,8 @@ class Fiber {
   void* local_pointer_ = nullptr;
   bool is_finished_ = true;
   std::uint8_t working_set_count_ = 0;
+  // The thread's switch_count when this fiber last resumed.
+  std::uint32_t last_switch_ = 0;
   std::array<std::pair<const void*, std::size_t>, 10> working_sets_;
 #ifdef QUORATE_ADDRESS_SANITIZER
   const void* caller_stack_bottom_ = nullptr;
@@ -249,7 +258,7 @@ namespace {
 class FiberPool {
  public:
   Fiber& acquire_fiber() {
-    if (idle_fibers_.size() <= 1) {
+    if (idle_fibers_.size() <= min_pooled_fiber_count) {
       release_count_ = 0;
     }
     if (idle_fibers_.empty()) {
@@ -271,7 +280,7 @@ class FiberPool {
  private:
   std::vector<std::unique_ptr<Fiber>> idle_fibers_;
   std::size_t created_count_ = 0;
-  // Since the pool was last empty.
+  // Since the pool last had at most min_pooled_fiber_count.
   std::size_t release_count_ = 0;
 };
 
@@ -405,6 +414,12 @@ bool check_time_slice() {
   }
   slice.start_time = slice.check_time = SystemClock().get_monotonic_time();
   return true;
+}
+
+void reset_fiber_run_time() {
+  if (current_fiber != nullptr) {
+    current_fiber->get_time_slice().run_time = {};
+  }
 }
 
 std::size_t get_remaining_stack_size() {

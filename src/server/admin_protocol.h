@@ -96,6 +96,20 @@ struct BeginBackupRequest : EmptyMessage {
   using Response = BackupDescription;
 };
 
+// Also has the files' modification times.
+struct IncrementalBackupDescription : BackupDescription {
+  void serialize(auto& archive) {
+    BackupDescription::serialize(archive);
+    for (CheckpointFile& file : manifest.files) {
+      archive(file.modification_time);
+    }
+  }
+};
+
+struct BeginIncrementalBackupRequest : EmptyMessage {
+  using Response = IncrementalBackupDescription;
+};
+
 // The response is the next bytes of the checkpoint. NotFound if they have been released.
 struct ReadBackupRequest {
   using Response = SharedBytes;
@@ -154,10 +168,38 @@ struct ConfirmNodeRequest : EmptyMessage {
   using Response = bool;
 };
 
+// The response names the changed keys.
+struct ReloadConfigurationRequest : EmptyMessage {
+  using Response = std::string;
+};
+
+// Stops serving clients, and responds once their sessions have ended; or serves them again.
+struct DrainNodeRequest {
+  using Response = EmptyMessage;
+  bool is_drained = false;
+  void serialize(auto& archive) { archive(is_drained); }
+};
+
+// Only the sequencer accepts it. See GroupMember::move_sequencer().
+struct MoveSequencerRequest {
+  using Response = EmptyMessage;
+  std::string node_name;
+  void serialize(auto& archive) { archive(node_name); }
+};
+
+// Removes some of the audit events before `time`. The response is their number.
+struct PruneAuditEventsRequest {
+  using Response = std::uint64_t;
+  WallTime time;
+  void serialize(auto& archive) { archive(time); }
+};
+
 using AdminRequest =
     std::variant<StatusRequest, InitializeRequest, StartVerifyRequest, ChecksumRequest,
                  ChangeNodeRequest, ReloadCertificatesRequest, BeginBackupRequest,
                  ReadBackupRequest, ReadLogRequest, BarrierRequest, ResetPasswordRequest,
-                 ResumeExpiryRequest, ConfirmNodeRequest, UpdateBackupRequest>;
+                 ResumeExpiryRequest, ConfirmNodeRequest, UpdateBackupRequest,
+                 ReloadConfigurationRequest, DrainNodeRequest, MoveSequencerRequest,
+                 PruneAuditEventsRequest, BeginIncrementalBackupRequest>;
 
 }  // namespace quorate

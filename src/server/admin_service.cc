@@ -1,9 +1,12 @@
 #include "server/admin_service.h"
 
+#include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
+#include "server/configuration_reloader.h"
 #include "server/errors.h"
 #include "sql/ddl/bootstrap.h"
+#include "sql/session/audit/audit_events.h"
 #include "storage/expiry_history.h"
 #include "transaction/errors.h"
 #include "transaction/locks/session_locks.h"
@@ -20,6 +23,25 @@ constexpr std::uint64_t sequential_chunk_size = std::uint64_t{4} << 20U;
 template <typename T>
 void send_response(AdminResponder& responder, const absl::StatusOr<T>& result) {
   responder(result.ok() ? absl::StatusOr<std::string>(encode(*result)) : result.status());
+}
+
+void send_status(AdminResponder& responder, const absl::Status& status) {
+  responder(status.ok() ? absl::StatusOr<std::string>(encode(EmptyMessage{})) : status);
+}
+
+void audit_command(Transaction& transaction, const std::string& node_name, std::string command_tag,
+                   std::string statement) {
+  sql::write_audit_event(transaction, {.node_name = node_name,
+                                       .command_tag = std::move(command_tag),
+                                       .statement = std::move(statement)});
+}
+
+std::string describe_node_change(const ChangeNodeRequest& request) {
+  const NodeDescriptor& node = request.node;
+  return request.is_removal
+             ? "remove node " + node.name
+             : fmt::format("configure node {} with site={} weight={} peer_address={}", node.name,
+                           node.site, node.weight, node.peer_address);
 }
 
 absl::Status make_not_synced_error(const Replica& replica) {
@@ -47,6 +69,7 @@ absl::StatusOr<SequenceNumber> create_catalog(TransactionManager& transaction_ma
 // Conflicts with every concurrent schema change. As for an autocommit statement, reruns that keep
 // losing take an implicit lock, which makes those changes wait.
 absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_manager,
+                                              const std::string& node_name,
                                               const std::string& admin_password) {
   const MonotonicTime deadline = SystemClock().get_monotonic_time() + password_reset_timeout;
   SessionLocks session_locks;
@@ -57,6 +80,7 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
       if (!sql::reset_administrator_login(transaction, admin_password)) {
         return absl::FailedPreconditionError("the cluster has no catalog; run `quorate init`");
       }
+      audit_command(transaction, node_name, "PASSWORD RESET", "reset the password of role admin");
       const SequenceNumber sequence_number = transaction.commit();
       spdlog::info("reset the administrator's password: sequence_number={}", sequence_number);
       return sequence_number;
@@ -68,27 +92,20 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
   }
 }
 
-absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager) {
+absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager,
+                                   const std::string& node_name) {
   Transaction transaction = transaction_manager.begin({.is_linearizable = true});
   if (!transaction.contains(expiry_pause_key)) {
     return false;
   }
   transaction.remove(expiry_pause_key);
+  audit_command(transaction, node_name, "EXPIRY RESUME", "resume row expiry");
   const SequenceNumber sequence_number = transaction.commit();
   spdlog::info("resumed row expiry: sequence_number={}", sequence_number);
   return true;
 }
 
 }  // namespace
-
-absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials) {
-  if (absl::Status status = credentials.reload(); !status.ok()) {
-    spdlog::error("keeping the previous certificates: error={:?}", get_message(status));
-    return status;
-  }
-  spdlog::info("reloaded the certificates");
-  return credentials.get_expiry_time();
-}
 
 AdminService::AdminService(Dependencies dependencies)
     : node_(std::move(dependencies)),
@@ -175,14 +192,14 @@ void AdminService::serve_request(const InitializeRequest& request,
 void AdminService::serve_request(const ResetPasswordRequest& request,
                                  const AdminConnectionToken& connection, AdminResponder responder) {
   run_for_client(connection, std::move(responder), [this, request] {
-    return reset_password(node_.transaction_manager, request.admin_password);
+    return reset_password(node_.transaction_manager, node_.name, request.admin_password);
   });
 }
 
 void AdminService::serve_request(const ResumeExpiryRequest& /*request*/,
                                  const AdminConnectionToken& connection, AdminResponder responder) {
   run_for_client(connection, std::move(responder),
-                 [this] { return resume_expiry(node_.transaction_manager); });
+                 [this] { return resume_expiry(node_.transaction_manager, node_.name); });
 }
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,
@@ -213,9 +230,13 @@ void AdminService::serve_request(const ChangeNodeRequest& request, AdminResponde
     }
   };
   node_.replica.change_configuration(
-      edit_nodes, [responder = std::move(responder)](const absl::Status& status) mutable {
-        responder(status.ok() ? absl::StatusOr<std::string>(encode(EmptyMessage{})) : status);
-      });
+      edit_nodes,
+      [responder = std::move(responder)](const absl::Status& status) mutable {
+        send_status(responder, status);
+      },
+      sql::encode_audit_mutations({.node_name = node_.name,
+                                   .command_tag = "NODE CHANGE",
+                                   .statement = describe_node_change(request)}));
 }
 
 void AdminService::serve_request(const ConfirmNodeRequest& /*request*/,
@@ -227,12 +248,58 @@ void AdminService::serve_request(const ConfirmNodeRequest& /*request*/,
 
 void AdminService::serve_request(const ReloadCertificatesRequest& /*request*/,
                                  AdminResponder responder) {
-  run_blocking(std::move(responder), [this] { return reload_credentials(node_.credentials); });
+  control_thread_.post([this, responder = std::move(responder)]() mutable {
+    send_response(responder, node_.reloader.reload_credentials());
+  });
+}
+
+void AdminService::serve_request(const ReloadConfigurationRequest& /*request*/,
+                                 AdminResponder responder) {
+  control_thread_.post([this, responder = std::move(responder)]() mutable {
+    send_response(responder, node_.reloader.reload_configuration());
+  });
+}
+
+void AdminService::serve_request(const DrainNodeRequest& request, AdminResponder responder) {
+  control_thread_.post([this, request, responder = std::move(responder)]() mutable {
+    send_status(responder, node_.set_drained(request.is_drained));
+  });
+}
+
+void AdminService::serve_request(const MoveSequencerRequest& request,
+                                 AdminResponder responder) const {
+  node_.replica.move_sequencer(
+      make_node_id(request.node_name),
+      [responder = std::move(responder)](const absl::Status& status) mutable {
+        send_status(responder, status);
+      });
+}
+
+void AdminService::serve_request(const PruneAuditEventsRequest& request,
+                                 const AdminConnectionToken& connection, AdminResponder responder) {
+  run_for_client(
+      connection, std::move(responder), [this, request]() -> absl::StatusOr<std::uint64_t> {
+        if (request.time > SystemClock().get_wall_time()) {
+          return absl::InvalidArgumentError("--before is in the future");
+        }
+        Transaction transaction = node_.transaction_manager.begin({.is_linearizable = true});
+        const std::uint64_t count = sql::remove_audit_events(transaction, request.time);
+        if (count > 0) {
+          audit_command(
+              transaction, node_.name, "AUDIT PRUNE",
+              fmt::format("remove {} events before {}", count,
+                          absl::FormatTime(absl::FromChrono(request.time), absl::UTCTimeZone())));
+        }
+        transaction.commit();
+        return count;
+      });
 }
 
 // The barrier makes the backup include every commit acknowledged before it was requested.
-void AdminService::serve_request(const BeginBackupRequest& /*request*/,
-                                 const AdminConnectionToken& connection, AdminResponder responder) {
+template <typename Request>
+  requires std::derived_from<typename Request::Response, BackupDescription>
+void AdminService::serve_request(const Request& /*request*/, const AdminConnectionToken& connection,
+                                 AdminResponder responder) {
   node_.replica.submit_barrier(
       BarrierScope::commits_and_time,
       [this, connection, responder = std::move(responder)](const Outcome& outcome) mutable {
@@ -249,8 +316,8 @@ void AdminService::serve_request(const BeginBackupRequest& /*request*/,
               }
               run_blocking(std::move(responder), [this, manifest = **manifest] {
                 backup_source_.record_backup_start(manifest.checkpoint_id);
-                return absl::StatusOr<BackupDescription>(
-                    BackupDescription{node_.replica.get_status().view.cluster_id, manifest});
+                return absl::StatusOr<typename Request::Response>(typename Request::Response{
+                    node_.replica.get_status().view.cluster_id, manifest});
               });
             });
       });

@@ -9,6 +9,7 @@
 
 namespace quorate {
 
+class ConfigurationReloader;
 class TransactionManager;
 
 // Answers the requests of admin_protocol.h. Thread-safe.
@@ -21,9 +22,11 @@ class AdminService {
     Storage& storage;
     FileSystem& data_files;
     TransactionManager& transaction_manager;
-    TlsCredentials& credentials;
+    ConfigurationReloader& reloader;
     Verifier& verifier;
     std::function<std::string()> format_status;
+    std::function<absl::Status(bool is_drained)> set_drained;
+    std::string name;
   };
 
   explicit AdminService(Dependencies dependencies);
@@ -33,6 +36,8 @@ class AdminService {
                       AdminResponder responder);
   // Joins the service's thread. Requests that need it get no response from then on.
   void stop() { thread_.stop(); }
+  // The same for reloads and drains, which use the SQL server.
+  void stop_control_thread() { control_thread_.stop(); }
   [[nodiscard]] BackupStatistics get_backup_statistics() const {
     return backup_source_.get_statistics();
   }
@@ -51,12 +56,19 @@ class AdminService {
   void serve_request(const ChangeNodeRequest& request, AdminResponder responder) const;
   void serve_request(const ConfirmNodeRequest& request, AdminResponder responder) const;
   void serve_request(const ReloadCertificatesRequest& request, AdminResponder responder);
-  void serve_request(const BeginBackupRequest& request, const AdminConnectionToken& connection,
+  template <typename Request>
+    requires std::derived_from<typename Request::Response, BackupDescription>
+  void serve_request(const Request& request, const AdminConnectionToken& connection,
                      AdminResponder responder);
   void serve_request(const ReadBackupRequest& request, const AdminConnectionToken& connection,
                      AdminResponder responder);
   void serve_request(const UpdateBackupRequest& request, AdminResponder responder);
   void serve_request(const ReadLogRequest& request, const AdminConnectionToken& connection,
+                     AdminResponder responder);
+  void serve_request(const ReloadConfigurationRequest& request, AdminResponder responder);
+  void serve_request(const DrainNodeRequest& request, AdminResponder responder);
+  void serve_request(const MoveSequencerRequest& request, AdminResponder responder) const;
+  void serve_request(const PruneAuditEventsRequest& request, const AdminConnectionToken& connection,
                      AdminResponder responder);
 
   // Responds with the absl::StatusOr that `operation` returns on the service's thread.
@@ -68,9 +80,8 @@ class AdminService {
   Dependencies node_;
   BackupSource backup_source_;
   WorkerThread thread_{"admin"};
+  // Its tasks never wait for a quorum.
+  WorkerThread control_thread_{"control"};
 };
-
-// Logs the outcome. Returns the new certificate's expiry time.
-absl::StatusOr<WallTime> reload_credentials(TlsCredentials& credentials);
 
 }  // namespace quorate

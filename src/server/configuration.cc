@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <fstream>
+#include <regex>
 #include <set>
 #include <sstream>
 
@@ -64,7 +65,11 @@ class TableReader {
       : table_(table), path_(path) {}
 
   [[noreturn]] void reject_value(std::string_view key, std::string_view expectation) const {
-    const toml::node& node = *table_.get(key);
+    reject_node(*table_.get(key), key, expectation);
+  }
+
+  [[noreturn]] void reject_node(const toml::node& node, std::string_view key,
+                                std::string_view expectation) const {
     std::ostringstream value;
     value << toml::toml_formatter(node, toml::format_flags::allow_unicode_strings);
     throw OperationError("{}: {} = {}: {}", locate_source(node.source()), key,
@@ -91,6 +96,19 @@ class TableReader {
     return table_.get(key);
   }
 
+  std::vector<TableReader> list_tables(std::string_view key) {
+    std::vector<TableReader> readers;
+    if (const toml::node* tables = find_value(key)) {
+      if (!tables->is_array_of_tables()) {
+        reject_value(key, fmt::format("expected [[{}]] tables", key));
+      }
+      for (const toml::node& table : *tables->as_array()) {
+        readers.emplace_back(*table.as_table(), path_);
+      }
+    }
+    return readers;
+  }
+
   // `parse` returns nullopt for an invalid string.
   void read_string(std::string_view key, auto& target, std::string_view expectation, auto parse) {
     if (const toml::node* node = find_value(key)) {
@@ -102,6 +120,41 @@ class TableReader {
       const auto& parsed = *value;
       target = parsed;
     }
+  }
+
+  // `parse` returns nullopt for an invalid element.
+  template <typename T>
+  void read_strings(std::string_view key, std::vector<T>& target, std::string_view expectation,
+                    auto parse) {
+    const toml::node* node = find_value(key);
+    if (node == nullptr) {
+      return;
+    }
+    if (!node->is_array()) {
+      reject_value(key, expectation);
+    }
+    target.clear();
+    for (const toml::node& element : *node->as_array()) {
+      const std::string text = element.value_or(std::string());
+      const std::optional<T> value =
+          text.find('\0') == std::string::npos ? parse(text) : std::nullopt;
+      if (!value) {
+        reject_node(element, key, expectation);
+      }
+      target.push_back(*value);
+    }
+  }
+
+  void read_roles(std::string_view key, std::vector<std::string>& target) {
+    read_strings(
+        key, target, R"(expected an array of role names, with "+NAME" for a role's members)",
+        [&](const std::string& text) {
+          if (text == "all" || text == "*") {
+            reject_value(key, fmt::format("{:?} is no wildcard; expected role names", text));
+          }
+          const std::size_t size = text.size() - (text.starts_with('+') ? 1 : 0);
+          return size > 0 && size <= max_name_size ? std::optional(text) : std::nullopt;
+        });
   }
 
   void read_integer(std::string_view key, auto& target, std::uint32_t minimum,
@@ -199,33 +252,46 @@ void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_size("transfer_rate_limit", settings.transfer_rate_limit, 1);
   reader.read_integer("sql_thread_count", settings.sql_thread_count, 1, 256);
   reader.read_integer("background_thread_count", settings.background_thread_count, 1, 256);
-  reader.read_integer("max_connections", settings.max_connections, 1, 1'000'000);
-  reader.read_duration("slow_query_threshold", settings.slow_query_threshold);
+  reader.read_integer("max_connections", settings.reloadable.max_connections, 1, 1'000'000);
+  reader.read_duration("slow_query_threshold", settings.reloadable.slow_query_threshold);
   reader.read_duration("verify_interval", settings.verify_interval);
-  reader.read_duration("drain_timeout", settings.drain_timeout);
+  reader.read_duration("drain_timeout", settings.reloadable.drain_timeout);
+  reader.read_roles("audited_roles", settings.reloadable.audited_roles);
   reader.read_string(
-      "log_level", settings.log_level, R"(expected "debug", "info", "warning" or "error")",
-      [](const std::string& text) {
+      "log_level", settings.reloadable.log_level,
+      R"(expected "debug", "info", "warning" or "error")", [](const std::string& text) {
         return std::set<std::string>{"debug", "info", "warning", "error"}.contains(text)
                    ? std::optional(text)
                    : std::nullopt;
       });
 }
 
-void read_host_names(TableReader& reader, std::vector<std::string>& host_names) {
-  const toml::node* node = reader.find_value("host_names");
-  if (node == nullptr) {
-    return;
+ClientRule read_client_rule(TableReader reader) {
+  static const std::map<std::string, LoginMethod> methods = {
+      {"password", {.needs_password = true}},
+      {"certificate", {.needs_certificate = true}},
+      {"certificate_and_password", {.needs_password = true, .needs_certificate = true}},
+      {"reject", {}}};
+  ClientRule rule;
+  reader.read_roles("roles", rule.roles);
+  reader.read_strings(
+      "networks", rule.networks,
+      R"(expected an array of IP addresses or of networks without host bits, such as "10.1.0.0/16")",
+      ClientNetwork::parse_text);
+  reader.read_string(
+      "method", rule.method,
+      R"(expected "password", "certificate", "certificate_and_password" or "reject")",
+      [](const std::string& text) {
+        return methods.contains(text) ? std::optional(methods.at(text)) : std::nullopt;
+      });
+  reader.check_keys({"method"});
+  for (const std::string_view key : {"roles", "networks"}) {
+    if (const toml::node* list = reader.find_value(key);
+        list != nullptr && list->as_array()->empty()) {
+      reader.reject_value(key, "expected at least one element; omit the key to match all");
+    }
   }
-  const auto is_host_name = [](const toml::node& element) {
-    return is_made_of(element.value_or(""), ".-_:*");
-  };
-  if (!node->is_array() || !std::ranges::all_of(*node->as_array(), is_host_name)) {
-    reader.reject_value("host_names", "expected an array of DNS names or IP addresses");
-  }
-  for (const toml::node& element : *node->as_array()) {
-    host_names.emplace_back(element.value_or(""));
-  }
+  return rule;
 }
 
 // True if neither is empty, and one is or contains the other.
@@ -265,6 +331,10 @@ void check_conflicts(const TableReader& reader, const std::vector<NodeConfigurat
         other.runtime_directory == node.runtime_directory) {
       reader.reject_value("runtime_directory", fmt::format("already used by node {}", other.name));
     }
+    if (const auto& file = node.settings.reloadable.audit_log_file;
+        &other != &node && !file.empty() && other.settings.reloadable.audit_log_file == file) {
+      reader.reject_value("audit_log_file", fmt::format("already used by node {}", other.name));
+    }
     for (const auto& [key, member] : addresses) {
       for (const auto& [other_key, other_member] : addresses) {
         if (&(node.*member) != &(other.*other_member) &&
@@ -281,6 +351,12 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   node.settings = defaults;
   reader.read_name("name", node.name);
   reader.read_name("site", node.site);
+  if (const toml::node* kind = reader.find_value("kind");
+      kind != nullptr && kind->value_exact<std::string>() != "voter") {
+    reader.reject_value(
+        "kind",
+        R"(expected "voter"; replicas and witnesses are not supported, but a node with weight = 0 holds the data without a vote)");
+  }
   reader.read_integer("weight", node.weight, 0, 1000);
   reader.read_address("peer_address", node.peer_address);
   reader.read_address("sql_address", node.sql_address);
@@ -288,11 +364,50 @@ void read_node(TableReader reader, const NodeSettings& defaults, Configuration& 
   reader.read_path("data_directory", node.data_directory);
   reader.read_path("log_directory", node.log_directory);
   reader.read_path("runtime_directory", node.runtime_directory);
-  read_host_names(reader, node.host_names);
+  reader.read_path("audit_log_file", node.settings.reloadable.audit_log_file);
+  reader.read_strings("host_names", node.host_names,
+                      "expected an array of DNS names or IP addresses",
+                      [](const std::string& text) {
+                        return is_made_of(text, ".-_:*") ? std::optional(text) : std::nullopt;
+                      });
   read_settings(reader, node.settings);
   reader.check_keys(
       {"name", "site", "peer_address", "sql_address", "http_address", "data_directory"});
+  if (!node.settings.reloadable.audited_roles.empty()) {
+    reader.check_keys({"audit_log_file"});
+  }
   check_conflicts(reader, configuration.nodes, node);
+}
+
+std::optional<std::string> parse_s3_url(const std::string& text) {
+  static const std::regex pattern(R"(https?://([\w.-]+|\[[\da-fA-F:]+\])(:\d+)?(/[\w-][\w.-]*)+/)");
+  const std::string url = text.ends_with('/') ? text : text + "/";
+  return url.size() <= 512 && std::regex_match(url, pattern) ? std::optional(url) : std::nullopt;
+}
+
+void read_repository(TableReader reader, std::vector<RepositoryConfiguration>& repositories) {
+  RepositoryConfiguration repository;
+  reader.read_name("name", repository.name);
+  reader.read_path("key_file", repository.key_file);
+  reader.read_string("s3_url", repository.s3_url,
+                     R"(expected the endpoint and the bucket, as in "https://HOST/BUCKET/PREFIX")",
+                     parse_s3_url);
+  if (repository.s3_url.empty()) {
+    reader.read_path("directory", repository.directory);
+    reader.check_keys({"name", "directory"});
+  } else {
+    reader.read_name("s3_region", repository.s3_region);
+    reader.read_path("s3_credentials_file", repository.s3_credentials_file);
+    reader.read_path("s3_ca_file", repository.s3_ca_file);
+    reader.check_keys({"name", "s3_region", "s3_credentials_file"});
+  }
+  if (repository.s3_url.starts_with("http:") && repository.key_file.empty()) {
+    reader.reject_value("s3_url", "expected https, or a key_file that encrypts the data");
+  }
+  if (std::ranges::count(repositories, repository.name, &RepositoryConfiguration::name) > 0) {
+    reader.reject_value("name", "another repository has the same name");
+  }
+  repositories.push_back(std::move(repository));
 }
 
 }  // namespace
@@ -325,6 +440,14 @@ const NodeConfiguration& Configuration::get_node(std::string_view name) const {
                        fmt::join(names, ", "));
 }
 
+const RepositoryConfiguration& Configuration::get_repository(std::string_view name) const {
+  const auto repository = std::ranges::find(repositories, name, &RepositoryConfiguration::name);
+  if (repository == repositories.end()) {
+    throw OperationError("--repository={:?} is not the name of a [[repositories]] table", name);
+  }
+  return *repository;
+}
+
 std::vector<NodeDescriptor> Configuration::get_descriptors() const {
   std::vector<NodeDescriptor> descriptors(nodes.size());
   std::ranges::transform(nodes, descriptors.begin(), &NodeConfiguration::to_descriptor);
@@ -349,6 +472,12 @@ Configuration parse_configuration(std::string_view text, const std::filesystem::
   reader.read_name("cluster_name", configuration.cluster_name);
   reader.read_path("credentials_directory", configuration.credentials_directory);
   read_settings(reader, defaults);
+  for (const TableReader& rule : reader.list_tables("client_rules")) {
+    defaults.reloadable.client_rules.push_back(read_client_rule(rule));
+  }
+  for (const TableReader& repository : reader.list_tables("repositories")) {
+    read_repository(repository, configuration.repositories);
+  }
   const toml::node* nodes = reader.find_value("nodes");
   reader.check_keys({"cluster_name", "credentials_directory", "nodes"});
   if (!nodes->is_array_of_tables()) {

@@ -11,6 +11,7 @@
 
 #include "common/time.h"
 #include "group/view.h"
+#include "pgwire/client_access.h"
 #include "transport/socket_address.h"
 
 namespace quorate {
@@ -21,6 +22,19 @@ std::string format_address(const HostAndPort& address);
 // True for "s3://bucket/x", which as a path would name a local directory "s3:".
 bool is_url(std::string_view text);
 
+// What a running node can change.
+struct ReloadableSettings {
+  std::uint64_t max_connections = 20'000;
+  Duration slow_query_threshold = std::chrono::seconds(1);
+  Duration drain_timeout = std::chrono::seconds(5);
+  std::string log_level = "info";
+  std::vector<std::string> audited_roles;
+  // Only in a [[nodes]] table. Empty if there is none.
+  std::filesystem::path audit_log_file;
+  // Only at the top level.
+  std::vector<ClientRule> client_rules;
+};
+
 // Set at the top level, and overridden in a [[nodes]] table. Unset values depend on the host.
 struct NodeSettings {
   std::optional<std::uint64_t> memory_budget;
@@ -28,12 +42,9 @@ struct NodeSettings {
   std::optional<std::uint64_t> background_thread_count;
   std::uint64_t log_retention_size = std::uint64_t{64} << 30U;
   std::uint64_t transfer_rate_limit = std::uint64_t{200} << 20U;
-  std::uint64_t max_connections = 20'000;
-  Duration slow_query_threshold = std::chrono::seconds(1);
   // Zero disables the periodic comparison.
   Duration verify_interval = std::chrono::hours(24);
-  Duration drain_timeout = std::chrono::seconds(5);
-  std::string log_level = "info";
+  ReloadableSettings reloadable;
 };
 
 struct NodeConfiguration {
@@ -59,6 +70,20 @@ struct NodeConfiguration {
   }
 };
 
+// Where backups go. It has either a directory or the s3_ keys.
+struct RepositoryConfiguration {
+  std::string name;
+  std::filesystem::path directory;
+  // "SCHEME://HOST/BUCKET/" and any prefix. Ends with a slash.
+  std::string s3_url;
+  std::string s3_region;
+  std::filesystem::path s3_credentials_file;
+  // Empty selects the system's authorities.
+  std::filesystem::path s3_ca_file;
+  // Empty means no encryption.
+  std::filesystem::path key_file;
+};
+
 // Paths are absolute.
 struct Configuration {
   // The file that it was read from.
@@ -66,9 +91,11 @@ struct Configuration {
   std::string cluster_name;
   std::filesystem::path credentials_directory;
   std::vector<NodeConfiguration> nodes;
+  std::vector<RepositoryConfiguration> repositories;
 
   // Throws OperationError, listing the names, if there is no such node.
   [[nodiscard]] const NodeConfiguration& get_node(std::string_view name) const;
+  [[nodiscard]] const RepositoryConfiguration& get_repository(std::string_view name) const;
   [[nodiscard]] std::vector<NodeDescriptor> get_descriptors() const;
   // Includes `node` itself.
   [[nodiscard]] std::size_t count_nodes_on_host(const NodeConfiguration& node) const;

@@ -1,37 +1,19 @@
 #include "server/interrupt_avoidance.h"
 
 #include <algorithm>
-#include <filesystem>
-#include <fstream>
 #include <sstream>
 #include <utility>
 #include <vector>
 
-#include <fmt/ranges.h>
-#include <sched.h>
-#include <spdlog/spdlog.h>
-#include <sys/resource.h>
-#include <unistd.h>
+#include <absl/functional/function_ref.h>
+#include <absl/strings/ascii.h>
 
 namespace quorate {
 namespace {
 
-constexpr Duration min_update_interval = std::chrono::seconds(1);
-// /proc/interrupts grows with the square of the processor count.
-constexpr int interval_per_update_duration = 500;
-constexpr Duration max_update_interval = std::chrono::seconds(10);
-
-void set_thread_affinity(int thread_id, const ProcessorSet& processors) {
-  cpu_set_t affinity{};
-  for (const int processor : processors) {
-    CPU_SET(processor, &affinity);
-  }
-  sched_setaffinity(thread_id, sizeof(affinity), &affinity);
-}
-
-}  // namespace
-
-InterruptCounts parse_device_interrupts(std::istream& text) {
+// Sums the rows for whose first word `is_selected` returns true.
+InterruptCounts sum_interrupt_rows(std::istream& text,
+                                   absl::FunctionRef<bool(std::string_view)> is_selected) {
   std::string line;
   std::getline(text, line);
   std::vector<int> processors;
@@ -43,8 +25,7 @@ InterruptCounts parse_device_interrupts(std::istream& text) {
   InterruptCounts counts;
   while (std::getline(text, line)) {
     std::istringstream row(line);
-    // Timers and interrupts between processors have names instead of numbers.
-    if (int interrupt_number = 0; (row >> interrupt_number).ignore(1)) {
+    if (std::string label; row >> label && is_selected(label)) {
       for (const int processor : processors) {
         if (std::uint64_t count = 0; row >> count) {
           counts[processor] += count;
@@ -53,6 +34,18 @@ InterruptCounts parse_device_interrupts(std::istream& text) {
     }
   }
   return counts;
+}
+
+}  // namespace
+
+InterruptCounts parse_device_interrupts(std::istream& text) {
+  // Timers and interrupts between processors have names instead of numbers.
+  return sum_interrupt_rows(
+      text, [](std::string_view label) { return absl::ascii_isdigit(label.front()); });
+}
+
+InterruptCounts parse_disk_completions(std::istream& text) {
+  return sum_interrupt_rows(text, [](std::string_view label) { return label == "BLOCK:"; });
 }
 
 ProcessorSet ProcessorSelector::select_processors(ProcessorSet allowed, InterruptCounts counts,
@@ -85,60 +78,6 @@ ProcessorSet ProcessorSelector::select_processors(ProcessorSet allowed, Interrup
     allowed.erase(processor);
   }
   return allowed;
-}
-
-ProcessorSet get_thread_affinity(int thread_id) {
-  ProcessorSet processors;
-  if (cpu_set_t affinity; sched_getaffinity(thread_id, sizeof(affinity), &affinity) == 0) {
-    for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
-      if (CPU_ISSET(processor, &affinity)) {
-        processors.insert(processor);
-      }
-    }
-  }
-  return processors;
-}
-
-void restrict_threads(const ProcessorSet& previous, const ProcessorSet& selected) {
-  const ProcessorSet allowed = get_thread_affinity(getpid());
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
-    const int thread_id = std::stoi(entry.path().filename());
-    const bool is_background =
-        getpriority(PRIO_PROCESS, thread_id) > getpriority(PRIO_PROCESS, getpid());
-    const ProcessorSet& target = is_background ? allowed : selected;
-    if (const ProcessorSet current = get_thread_affinity(thread_id);
-        thread_id != getpid() && current != target && (current == previous || current == allowed)) {
-      set_thread_affinity(thread_id, target);
-    }
-  }
-}
-
-InterruptAvoidance::InterruptAvoidance() : selected_(get_thread_affinity(getpid())) {
-  thread_.post([this] { update_affinities(); });
-}
-
-void InterruptAvoidance::update_affinities() {
-  const MonotonicTime start_time = SystemClock().get_monotonic_time();
-  const ProcessorSet allowed = get_thread_affinity(getpid());
-  std::ifstream text("/proc/interrupts");
-  ProcessorSet selected =
-      selector_.select_processors(allowed, parse_device_interrupts(text), start_time);
-  if (selected != selected_) {
-    std::vector<int> excluded;
-    std::ranges::set_difference(allowed, selected, std::back_inserter(excluded));
-    spdlog::info("avoiding the processors that handle most device interrupts: processors={}",
-                 excluded);
-  }
-  // A new thread has the affinity of its creator.
-  if (selected != selected_ || selected != allowed) {
-    restrict_threads(selected_, selected);
-    selected_ = std::move(selected);
-  }
-  const Duration duration = SystemClock().get_monotonic_time() - start_time;
-  thread_.post_after(
-      std::clamp(duration * interval_per_update_duration, min_update_interval, max_update_interval),
-      [this] { update_affinities(); });
 }
 
 }  // namespace quorate

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "common/time.h"
-#include "runtime/worker_thread.h"
 
 namespace quorate {
 
@@ -16,6 +15,8 @@ using InterruptCounts = std::map<int, std::uint64_t>;
 
 // Sums the rows of devices in the text of /proc/interrupts.
 [[nodiscard]] InterruptCounts parse_device_interrupts(std::istream& text);
+// Returns the row of block devices in the text of /proc/softirqs.
+[[nodiscard]] InterruptCounts parse_disk_completions(std::istream& text);
 
 // Selects the processors that a node's threads use. A kernel that does not account for interrupt
 // time takes the processor of a busy single-queue device for a free one, and a thread that it
@@ -38,25 +39,6 @@ class ProcessorSelector {
   InterruptCounts previous_counts_;
   MonotonicTime previous_time_;
   std::map<int, MonotonicTime> exclusion_end_times_;
-};
-
-// Empty if the thread has exited. Zero is the calling thread.
-[[nodiscard]] ProcessorSet get_thread_affinity(int thread_id);
-// Gives `selected` to the process's threads whose affinity is `previous` or that of the main
-// thread. The main thread and those of lower priority may use all that the operator has allowed.
-void restrict_threads(const ProcessorSet& previous, const ProcessorSet& selected);
-
-// Applies a ProcessorSelector to this process, on a thread of its own.
-class InterruptAvoidance {
- public:
-  InterruptAvoidance();
-
- private:
-  void update_affinities();
-
-  ProcessorSelector selector_;
-  ProcessorSet selected_;
-  WorkerThread thread_{"interrupts"};
 };
 
 }  // namespace quorate

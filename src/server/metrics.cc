@@ -208,12 +208,22 @@ void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_value("quorate_oldest_snapshot_age_seconds",
                     "Age of the oldest client transaction that holds a snapshot",
                     current_time - report.engine.oldest_snapshot_time.value_or(current_time));
+  metrics.add_value("quorate_slot_retention_ratio",
+                    "Largest share of log_retention_size that a replication slot needs",
+                    report.engine.slot_retention_ratio);
+  metrics.add_value("quorate_failed_subscriptions", "Subscriptions that an error has stopped",
+                    report.engine.failed_subscription_count);
   metrics.add_value("quorate_connections", "Open SQL connections",
                     report.sql_server.open_connection_count);
   metrics.add_value("quorate_accepted_connections_total", "SQL connections accepted",
                     report.sql_server.accepted_connection_count);
   metrics.add_value("quorate_refused_connections_total", "SQL connections refused",
                     report.sql_server.refused_connection_count);
+  metrics.add_value("quorate_drained", "1 while the node is drained or stopping",
+                    report.is_drained ? 1 : 0);
+  metrics.add_value("quorate_audit_log_dropped_lines_total",
+                    "Lines that the audit log could not buffer",
+                    report.engine.dropped_audit_line_count);
   metrics.add_value("quorate_authentication_failures_total", "Failed SQL authentications",
                     report.sql_server.authentication_failure_count);
 }

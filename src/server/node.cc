@@ -30,9 +30,16 @@ constexpr std::string_view status_page =
 }  // namespace
 
 Node::Node(const Configuration& configuration, const NodeConfiguration& node,
+<<<<<<< HEAD
            std::function<void()> request_restart, const std::function<void()>& handle_lock)
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+           std::function<void()> request_restart)
+=======
+           ReloadableSettings& settings, std::function<void()> request_restart)
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     : configuration_(configuration),
       node_(node),
+      reloadable_settings_(settings),
       resources_(compute_resources(node.settings, configuration.count_nodes_on_host(node))),
       request_restart_(std::move(request_restart)),
       credentials_(require_value(TlsCredentials::load(
@@ -74,6 +81,12 @@ Node::~Node() {
   } else if (const absl::Status status = data_directory_.get_storage().flush(); !status.ok()) {
     spdlog::error("the next start will replay the log: error={:?}", get_message(status));
   }
+}
+
+WriteLoad Node::measure_write_load() const {
+  const StorageStatistics storage = data_directory_.get_storage().get_statistics();
+  return {.small_commit_count = replica_->get_status().counters.applied_small_commit_count,
+          .storage_debt = std::max(storage.flush_debt, storage.compaction_debt)};
 }
 
 void Node::open_data_directory() {
@@ -203,7 +216,7 @@ void Node::open_replica() {
   };
   hooks.handle_direct_message = [this](NodeId sender, std::string_view payload) {
     if (is_started_) {
-      cancel_forwarder_->handle_message(*engine_, sender, payload);
+      peer_calls_->handle_message(*engine_, sender, payload);
     }
   };
   replica_ = require_value(Replica::open(make_replica_options(),
@@ -229,9 +242,19 @@ void Node::start_services() {
       std::make_unique<TransactionManager>(*replica_, data_directory_.get_storage());
   const std::filesystem::path temporary_directory = data_directory_.reset_temporary_directory();
   transaction_manager_->set_write_memory_limit(resources_.get_write_memory(), temporary_directory);
+  peer_calls_ = std::make_unique<PeerCalls>(*replica_, make_node_id(node_.name));
   sql::EngineOptions engine_options{
+      .node_name = node_.name,
+      .call_peers = std::bind_front(&PeerCalls::call_peers, peer_calls_.get()),
       .get_node_index = [this] { return get_node_index(); },
-      .slow_query_threshold = settings.slow_query_threshold,
+      .get_log_status =
+          [this] {
+            const View view = replica_->get_status().view;
+            const Log& log = data_directory_.get_log();
+            return sql::LogStatus{view.cluster_id.value + view.history_epoch.value,
+                                  log.get_base_position().sequence_number, log.get_size(),
+                                  node_.settings.log_retention_size};
+          },
       .plan_cache_size = resources_.get_buffer_limit() / resources_.sql_thread_count,
       .query_memory_size = resources_.get_query_memory(),
       // Storage gives up cache memory before a statement is refused.
@@ -240,6 +263,7 @@ void Node::start_services() {
             return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
           },
       .temporary_directory = temporary_directory,
+<<<<<<< HEAD
       .max_connection_count = settings.max_connections,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)},
       .job_attempt_store = {[this] {
@@ -249,7 +273,15 @@ void Node::start_services() {
                               write_file_atomically(data_directory_.get_root_files(),
                                                     "unfinished-jobs", line + '\n');
                             }}};
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      .max_connection_count = settings.max_connections,
+      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+=======
+      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
+  reloader_ = std::make_unique<ConfigurationReloader>(configuration_, node_, reloadable_settings_,
+                                                      *credentials_, *engine_);
   verifier_ = std::make_unique<Verifier>(
       *replica_, data_directory_.get_storage(), engine_->get_schema_service(),
       data_directory_.get_root_files(), node_.name, settings.verify_interval, [this] {
@@ -262,35 +294,56 @@ void Node::start_services() {
       .storage = data_directory_.get_storage(),
       .data_files = data_directory_.get_root_files(),
       .transaction_manager = *transaction_manager_,
-      .credentials = *credentials_,
+      .reloader = *reloader_,
       .verifier = *verifier_,
-      .format_status = [this] { return format_status_json(collect_report()); }});
-  cancel_forwarder_ = std::make_unique<CancelForwarder>(*replica_, make_node_id(node_.name));
+      .format_status = [this] { return format_status_json(collect_report()); },
+      .set_drained = std::bind_front(&Node::set_drained, this),
+      .name = node_.name});
   sql_server_ = require_value(SqlServer::start(
-      *engine_,
-      {.host = node_.sql_address.host,
-       .port = node_.sql_address.port,
-       .thread_count = resources_.sql_thread_count,
-       .max_connection_count = settings.max_connections,
-       .get_tls_context = [this] { return credentials_->get_sql_context(); },
-       .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); },
-       .forward_cancel_request =
-           [this](const sql::CancellationKey& key) { cancel_forwarder_->forward_request(key); }}));
+      *engine_, {.host = node_.sql_address.host,
+                 .port = node_.sql_address.port,
+                 .thread_count = resources_.sql_thread_count,
+                 .max_connection_count = reloader_->get_settings().max_connections,
+                 .get_tls_context = [this] { return credentials_->get_sql_context(); },
+                 .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); },
+                 .get_client_access = [this] { return reloader_->get_client_access(); }}));
+  reloader_->handle_change = [this] {
+    sql_server_->set_max_connection_count(reloader_->get_settings().max_connections);
+    sql_server_->terminate_revoked_connections();
+  };
   std::vector<Executor*> watched_executors = sql_server_->list_session_executors();
   watched_executors.push_back(&protocol_thread_);
   thread_watchdog_.start_watching(watched_executors, apply_thread_,
                                   [this] { handle_apply_stall(); });
 }
 
-void Node::reload_certificates() {
-  reload_credentials(*credentials_).IgnoreError();
+void Node::reload_configuration() {
+  reloader_->reload_configuration().IgnoreError();
+}
+
+absl::Status Node::set_drained(bool is_drained) {
+  const std::lock_guard lock(drain_mutex_);
+  if (is_stopping_) {
+    return absl::UnavailableError("the node is stopping");
+  }
+  spdlog::info(is_drained ? "draining: the operator has requested it" : "serving clients again");
+  if (is_drained) {
+    is_draining_ = true;
+    sql_server_->suspend_service(reloader_->get_settings().drain_timeout);
+  } else {
+    sql_server_->resume_service();
+    is_draining_ = false;
+  }
+  return absl::OkStatus();
 }
 
 void Node::drain_and_leave() {
+  const std::lock_guard lock(drain_mutex_);
+  is_stopping_ = true;
   is_draining_ = true;
   // A diverged or damaged node leaves first, so that it answers nothing more.
   if (!has_diverged_ && !is_damaged_) {
-    sql_server_->drain(node_.settings.drain_timeout);
+    sql_server_->drain(reloader_->get_settings().drain_timeout);
   }
   if (has_diverged_) {
     data_directory_.set_flag(DirectoryFlag::diverged);
@@ -312,12 +365,18 @@ void Node::stop_threads() {
   std::promise<void> admin_requests_ended;
   protocol_thread_.post([&admin_requests_ended] { admin_requests_ended.set_value(); });
   admin_requests_ended.get_future().wait();
+  if (admin_service_) {
+    admin_service_->stop_control_thread();
+  }
   sql_server_.reset();
   if (admin_service_) {
     admin_service_->stop();
   }
   if (verifier_) {
     verifier_->stop();
+  }
+  if (peer_calls_) {
+    peer_calls_->stop_thread();
   }
   engine_.reset();
   protocol_thread_.stop();
@@ -357,7 +416,8 @@ NodeReport Node::collect_report() const {
               data_directory_.get_storage().get_snapshot()->get_expiry_pause_time() != no_expiry,
           .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
-          .memory_budget = resources_.memory_budget};
+          .memory_budget = resources_.memory_budget,
+          .is_drained = is_draining_};
 }
 
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {

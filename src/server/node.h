@@ -7,10 +7,12 @@
 #include "runtime/worker_thread.h"
 #include "server/admin_service.h"
 #include "server/boot_clock.h"
-#include "server/cancel_forwarder.h"
+#include "server/configuration_reloader.h"
 #include "server/data_directory.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
+#include "server/peer_calls.h"
+#include "server/placement_policy.h"
 #include "server/stall_exit_policy.h"
 #include "server/thread_watchdog.h"
 
@@ -20,13 +22,31 @@ namespace quorate {
 class Node {
  public:
   // Throws OperationError. `request_restart` is invoked, on any thread, when the data must be
+<<<<<<< HEAD
   // replaced: the caller then destroys this node and constructs another. `handle_lock` is invoked
   // once the data directory is locked, before its contents are opened.
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // replaced: the caller then destroys this node and constructs another.
+=======
+  // replaced: the caller then destroys this node and constructs another, with the same `settings`,
+  // which follow the reloads.
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   Node(const Configuration& configuration, const NodeConfiguration& node,
+<<<<<<< HEAD
        std::function<void()> request_restart, const std::function<void()>& handle_lock);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+       std::function<void()> request_restart);
+=======
+       ReloadableSettings& settings, std::function<void()> request_restart);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   ~Node();
 
-  void reload_certificates();
+  void reload_configuration();
+  [[nodiscard]] Duration get_drain_timeout() const {
+    return reloader_->get_settings().drain_timeout;
+  }
+  // Thread-safe.
+  [[nodiscard]] WriteLoad measure_write_load() const;
   // Ends client connections, hands the sequencer's role over and leaves the group.
   void drain_and_leave();
   // Answers every path but /live. Thread-safe.
@@ -39,6 +59,8 @@ class Node {
   void handle_apply_stall();
   void open_replica();
   void start_services();
+  // Returns once a drain has ended all sessions.
+  absl::Status set_drained(bool is_drained);
   void stop_threads();
   [[nodiscard]] ReplicaOptions make_replica_options() const;
   [[nodiscard]] std::int32_t get_node_index() const;
@@ -47,10 +69,14 @@ class Node {
 
   const Configuration& configuration_;
   const NodeConfiguration& node_;
+  ReloadableSettings& reloadable_settings_;
   const NodeResources resources_;
   std::function<void()> request_restart_;
   std::atomic<bool> is_started_ = false;
   std::atomic<bool> is_draining_ = false;
+  // Held during a drain. Guards is_stopping_.
+  std::mutex drain_mutex_;
+  bool is_stopping_ = false;
   std::atomic<bool> has_diverged_ = false;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> must_discard_data_ = false;
@@ -71,8 +97,9 @@ class Node {
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<TransactionManager> transaction_manager_;
+  std::unique_ptr<PeerCalls> peer_calls_;
   std::unique_ptr<sql::Engine> engine_;
-  std::unique_ptr<CancelForwarder> cancel_forwarder_;
+  std::unique_ptr<ConfigurationReloader> reloader_;
   std::unique_ptr<Verifier> verifier_;
   std::unique_ptr<AdminService> admin_service_;
   std::unique_ptr<SqlServer> sql_server_;

@@ -11,8 +11,8 @@
 #include "runtime/fatal_signals.h"
 #include "server/allocator.h"
 #include "server/background_log_sink.h"
-#include "server/interrupt_avoidance.h"
 #include "server/node.h"
+#include "server/thread_placer.h"
 
 namespace quorate {
 namespace {
@@ -114,15 +114,18 @@ void configure_logging(const std::string& level) {
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
+<<<<<<< HEAD
   install_fatal_signal_handler();
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  ReloadableSettings settings = node_configuration.settings.reloadable;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   const sigset_t signals = block_control_signals();
-  install_logger(BackgroundLogSink::start_sink(STDERR_FILENO),
-                 node_configuration.settings.log_level);
+  install_logger(BackgroundLogSink::start_sink(STDERR_FILENO), settings.log_level);
   const absl::Cleanup flush_messages = [] { spdlog::default_logger_raw()->flush(); };
   configure_allocator(compute_resources(node_configuration.settings,
                                         configuration.count_nodes_on_host(node_configuration))
                           .memory_budget);
-  InterruptAvoidance interrupt_avoidance;
   int signal_number = restart_signal;
   Configuration current_configuration = configuration;
   const Duration drain_timeout = node_configuration.settings.drain_timeout;
@@ -132,6 +135,7 @@ void run_node_process(const Configuration& configuration, std::string_view node_
     WorkerThread watchdog("watchdog");
     watch_pending_signals(watchdog, drain_timeout, is_starting);
     reload_nodes(current_configuration, node_name);
+<<<<<<< HEAD
     // The lock comes first, so that a second process for this node reports it and not the port.
     Node node(
         current_configuration, node_configuration, [] { kill(getpid(), restart_signal); },
@@ -139,11 +143,35 @@ void run_node_process(const Configuration& configuration, std::string_view node_
     is_starting = false;
     http_endpoint.set_node(&node);
     const absl::Cleanup detach_node = [&http_endpoint] { http_endpoint.set_node(nullptr); };
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    std::optional<WorkerThread> watchdog;
+    Node node(current_configuration, node_configuration, [] { kill(getpid(), restart_signal); });
+=======
+    std::optional<WorkerThread> watchdog;
+    Node node(current_configuration, node_configuration, settings,
+              [] { kill(getpid(), restart_signal); });
+    const ThreadPlacer thread_placer([&node] { return node.measure_write_load(); });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
-      node.reload_certificates();
+      node.reload_configuration();
     }
     spdlog::info("draining: signal={}", signal_number);
+<<<<<<< HEAD
     schedule_exit(watchdog, drain_timeout);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    // A hung disk must not keep the process alive. Exiting at any instant is safe.
+    watchdog.emplace("watchdog")
+        .post_after(node_configuration.settings.drain_timeout + stop_timeout, [] {
+          spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
+          std::_Exit(EXIT_FAILURE);
+        });
+=======
+    // A hung disk must not keep the process alive. Exiting at any instant is safe.
+    watchdog.emplace("watchdog").post_after(node.get_drain_timeout() + stop_timeout, [] {
+      spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
+      std::_Exit(EXIT_FAILURE);
+    });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     node.drain_and_leave();
   }
   spdlog::info("stopped");

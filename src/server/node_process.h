@@ -6,7 +6,7 @@
 
 namespace quorate {
 
-// Runs a node until SIGTERM or SIGINT, logging to standard error. SIGHUP reloads the certificates.
+// Runs a node until SIGTERM or SIGINT, logging to standard error. SIGHUP reloads the configuration.
 // Call it before the process has other threads. Throws OperationError.
 void run_node_process(const Configuration& configuration, std::string_view node_name);
 

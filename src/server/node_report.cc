@@ -143,6 +143,7 @@ std::string format_status_json(const NodeReport& report) {
       {"log_byte_count", status.log_byte_count},
       {"storage_byte_count", report.storage.disk_byte_count},
       {"available_byte_count", report.replica.load.new_data_capacity},
+      {"is_drained", report.is_drained},
       {"connection_count", report.sql_server.open_connection_count},
       {"applied_commit_count", status.counters.applied_commit_count},
       {"local_commit_count", report.transactions.commit_count},

@@ -32,6 +32,7 @@ struct NodeReport {
   BackupStatistics backups;
   WallTime certificate_expiry_time;
   std::uint64_t memory_budget = 0;
+  bool is_drained = false;
 };
 
 // The document of GET /status.

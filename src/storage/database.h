@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,10 +22,12 @@ class Database : public std::enable_shared_from_this<Database> {
  public:
   virtual ~Database() = default;
 
-  // Adds the ascending `rows` and `state` atomically and durably. An absent row is a removal, and
-  // `discarded_ranges` may hide some of `rows`. One call at a time. It may be repeated after
-  // Unavailable (compactions are behind) and ResourceExhausted (the disk is full).
-  virtual absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+  // Adds the rows of `parts` and `state` atomically and durably. The rows ascend across all parts,
+  // each of which another thread may read. An absent row is a removal, and `discarded_ranges` may
+  // hide some rows. One call at a time. It may be repeated after Unavailable (compactions are
+  // behind) and ResourceExhausted (the disk is full). Precondition: there is a part.
+  virtual absl::Status ingest(std::span<RowIterator* const> parts,
+                              const DiscardedRanges& discarded_ranges,
                               const StorageState& state) = 0;
 
   // These three must not overlap ingest(), and refer to the last one that succeeded.

@@ -34,7 +34,8 @@ absl::StatusOr<std::shared_ptr<DirectoryCheckpoint>> DirectoryCheckpoint::open(
   manifest = {.checkpoint_id = generate_random_id(), .state = std::move(state)};
   try {
     for (const fs::directory_entry& entry : fs::directory_iterator(checkpoint->directory_)) {
-      manifest.files.push_back({entry.path().filename(), entry.file_size()});
+      manifest.files.push_back({entry.path().filename(), entry.file_size(),
+                                entry.last_write_time().time_since_epoch().count()});
     }
   } catch (const fs::filesystem_error& error) {
     return make_file_error(error.code().value(), "list", checkpoint->directory_);

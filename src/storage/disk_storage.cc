@@ -126,8 +126,8 @@ void DiskStorage::run_maintenance() {
   }
   directory_.get_staging().remove_if_superseded(get_applied_state().position.sequence_number);
   // A sweep costs the same for any number of ranges, so a minute's worth is collected.
-  if (std::chrono::steady_clock::now() - last_sweep_time_ >= 6 * options_.reclamation_interval) {
-    layers_.sweep_cache();
+  if (std::chrono::steady_clock::now() - last_sweep_time_ >= 6 * options_.reclamation_interval &&
+      layers_.continue_cache_sweep()) {
     last_sweep_time_ = std::chrono::steady_clock::now();
   }
 }

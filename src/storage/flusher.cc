@@ -16,6 +16,27 @@ namespace {
 constexpr int flush_niceness = 5;
 constexpr Duration poll_interval = std::chrono::milliseconds(200);
 constexpr Duration full_disk_retry_interval = std::chrono::seconds(2);
+// Each part of a flush ends a file, which should not be much smaller than those of merges.
+constexpr std::size_t parts_per_table_size = 16;
+constexpr std::size_t max_part_count = 4;
+
+// `tables` are ordered from the oldest.
+std::unique_ptr<RowIterator> scan_tables(std::span<const UnflushedTable> tables, KeyRange range) {
+  std::unique_ptr<RowIterator> rows;
+  const auto add_newer_rows = [&](std::unique_ptr<RowIterator> newer_rows) {
+    rows = rows == nullptr ? std::move(newer_rows)
+                           : make_overlay_iterator(std::move(newer_rows), std::move(rows),
+                                                   ScanDirection::forward, std::nullopt);
+  };
+  for (const UnflushedTable& table : tables) {
+    add_newer_rows(table.rows->scan(range, ScanDirection::forward,
+                                    {.through = table.state.position.sequence_number}));
+    if (table.staged_rows != nullptr) {
+      add_newer_rows(table.staged_rows->scan(range, ScanDirection::forward));
+    }
+  }
+  return rows;
+}
 
 }  // namespace
 
@@ -100,30 +121,33 @@ absl::Status Flusher::flush_oldest_table() {
   const StorageState& state = tables.back().state;
   const ExpiryState expiry{tables.back().expiry_history, state.timestamp};
   cache_->begin_flush(state.position.sequence_number, expiry);
-  std::unique_ptr<RowIterator> rows;
-  const auto add_newer_rows = [&](std::unique_ptr<RowIterator> newer_rows) {
-    rows = rows == nullptr ? std::move(newer_rows)
-                           : make_overlay_iterator(std::move(newer_rows), std::move(rows),
-                                                   ScanDirection::forward, std::nullopt);
-  };
   DiscardedRanges discarded_ranges;
   for (const UnflushedTable& table : tables) {
-    add_newer_rows(table.rows->scan({}, ScanDirection::forward,
-                                    {.through = table.state.position.sequence_number}));
-    if (table.staged_rows != nullptr) {
-      add_newer_rows(table.staged_rows->scan({}, ScanDirection::forward));
-    }
     discarded_ranges.add_ranges(table.discarded_ranges.get_ranges());
   }
-  rows = write_through_cache(
-      std::move(rows), *cache_, discarded_ranges,
-      /*has_stable_views=*/tables.size() == 1 && tables.front().staged_rows == nullptr);
-  // Flushes limit the rate of a load, and half of their work is reading the rows and caching them.
-  if (tables.front().staged_rows != nullptr) {
-    rows = make_threaded_iterator(std::move(rows), "storage-rows");
+  const StagedRows* staged_rows = tables.front().staged_rows.get();
+  std::vector<std::string_view> end_keys;
+  // Flushes limit the rate of a load. See journal/loading.md.
+  if (staged_rows != nullptr && tables.size() == 1) {
+    const std::size_t part_size = layers_.get_table_size() / parts_per_table_size;
+    end_keys = staged_rows->list_split_keys(
+        std::min<std::size_t>(staged_rows->estimate_size({}) / part_size + 1, max_part_count));
   }
-  absl::Status status = database_->ingest(*rows, discarded_ranges, state);
-  rows = nullptr;
+  end_keys.push_back(key_space_end);
+  std::vector<std::unique_ptr<RowIterator>> owned_parts;
+  std::vector<RowIterator*> parts;
+  for (std::string_view begin_key; const std::string_view end_key : end_keys) {
+    std::unique_ptr<RowIterator> rows = write_through_cache(
+        scan_tables(tables, {std::exchange(begin_key, end_key), end_key}), *cache_,
+        discarded_ranges, /*has_stable_views=*/tables.size() == 1 && staged_rows == nullptr);
+    // Half of the work is reading the staged rows and caching them.
+    if (staged_rows != nullptr) {
+      rows = make_threaded_iterator(std::move(rows), "storage-rows");
+    }
+    parts.push_back(owned_parts.emplace_back(std::move(rows)).get());
+  }
+  absl::Status status = database_->ingest(parts, discarded_ranges, state);
+  owned_parts.clear();
   was_disk_full_ = !status.ok() && (was_disk_full_ || absl::IsResourceExhausted(status));
   if (!status.ok()) {
     spdlog::log(absl::IsUnavailable(status) ? spdlog::level::debug : spdlog::level::warn,

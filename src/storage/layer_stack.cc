@@ -34,6 +34,10 @@ bool has_discards(const UnflushedTable& table) {
   });
 }
 
+bool has_only_fragments(const DiscardedRange& range) {
+  return range.begin.starts_with(fragment_key_prefix) && range.end <= key_space_end;
+}
+
 }  // namespace
 
 LayerStack::LayerStack(const DiskStorageOptions& options, RetiredTables& retired,
@@ -350,6 +354,18 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
   if (sealed_.empty()) {
     return {};
   }
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  const auto has_discards = [](const UnflushedTable& table) {
+    return std::ranges::any_of(
+        table.discarded_ranges.get_ranges(),
+        [](const DiscardedRange& range) { return !range.begin.starts_with(fragment_key_prefix); });
+  };
+=======
+  const auto has_discards = [](const UnflushedTable& table) {
+    return !std::ranges::all_of(table.discarded_ranges.get_ranges(), has_only_fragments);
+  };
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   auto end = sealed_.begin() + 1;
   if (includes_discards) {
     if (!is_applying_ && has_discards(active_) && sealed_.size() < max_staged_table_count) {
@@ -369,7 +385,10 @@ void LayerStack::finish_flush(std::shared_ptr<const Snapshot> base, std::size_t 
   flushed_snapshot_ = std::move(base);
   for (; table_count > 0; --table_count, sealed_.pop_front()) {
     flushed_position_ = sealed_.front().state.position;
-    cached_discarded_ranges_.add_ranges(sealed_.front().discarded_ranges.get_ranges());
+    // The row cache holds no fragments.
+    std::vector<DiscardedRange> ranges = sealed_.front().discarded_ranges.get_ranges();
+    std::erase_if(ranges, has_only_fragments);
+    cached_discarded_ranges_.add_ranges(ranges);
   }
   rebuild_layers();
   publish_snapshot();
@@ -406,22 +425,30 @@ void LayerStack::populate_active_table() const {
       std::min({2 * used_size, used_size + max_populated_ahead_size, retired_.get_fill_size()}));
 }
 
-void LayerStack::sweep_cache() {
+bool LayerStack::continue_cache_sweep() {
   std::unique_lock lock(mutex_);
   const std::shared_ptr<EmptyRanges> empty_ranges = empty_ranges_;
-  const DiscardedRanges ranges = cached_discarded_ranges_;
   const std::shared_ptr<RowCache> cache = cache_;
+  CacheSweep sweep = sweep_ && sweep_->cache.lock() == cache
+                         ? *std::move(sweep_)
+                         : CacheSweep{cache, cached_discarded_ranges_};
+  sweep_.reset();
   lock.unlock();
-  empty_ranges->forget_unused_ranges();
-  if (ranges.is_empty()) {
-    return;
+  if (sweep.bucket_index == 0) {
+    empty_ranges->forget_unused_ranges();
   }
-  cache->remove_discarded_rows(ranges);
-  const SequenceNumber last_swept =
-      std::ranges::max(ranges.get_ranges(), {}, &DiscardedRange::sequence_number).sequence_number;
+  if (sweep.ranges.is_empty()) {
+    return true;
+  }
+  const bool is_complete = cache->remove_discarded_rows(sweep.ranges, sweep.bucket_index);
   // Declared last, so that a replaced cache is released without it.
   const std::scoped_lock update_lock(mutex_);
-  if (cache == cache_) {
+  if (!is_complete) {
+    sweep_ = std::move(sweep);
+  } else if (cache == cache_) {
+    const SequenceNumber last_swept =
+        std::ranges::max(sweep.ranges.get_ranges(), {}, &DiscardedRange::sequence_number)
+            .sequence_number;
     // Ranges are flushed in the order of their commits, so only later ones were added meanwhile.
     std::vector<DiscardedRange> remaining = cached_discarded_ranges_.get_ranges();
     std::erase_if(remaining,
@@ -431,6 +458,7 @@ void LayerStack::sweep_cache() {
     // The next apply() publishes them.
     rebuild_layers();
   }
+  return is_complete;
 }
 
 void LayerStack::add_statistics(StorageStatistics& statistics) const {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <random>
 #include <vector>
 
@@ -54,6 +55,7 @@ class LayerStack {
   void set_flush_limit(SequenceNumber sequence_number);
   void stop_waiting_for_flush_limit();
   // Adds the tables and the row cache to those of the database.
+  [[nodiscard]] std::size_t get_table_size() const { return table_size_; }
   void add_statistics(StorageStatistics& statistics) const;
 
   // For the flushing thread. Returns early if a table can be flushed, and after stop_flushing().
@@ -73,11 +75,18 @@ class LayerStack {
   // Spares the applier the page faults of a table that is not a recycled one.
   void populate_active_table() const;
   [[nodiscard]] std::shared_ptr<RowCache> get_cache() const;
-  // Removes the rows of flushed discarded ranges from the cache, which takes seconds, and forgets
-  // the empty ranges that no scan uses.
-  void sweep_cache();
+  // Removes the rows of flushed discarded ranges from a share of the cache, and forgets
+  // the empty ranges that no scan uses once per sweep. Returns true if the sweep has ended. One
+  // thread at a time.
+  [[nodiscard]] bool continue_cache_sweep();
 
  private:
+  struct CacheSweep {
+    std::weak_ptr<RowCache> cache;
+    DiscardedRanges ranges;
+    std::size_t bucket_index = 0;
+  };
+
   absl::Status apply_commits(std::span<const CommittedMutations> commits,
                              std::shared_ptr<const StagedRows> staged_rows,
                              const StorageState& state);
@@ -115,6 +124,8 @@ class LayerStack {
   std::shared_ptr<EmptyRanges> empty_ranges_;
   // Flushed ranges whose rows may still be in cache_.
   DiscardedRanges cached_discarded_ranges_;
+  // Empty between sweeps, and during a step.
+  std::optional<CacheSweep> sweep_;
   LogPosition flushed_position_;
   std::shared_ptr<const Snapshot> flushed_snapshot_;
   std::deque<UnflushedTable> sealed_;

@@ -57,11 +57,15 @@ void MemoryRegion::release_unused_pages(std::size_t used_size) {
   populated_size_ = std::min(populated_size_, kept_size);
 }
 
-void MemoryRegion::collapse_to_huge_pages() {
+void MemoryRegion::collapse_to_huge_pages(std::size_t offset, std::size_t size) {
   // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 does not define.
   constexpr int collapse_advice = 25;
-  madvise(data_, size_, MADV_HUGEPAGE);
-  madvise(data_, size_, collapse_advice);
+  // The kernel skips partly covered huge pages, and data_ need not start at one.
+  constexpr std::size_t huge_page_size = std::size_t{2} << 20U;
+  const std::size_t begin = offset - std::min(offset, huge_page_size);
+  const std::size_t end = std::min(size_, offset + size);
+  madvise(data_ + begin, end - begin, MADV_HUGEPAGE);
+  madvise(data_ + begin, end - begin, collapse_advice);
 }
 
 absl::Status MemoryRegion::map_copy(const std::filesystem::path& directory, std::string_view bytes,

@@ -34,9 +34,9 @@ class MemoryRegion {
   }
   // Frees the pages after the first used_size bytes, which nobody may use. They read as zero again.
   void release_unused_pages(std::size_t used_size);
-  // Backs the region with huge pages from now on, pages already touched included, where the kernel
-  // can. Concurrent users are unaffected.
-  void collapse_to_huge_pages();
+  // Backs a range with huge pages, pages already touched included, where the kernel can. It ends
+  // with the region at the latest. Concurrent users are unaffected.
+  void collapse_to_huge_pages(std::size_t offset, std::size_t size);
   // Moves the first `used_size` bytes to an unnamed file in `directory`, mapped read-only at the
   // same address, so that the kernel can evict them. Concurrent readers are unaffected.
   absl::Status spill_to_file(const std::filesystem::path& directory, std::size_t used_size,

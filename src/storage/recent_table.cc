@@ -447,12 +447,12 @@ InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits,
   return summary;
 }
 
-// Descends with all keys one height at a time, only to prefetch their paths.
+// Descends with all keys one height at a time, so that their cache misses overlap.
 void RecentTable::insert_group(std::span<const Offset> entries) {
   std::array<SearchKey, insert_group_size> keys;
   std::array<KeyHash, insert_group_size> hashes;
-  std::array<const Node*, insert_group_size> nodes{};
-  const Node& root = resolve<Node>(root_.load(std::memory_order_relaxed));
+  std::array<Node*, insert_group_size> nodes{};
+  Node& root = resolve<Node>(root_.load(std::memory_order_relaxed));
   for (std::size_t index = 0; index < entries.size(); ++index) {
     keys[index] = SearchKey(resolve<Entry>(entries[index]).get_key());
     hashes[index] = KeyHash(keys[index].key);
@@ -471,12 +471,18 @@ void RecentTable::insert_group(std::span<const Offset> entries) {
     const std::atomic_ref word(get_filter_word(hashes[index]));
     word.store(word.load(std::memory_order_relaxed) | hashes[index].get_filter_mask(),
                std::memory_order_relaxed);
-    link_entry(keys[index], entries[index]);
+    Node* leaf = nodes[index];
+    if (leaf == nullptr || leaf->slot_count.load() == node_capacity) {
+      // The split may move the range of later keys to another leaf.
+      std::ranges::replace(nodes, leaf, nullptr);
+      leaf = &find_leaf_with_room(keys[index]);
+    }
+    link_entry(*leaf, keys[index], entries[index]);
   }
 }
 
 // Splits full nodes on the way down, so that a parent always has room.
-void RecentTable::link_entry(const SearchKey& key, Offset entry) {
+RecentTable::Node& RecentTable::find_leaf_with_room(const SearchKey& key) {
   if (resolve<Node>(root_.load(std::memory_order_relaxed)).slot_count.load() == node_capacity) {
     grow_root();
   }
@@ -491,23 +497,26 @@ void RecentTable::link_entry(const SearchKey& key, Offset entry) {
       node = &child;
     }
   }
+  return *node;
+}
 
-  const std::uint32_t index = count_slots_before(*node, key, true);
-  if (index > 0 && compare_slot(*node, index - 1, key) == 0) {
-    resolve<Entry>(entry).previous_version = node->entries[index - 1].load();
-    node->entries[index - 1].store(entry);
+void RecentTable::link_entry(Node& leaf, const SearchKey& key, Offset entry) {
+  const std::uint32_t index = count_slots_before(leaf, key, true);
+  if (index > 0 && compare_slot(leaf, index - 1, key) == 0) {
+    resolve<Entry>(entry).previous_version = leaf.entries[index - 1].load();
+    leaf.entries[index - 1].store(entry);
     return;
   }
-  const std::uint32_t slot_count = node->slot_count.load();
-  node->toggle_lock();
+  const std::uint32_t slot_count = leaf.slot_count.load();
+  leaf.toggle_lock();
   for (std::uint32_t slot = slot_count; slot > index; --slot) {
-    node->copy_slot(slot, *node, slot - 1);
+    leaf.copy_slot(slot, leaf, slot - 1);
   }
-  node->entries[index].store(entry);
-  node->highs[index].store(key.high);
-  node->lows[index].store(key.low);
-  node->slot_count.store(slot_count + 1);
-  node->toggle_lock();
+  leaf.entries[index].store(entry);
+  leaf.highs[index].store(key.high);
+  leaf.lows[index].store(key.low);
+  leaf.slot_count.store(slot_count + 1);
+  leaf.toggle_lock();
 }
 
 void RecentTable::split_child(InnerNode& parent, std::uint32_t child_index) {

@@ -97,7 +97,8 @@ class RecentTable {
   [[nodiscard]] const Entry* find_version(Offset newest, Interval interval) const;
 
   void insert_group(std::span<const Offset> entries);
-  void link_entry(const SearchKey& key, Offset entry);
+  Node& find_leaf_with_room(const SearchKey& key);
+  void link_entry(Node& leaf, const SearchKey& key, Offset entry);
   void split_child(InnerNode& parent, std::uint32_t child_index);
   void grow_root();
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/prefetch.h"
+#include "storage/staged_mutations.h"
 
 namespace quorate {
 namespace {
@@ -26,6 +27,12 @@ constexpr std::size_t write_group_size = 32;
 
 std::size_t get_row_size(const StoredRow& row) {
   return row.key.size() + row.value.size();
+}
+
+// Every staged commit discards its fragments, and removing a cached one would take a sweep of all
+// buckets.
+bool is_cacheable(const StoredRow& row) {
+  return get_row_size(row) <= max_row_size && !row.key.starts_with(fragment_key_prefix);
 }
 
 class WriteThroughIterator final : public RowIterator {
@@ -170,9 +177,12 @@ void RowCache::set_capacity(std::size_t capacity) {
       }
     }
   }
-  // By now every page of buckets has been touched, so huge pages cost no more memory.
-  if (row_memory_usage_ > region_.get_size() / 8 && !std::exchange(has_huge_pages_, true)) {
-    region_.collapse_to_huge_pages();
+  // By now every page of buckets has been touched, so huge pages cost no more memory. Copying
+  // them in one call would take a processor on all nodes at the same time.
+  constexpr std::size_t collapse_step_size = std::size_t{4} << 20U;
+  if (row_memory_usage_ > region_.get_size() / 8 && collapsed_size_ < region_.get_size()) {
+    region_.collapse_to_huge_pages(collapsed_size_, collapse_step_size);
+    collapsed_size_ += collapse_step_size;
   }
 }
 
@@ -282,7 +292,7 @@ std::optional<RowVersion> RowCache::find(std::string_view key, KeyHash hash,
 }
 
 void RowCache::fill(const StoredRow& row, SequenceNumber snapshot) {
-  if (get_row_size(row) > max_row_size) {
+  if (!is_cacheable(row)) {
     return;
   }
   make_room_for(row);
@@ -306,8 +316,16 @@ void RowCache::begin_flush(SequenceNumber sequence_number, ExpiryState expiry) {
   expiry_ = std::move(expiry);
 }
 
-void RowCache::remove_discarded_rows(const DiscardedRanges& discarded_ranges) {
-  for (Bucket& bucket : buckets_) {
+bool RowCache::remove_discarded_rows(const DiscardedRanges& discarded_ranges,
+                                     std::size_t& bucket_index) {
+  // All buckets at once would take a processor for seconds, on all nodes at the same time.
+  constexpr std::size_t max_step_count = 128;
+  constexpr std::size_t min_step_bucket_count = 65'536;
+  const std::size_t end_index = std::min(
+      buckets_.size(),
+      bucket_index + std::max(min_step_bucket_count, buckets_.size() / max_step_count + 1));
+  for (; bucket_index < end_index; ++bucket_index) {
+    Bucket& bucket = buckets_[bucket_index];
     const std::scoped_lock lock(bucket);
     for (const Entry* entry : bucket.entries) {
       __builtin_prefetch(entry);
@@ -319,6 +337,7 @@ void RowCache::remove_discarded_rows(const DiscardedRanges& discarded_ranges) {
       }
     }
   }
+  return bucket_index == buckets_.size();
 }
 
 void RowCache::write_rows(std::span<const StoredRow> rows) {
@@ -380,7 +399,7 @@ void RowCache::write_row(const Location& location, const StoredRow& row) {
     }
   }
   slot = bucket.find_free_slot();
-  if (is_admitted && slot != no_slot && get_row_size(row) <= max_row_size && has_room_for(row)) {
+  if (is_admitted && slot != no_slot && is_cacheable(row) && has_room_for(row)) {
     store_entry(location, slot, row);
     bucket.entries[slot]->use_count = use_count;
   } else {

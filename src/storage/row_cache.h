@@ -37,10 +37,13 @@ class RowCache {
   // Evicts rows as necessary. The number of buckets stays that of the first capacity. One thread
   // at a time.
   void set_capacity(std::size_t capacity);
-  // Visits every row, which takes seconds. Until it returns, readers must hide those rows.
-  void remove_discarded_rows(const DiscardedRanges& discarded_ranges);
+  // Visits a share of the buckets from bucket_index, and advances that. Returns true after the last
+  // bucket; until then, readers must hide those rows.
+  [[nodiscard]] bool remove_discarded_rows(const DiscardedRanges& discarded_ranges,
+                                           std::size_t& bucket_index);
 
-  // The remaining methods belong to one thread at a time.
+  // The remaining methods belong to one thread at a time, except that calls of write_rows() with
+  // different keys may overlap.
 
   // Announces the changes through `sequence_number`. Then pass every
   // changed row to write_rows(), before any reader's recent tables lack it.
@@ -78,7 +81,8 @@ class RowCache {
   std::atomic<SequenceNumber> sequence_number_{};
   std::atomic<bool> is_loaded_ = false;
   alignas(64) ExpiryState expiry_;
-  bool has_huge_pages_ = false;
+  // Of the prefix of region_ that has huge pages.
+  std::size_t collapsed_size_ = 0;
   // Since the last evict_heap_regions().
   std::size_t peak_row_memory_usage_ = 0;
   std::atomic<std::size_t> eviction_bucket_index_ = 0;

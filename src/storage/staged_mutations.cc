@@ -39,6 +39,16 @@ void StagedMutationsBuilder::add_mutation(const Mutation& mutation) {
   append_mutation(buffer_, mutation);
 }
 
+std::size_t StagedMutationsBuilder::get_free_block_size() const {
+  const std::size_t size = buffer_offset_ + buffer_.size() - block_offset_;
+  return sizes_.block_size - std::min(size, sizes_.block_size);
+}
+
+void StagedMutationsBuilder::extend_block(std::string_view puts, std::string_view last_key) {
+  block_.last_key = last_key;
+  buffer_ += puts;
+}
+
 void StagedMutationsBuilder::finish_block() {
   if (!block_.first_key.empty()) {
     block_offset_ = block_.end_offset = buffer_offset_ + buffer_.size();

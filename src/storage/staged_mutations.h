@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "common/identifiers.h"
 #include "common/mutation.h"
 
 namespace quorate {
@@ -36,12 +37,21 @@ struct StagedMutations {
   std::vector<Block> blocks;
   // The transaction's discard_range mutations and its changes of the expiry history, encoded.
   std::string discards;
+  // The entries whose log records, concatenated, are the encoded log records of the transaction.
+  std::vector<SequenceNumber> log_record_entries;
+  // A bit for each LogRecordKind among those.
+  std::uint32_t log_record_kinds = 0;
 
   // The key of the fragment that starts at `offset`.
   [[nodiscard]] std::string make_fragment_key(std::uint64_t offset) const;
   // Returns `discards`, followed by a mutation that discards the fragments.
   [[nodiscard]] std::string encode_all_discards() const;
-  void serialize(auto& archive) { archive(stage_id, blocks, discards); }
+  void serialize(auto& archive) {
+    archive(stage_id, blocks, discards);
+    if (archive.has_trailing_fields(log_record_kinds != 0)) {
+      archive(log_record_entries, log_record_kinds);
+    }
+  }
 };
 
 // Cuts mutations into blocks and fragments.
@@ -61,6 +71,10 @@ class StagedMutationsBuilder {
 
   // Precondition: puts and removes ascend by key.
   void add_mutation(const Mutation& mutation);
+  // The encoded bytes that the block of the last mutation still has room for.
+  [[nodiscard]] std::size_t get_free_block_size() const;
+  // Adds encoded puts of rows to the block of the last mutation, with the same precondition.
+  void extend_block(std::string_view puts, std::string_view last_key);
   // Call after the last mutation.
   void finish_block();
   // The bytes of finished blocks that take_fragments() has not returned.

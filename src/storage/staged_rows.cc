@@ -182,6 +182,22 @@ std::uint64_t StagedRows::estimate_size(KeyRange range) const {
   return get_block_offset(blocks.end) - get_block_offset(blocks.begin);
 }
 
+std::vector<std::string_view> StagedRows::list_split_keys(std::size_t part_count) const {
+  constexpr std::uint64_t max_block_size = std::uint64_t{1} << 20U;
+  const std::uint64_t total_size = get_block_offset(staged_.blocks.size());
+  std::vector<std::string_view> keys;
+  for (std::size_t index = 0; index < staged_.blocks.size(); ++index) {
+    const std::uint64_t offset = get_block_offset(index);
+    if (staged_.blocks[index].end_offset - offset > max_block_size) {
+      return {};
+    }
+    if (offset * part_count >= (keys.size() + 1) * total_size) {
+      keys.emplace_back(staged_.blocks[index].first_key);
+    }
+  }
+  return keys;
+}
+
 bool StagedRows::has_more_rows_than(std::size_t row_count) const {
   Iterator rows(*this, {}, ScanDirection::forward);
   for (std::size_t index = 0; index <= row_count; ++index) {

@@ -29,6 +29,9 @@ class StagedRows {
                                                                std::string* value) const;
   [[nodiscard]] std::unique_ptr<RowIterator> scan(KeyRange range, ScanDirection direction) const;
   [[nodiscard]] std::uint64_t estimate_size(KeyRange range) const;
+  // Ascending keys that cut the rows into at most part_count parts of about equal size. None if a
+  // row is so wide that several readers must not hold one each.
+  [[nodiscard]] std::vector<std::string_view> list_split_keys(std::size_t part_count) const;
   [[nodiscard]] bool has_catalog_rows() const {
     return !staged_.blocks.empty() && staged_.blocks[0].first_key.starts_with(catalog_key_prefix);
   }

@@ -36,8 +36,12 @@ struct StorageState {
 struct CheckpointFile {
   std::string name;
   std::uint64_t size = 0;
+  // In nanoseconds. It tells a node's files of equal name and size apart. Not serialized.
+  std::int64_t modification_time = 0;
 
-  friend bool operator==(const CheckpointFile&, const CheckpointFile&) = default;
+  bool operator==(const CheckpointFile& other) const {
+    return name == other.name && size == other.size;
+  }
   void serialize(auto& archive) { archive(name, size); }
 };
 

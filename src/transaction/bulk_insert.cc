@@ -10,10 +10,9 @@
 namespace quorate {
 namespace {
 
-constexpr std::size_t partition_size = std::size_t{2} << 20U;
 constexpr std::size_t samples_per_partition = 32;
-// A partition's unsorted and sorted bytes, and what sorts them.
-constexpr std::size_t lane_memory_size = 4 * partition_size;
+// A partition's sorted bytes, and what sorts them.
+constexpr std::size_t lane_memory_per_partition_byte = 4;
 constexpr std::size_t cancellation_check_interval = 256;
 
 // Where at most two segments overlap, cutting at their ends leaves slices that need no merge.
@@ -35,7 +34,8 @@ void add_segment_ends(const std::vector<KeyInterval>& spans, std::vector<std::st
 
 // Returns ascending keys, between which `segments` hold at most about partition_size bytes.
 std::vector<std::string> choose_partition_bounds(const std::vector<RowSegment>& segments,
-                                                 const std::vector<KeyInterval>& spans) {
+                                                 const std::vector<KeyInterval>& spans,
+                                                 std::size_t partition_size) {
   std::vector<std::string_view> samples;
   std::size_t offset = 0;
   for (const RowSegment& segment : segments) {
@@ -60,34 +60,12 @@ std::vector<std::string> choose_partition_bounds(const std::vector<RowSegment>& 
   return bounds;
 }
 
-// Sorts and checks the puts of one key range, on a background thread.
-class PartitionMerge {
+// Checks the sorted puts of one key range, on a background thread.
+class DuplicateSearch {
  public:
-  PartitionMerge(const Transaction::State& state, const BulkInsertOptions& options,
-                 const BackgroundTasks& tasks)
+  DuplicateSearch(const Transaction::State& state, const BulkInsertOptions& options,
+                  const BackgroundTasks& tasks)
       : state_(state), options_(options), tasks_(tasks) {}
-
-  [[nodiscard]] RowSegment merge_slices(const std::vector<RowSegment>& slices) {
-    if (slices.size() == 1 && options_.prefix_replacements.empty()) {
-      return slices.front();
-    }
-    RowSegmentBuilder builder;
-    std::size_t size = 0;
-    for (const RowSegment& slice : slices) {
-      // A replaced prefix is usually at most one byte longer.
-      size += slice.get_encoded_size() + slice.get_count();
-    }
-    builder.reserve_bytes(size);
-    for (const RowSegment& slice : slices) {
-      for (std::size_t index = 0; index < slice.get_count(); ++index) {
-        const Mutation put = slice.get_put(index);
-        builder.add_put(replace_prefix(put.key), put.value, put.expiry,
-                        slice.get_row_number(index));
-        count_step();
-      }
-    }
-    return std::move(builder).build_segment(state_.services.write_memory);
-  }
 
   [[nodiscard]] std::optional<DuplicateKey> find_duplicate(const RowSegment& segment) {
     const KeyInterval span = KeyInterval::from_keys(segment.get_key(0), segment.get_last_key());
@@ -163,16 +141,6 @@ class PartitionMerge {
     }
   }
 
-  // Valid until the next call.
-  std::string_view replace_prefix(std::string_view key) {
-    for (const auto& [prefix, replacement] : options_.prefix_replacements) {
-      if (key.starts_with(prefix)) {
-        return key_.assign(replacement).append(key.substr(prefix.size()));
-      }
-    }
-    return key;
-  }
-
   void count_step() {
     if (++step_count_ % cancellation_check_interval == 0) {
       tasks_.check_cancellation();
@@ -183,7 +151,6 @@ class PartitionMerge {
   const BulkInsertOptions& options_;
   const BackgroundTasks& tasks_;
   std::optional<DuplicateKey> duplicate_;
-  std::string key_;
   std::size_t step_count_ = 0;
   bool has_expired_puts_ = false;
 };
@@ -207,6 +174,20 @@ std::vector<RowSegment> slice_segments(const std::vector<RowSegment>& segments,
 
 WriteMemoryPool& BulkInserter::get_memory_pool() const {
   return state_.services.write_memory;
+}
+
+// A batch that fits one table of the storage spares it writing the fragments.
+std::size_t BulkInserter::get_batch_size() const {
+  constexpr std::size_t min_batch_size = std::size_t{8} << 20U;
+  constexpr std::size_t max_batch_size = std::size_t{96} << 20U;
+  return std::clamp(get_memory_pool().capacity / 10, min_batch_size, max_batch_size);
+}
+
+// Three eighths of the pool then hold the workspaces of at least twelve threads.
+std::size_t BulkInserter::get_segment_size() const {
+  constexpr std::size_t min_segment_size = std::size_t{256} << 10U;
+  constexpr std::size_t max_segment_size = std::size_t{2} << 20U;
+  return std::clamp(get_memory_pool().capacity / 128, min_segment_size, max_segment_size);
 }
 
 WallTime BulkInserter::get_expiry_time() const {
@@ -244,34 +225,49 @@ void BulkInserter::put_each_row(const std::vector<RowSegment>& segments,
 
 std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegment>& segments,
                                                       const BulkInsertOptions& options) {
+  return insert_sorted_rows(sort_rows(segments, options), options);
+}
+
+std::vector<RowSegment> BulkInserter::sort_rows(const std::vector<RowSegment>& segments,
+                                                const BulkInsertOptions& options) const {
   if (segments.empty()) {
-    return std::nullopt;
+    return {};
   }
+  const std::size_t partition_size = get_segment_size();
   std::vector<KeyInterval> spans;
   std::vector<std::string> bounds;
   run_on_reader_thread([&] {
     for (const RowSegment& segment : segments) {
       spans.push_back(KeyInterval::from_keys(segment.get_key(0), segment.get_last_key()));
     }
-    bounds = choose_partition_bounds(segments, spans);
+    bounds = choose_partition_bounds(segments, spans, partition_size);
   });
   // The first lane needs no reservation.
   std::size_t lane_count = 1;
   OptionalWriteMemory lane_memory;
   while (lane_count < get_background_thread_count() &&
-         lane_memory.try_reserve_workspace(get_memory_pool(), lane_memory_size)) {
+         lane_memory.try_reserve_workspace(get_memory_pool(),
+                                           lane_memory_per_partition_byte * partition_size)) {
     ++lane_count;
   }
   std::vector<std::optional<RowSegment>> partitions(bounds.size() - 1);
-  std::vector<std::optional<DuplicateKey>> duplicates(partitions.size());
-  const auto merge_partition = [&](std::size_t index, const BackgroundTasks& tasks) {
+  const auto merge_partition = [&](std::size_t index, const BackgroundTasks&) {
     const std::vector<RowSegment> slices =
         slice_segments(segments, spans, {bounds[index], bounds[index + 1]});
     if (!slices.empty()) {
+<<<<<<< HEAD
       PartitionMerge merge(state_, options, tasks);
       RowSegment partition = merge.merge_slices(slices);
       duplicates[index] = merge.find_duplicate(partition);
       partitions[index] = merge.remove_expired_puts(std::move(partition));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      PartitionMerge merge(state_, options, tasks);
+      duplicates[index] =
+          merge.find_duplicate(partitions[index].emplace(merge.merge_slices(slices)));
+=======
+      partitions[index] =
+          merge_row_segments(slices, options.prefix_replacements, get_memory_pool());
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   };
   run_background_tasks(partitions.size(), lane_count, merge_partition, options.check_interrupts);
@@ -281,6 +277,7 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
       merged.push_back(*std::move(partition));
     }
   }
+<<<<<<< HEAD
   // Each file is checked after its last use. The commit checks those that the writes keep.
   verify_segment_files(segments);
   std::erase(duplicates, std::nullopt);
@@ -291,11 +288,36 @@ std::optional<DuplicateKey> BulkInserter::insert_rows(const std::vector<RowSegme
   if (state_.is_read_committed() || merged.empty()) {
     put_each_row(merged, options);
     verify_segment_files(merged);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (state_.is_read_committed()) {
+    put_each_row(merged, options);
+=======
+  return merged;
+}
+
+std::optional<DuplicateKey> BulkInserter::insert_sorted_rows(std::vector<RowSegment> segments,
+                                                             const BulkInsertOptions& options) {
+  if (segments.empty()) {
+    return std::nullopt;
+  }
+  std::vector<std::optional<DuplicateKey>> duplicates(segments.size());
+  const auto check_segment = [&](std::size_t index, const BackgroundTasks& tasks) {
+    duplicates[index] = DuplicateSearch(state_, options, tasks).find_duplicate(segments[index]);
+  };
+  run_background_tasks(segments.size(), get_background_thread_count(), check_segment,
+                       options.check_interrupts);
+  std::erase(duplicates, std::nullopt);
+  if (!duplicates.empty()) {
+    return std::ranges::min(duplicates);
+  }
+  if (state_.is_read_committed()) {
+    put_each_row(segments, options);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return std::nullopt;
   }
   state_.adds_rows = true;
   run_on_reader_thread(
-      [&] { state_.writes.add_segments(std::move(merged), get_memory_pool().spill_directory); });
+      [&] { state_.writes.add_segments(std::move(segments), get_memory_pool().spill_directory); });
   return std::nullopt;
 }
 

@@ -29,9 +29,7 @@ struct DuplicateKey {
 };
 
 struct BulkInsertOptions {
-  // Each key that starts with a first element gets the second one instead. That must keep their
-  // order.
-  std::vector<std::pair<std::string, std::string>> prefix_replacements;
+  PrefixReplacements prefix_replacements;
   // As for run_background_tasks().
   std::function<void()> check_interrupts;
 };
@@ -42,6 +40,10 @@ class BulkInserter {
       : transaction_(transaction), state_(*transaction.state_) {}
 
   [[nodiscard]] WriteMemoryPool& get_memory_pool() const;
+  // The encoded size for each commit of work that needs many.
+  [[nodiscard]] std::size_t get_batch_size() const;
+  // The bytes that one thread encodes or merges at a time.
+  [[nodiscard]] std::size_t get_segment_size() const;
   // A written row is invisible unless its deadline is later. The minimum while expiry is deferred.
   [[nodiscard]] WallTime get_expiry_time() const;
   // Throws unless this node is primary, and the cluster has room for that many more encoded bytes.
@@ -52,6 +54,12 @@ class BulkInserter {
   // Precondition: only its current statement has written keys that occur in `segments`.
   [[nodiscard]] std::optional<DuplicateKey> insert_rows(const std::vector<RowSegment>& segments,
                                                         const BulkInsertOptions& options);
+  // The first half of insert_rows(). Returns segments that do not overlap, in key order. It uses
+  // neither the snapshot nor the writes, so another transaction can perform the second half.
+  [[nodiscard]] std::vector<RowSegment> sort_rows(const std::vector<RowSegment>& segments,
+                                                  const BulkInsertOptions& options) const;
+  [[nodiscard]] std::optional<DuplicateKey> insert_sorted_rows(std::vector<RowSegment> segments,
+                                                               const BulkInsertOptions& options);
 
  private:
   // READ COMMITTED locks rows by their buffered writes.

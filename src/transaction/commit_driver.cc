@@ -18,6 +18,8 @@ namespace {
 
 // A staged commit that is rejected more often releases its permit, so as not to keep others out.
 constexpr int max_admitted_submission_count = 8;
+// Certifying and applying this many keys delays other commits by about half a millisecond.
+constexpr std::size_t min_bulk_key_count = 1000;
 
 std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
   if (transaction.writes.get_encoded_size() <=
@@ -51,7 +53,11 @@ class CommitDriver {
 
   CommitResult run_protocol() {
     if (!staging_) {
-      permit_ = services_.admission->acquire_permit(workspace_.writes.get_encoded_size(), client_);
+      const std::size_t size = workspace_.writes.get_encoded_size();
+      permit_ = size >= min_bulk_key_count &&
+                        workspace_.writes.get_index().estimate_key_count() >= min_bulk_key_count
+                    ? services_.admission->acquire_bulk_permit(size, client_)
+                    : services_.admission->acquire_permit(size, client_);
     }
     while (!result_) {
       CommitProtocol::Action action;
@@ -188,7 +194,7 @@ class CommitDriver {
     conflict.is_key_hot = protocol_.was_conflicting_key_hot();
     conflict.was_staged = staging_.has_value();
     ++services_.counters.conflict_count;
-    locks_.get_implicit_locks().record_conflict(conflict);
+    locks_.get_implicit_locks().record_conflict(conflict, /*is_at_commit=*/true);
     throw ConflictError(std::move(conflict));
   }
 

@@ -26,6 +26,8 @@ struct ConflictHistory {
   std::vector<KeyInterval> intervals;
   // One for each interval, or empty if all are exclusive.
   std::vector<LockMode> interval_modes;
+  // Covers all that the last attempt certified. Nullopt if it ended before its commit.
+  std::optional<KeyIntervalSet> certified_keys;
   // One abort has wasted enough work to justify a lock.
   bool is_large = false;
   // The last conflict was on a key that the transaction had only read.

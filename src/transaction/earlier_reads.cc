@@ -23,6 +23,9 @@ ReadSet& EarlierReads::select_read_set(const std::shared_ptr<const Snapshot>& sn
 
 void EarlierReads::validate_reads(const Snapshot& later) const {
   for (const auto& [snapshot, reads] : snapshots_) {
+    if (snapshot->get_sequence_number() >= later.get_sequence_number()) {
+      return;
+    }
     std::string encoded;
     reads.append_recorded_reads(encoded);
     SnapshotComparison(*snapshot, later).validate_reads(encoded);

@@ -16,7 +16,7 @@ class EarlierReads {
   // bound the memory, it may be an earlier snapshot's. A row that this one lacks is then a
   // conflict.
   [[nodiscard]] ReadSet& select_read_set(const std::shared_ptr<const Snapshot>& snapshot);
-  // Throws ConflictError if a row differs in `later`.
+  // Throws ConflictError if a row differs in `later`. Ignores snapshots that do not precede it.
   void validate_reads(const Snapshot& later) const;
   void copy_reads(ReadSet& target) const;
   [[nodiscard]] bool intersects(const KeyIntervalSet& keys) const;

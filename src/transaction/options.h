@@ -3,6 +3,7 @@
 // The parameters and results of Transaction and TransactionManager.
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -16,6 +17,7 @@ namespace quorate {
 
 class LocalReplayer;
 class SessionLocks;
+class Snapshot;
 class Transaction;
 
 enum class IsolationLevel : std::uint8_t { serializable, snapshot, read_committed };
@@ -147,8 +149,14 @@ struct TransactionOptions {
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
   bool is_replay = false;
+<<<<<<< HEAD
   // For a replay, whether its first execution has been READ COMMITTED.
   bool has_been_read_committed = false;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // If set, the transaction starts on this snapshot instead of the latest.
+  const std::shared_ptr<const Snapshot>* imported_snapshot = nullptr;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 // Numbers the replayable commands of one transaction, from 1.
@@ -189,6 +197,9 @@ struct CommitOptions {
   CommandEncoder* command_encoder = nullptr;
   // The client stops waiting after this, so the sequencer drops a replay that it has not yet run.
   Duration replay_timeout = Duration::max();
+  // Otherwise a staged commit that keeps meeting writes between its keys gets ConflictError,
+  // instead of making their writers wait.
+  bool may_lock_keys = true;
 };
 
 struct CommitResult {

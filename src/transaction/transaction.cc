@@ -7,12 +7,15 @@
 #include "common/assert.h"
 #include "common/removal_spill_scope.h"
 #include "runtime/fiber.h"
+#include "transaction/catalog_merge.h"
+#include "transaction/commit/snapshot_comparison.h"
 #include "transaction/commit_driver.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
 #include "transaction/schema_keys.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_state.h"
+#include "transaction/workspace/log_record.h"
 
 namespace quorate {
 namespace {
@@ -107,9 +110,18 @@ void charge_writes(Transaction::State& state) {
 void buffer_write(Transaction::State& state, Mutation mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   require_primary(state);
+<<<<<<< HEAD
   // Only rows are locked.
   if (state.is_read_committed() && !is_row_key(mutation.key) &&
       !mutation.key.starts_with(index_zone_key_prefix)) [[unlikely]] {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // Only rows are locked.
+  if (state.is_read_committed() && !is_row_key(mutation.key)) [[unlikely]] {
+=======
+  // Only rows are locked. A schema change that merges decides for itself.
+  if (state.is_read_committed() && !is_row_key(mutation.key) &&
+      mutation.kind != MutationKind::log_record && !state.merges_schema_changes()) [[unlikely]] {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     state.keep_snapshot();
   }
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
@@ -128,8 +140,10 @@ void buffer_write(Transaction::State& state, Mutation mutation) {
     charge_writes(state);
   }
   state.writes.add(mutation);
-  state.trace.record_access(CommandTrace::AccessKind::write, {.key = mutation.key});
-  if (mutation.kind != MutationKind::discard_range) {
+  if (mutation.kind != MutationKind::log_record) {
+    state.trace.record_access(CommandTrace::AccessKind::write, {.key = mutation.key});
+  }
+  if (mutation.kind <= MutationKind::remove) {
     state.reads.drop_last_read(mutation.key);
   }
   // Last, because the caller's bytes need not survive a wait.
@@ -248,6 +262,10 @@ void Transaction::find_empty_range(KeyRange range, std::string_view start_key) {
 
 void Transaction::certify_key(std::string_view key) {
   state_->reads.add({.key = key});
+  if (const Snapshot* original = state_->statement_catalog_snapshot.get();
+      original != nullptr && is_schema_key(key)) [[unlikely]] {
+    SnapshotComparison(*state_, *original, *state_->snapshot).validate_key(key);
+  }
 }
 
 void Transaction::certify_range(KeyRange range) {
@@ -285,6 +303,22 @@ void Transaction::discard_range(KeyRange range) {
     state_->record_undone_write();
     state_->add_write({MutationKind::discard_range, range.begin, range.end});
   }
+}
+
+void Transaction::append_log_record(LogRecordKind kind, std::string_view payload) {
+  const CommandTrace& trace = state_->trace;
+  const LogRecordKey key{
+      kind, state_->is_replay ? 2 * state_->replayed_command_count
+                              : 2 * trace.get_last_command() + (trace.is_in_command() ? 0 : 1)};
+  state_->add_write({MutationKind::log_record, encode(key), payload});
+}
+
+void Transaction::begin_replayed_command() {
+  ++state_->replayed_command_count;
+}
+
+std::shared_ptr<const Snapshot> Transaction::share_snapshot() const {
+  return state_->get_visible_snapshot(Visibility::statement_start);
 }
 
 WritePosition Transaction::get_write_position() const {
@@ -380,6 +414,10 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   }
   state.locks.acquire_deferred_exclusions();
   state.locks.throw_if_lock_lost();
+  if (state.is_read_committed()) {
+    state.finish_write_reads(/*is_discarded=*/false);
+  }
+  state.locks.validate_reads_under_lost_locks();
   if (state.writes.is_empty() && !state.requires_certification) {
     if (!state.locks.has_explicit_locks()) {
       return {};
@@ -399,7 +437,15 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
   // A serializable transaction has such reads from its cursors.
+<<<<<<< HEAD
   const bool is_migration = state.writes.has_catalog_writes() || state.certifies_queries;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (state.writes.has_catalog_writes() ||
+=======
+  const bool is_migration =
+      state.writes.has_catalog_writes() &&
+      (state.catalog_merger == nullptr || state.catalog_merger->has_permanent_changes(state));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (is_migration ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);
@@ -413,7 +459,8 @@ CommitResult Transaction::commit(const CommitOptions& options) {
     state.read_committed->earlier_reads.validate_reads(*state.snapshot);
     state.read_committed->earlier_reads.copy_reads(state.reads);
   }
-  return drive_commit(state, state.locks, options);
+  return state.catalog_merger != nullptr ? CatalogMerge(*this).commit_with_merges(options)
+                                         : drive_commit(state, state.locks, options);
 }
 
 WriteSet Transaction::make_write_set() {

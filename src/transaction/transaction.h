@@ -26,6 +26,7 @@ class RowDeadlines;
 struct TransactionServices;
 class TransactionLocks;
 struct WriteSet;
+enum class LogRecordKind : std::uint8_t;
 
 // The least key that is greater than every key that starts with `prefix`.
 [[nodiscard]] std::string get_prefix_end(std::string_view prefix);
@@ -147,6 +148,8 @@ class Transaction {
   // indexes: the caller ensures, through a certified schema key, that no later transaction uses the
   // range. This transaction's reads do not observe the removal.
   void discard_range(KeyRange range);
+  // A write that only LogFollower reads. Precondition: the cluster version is at least 4.
+  void append_log_record(LogRecordKind kind, std::string_view payload);
   [[nodiscard]] RowDeadlines& get_deadlines();
 
   [[nodiscard]] WritePosition get_write_position() const;
@@ -198,8 +201,16 @@ class Transaction {
   void set_isolation_level(IsolationLevel level);
   // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
   [[nodiscard]] bool is_read_committed() const;
+<<<<<<< HEAD
   // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
   // commit with writes then certifies the later queries.
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
+=======
+  // While `is_enabled`, ReadIntent::plain means ReadIntent::uncertified.
+  void skip_plain_read_certification(bool is_enabled);
+  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   void keep_snapshot();
   // Unless `is_enabled`, the first write ends READ COMMITTED. Reads after a write are certified.
   void enable_write_locks(bool is_enabled);
@@ -276,6 +287,8 @@ class Transaction {
   // finished either way.
   SequenceNumber commit() { return commit({}).sequence_number; }
   CommitResult commit(const CommitOptions& options);
+  // In a replay, call it before each command.
+  void begin_replayed_command();
   // Takes the place of commit() in a replay.
   [[nodiscard]] WriteSet make_write_set();
 
@@ -289,6 +302,8 @@ class Transaction {
   // such a key, means that the rows must be read and must not enter a shared cache. Costs no read.
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const;
   [[nodiscard]] SequenceNumber get_snapshot_sequence_number() const;
+  // That of the innermost view, for TransactionOptions::imported_snapshot.
+  [[nodiscard]] std::shared_ptr<const Snapshot> share_snapshot() const;
   // At least the version at the snapshot, and at most the version at the commit.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
   // The current time by the nodes' clocks, which one slow clock cannot lower.
@@ -303,6 +318,7 @@ class Transaction {
 
  private:
   friend class BulkInserter;
+  friend class CatalogMerge;
   friend class ReadView;
   friend class StatementFrame;
 

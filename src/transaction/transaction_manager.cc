@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "replication/batch_replay.h"
+#include "runtime/fiber.h"
 #include "transaction/barrier.h"
 #include "transaction/interruptible_wait.h"
 #include "transaction/read_prefetch.h"
@@ -11,6 +13,11 @@
 
 namespace quorate {
 namespace {
+
+// A synced node has applied every entry that was stable 2 s ago.
+constexpr std::chrono::seconds position_timeout(3);
+constexpr Duration min_position_poll_interval = std::chrono::microseconds(200);
+constexpr Duration max_position_poll_interval = std::chrono::milliseconds(25);
 
 [[noreturn]] void throw_refusal(bool is_outside_primary, const TransactionOptions& options) {
   if (is_outside_primary && options.starts_with_write) {
@@ -57,15 +64,66 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
     }
     barrier_sequence_number = outcome.sequence_number;
   }
+<<<<<<< HEAD
   const std::uint64_t release_position = options.isolation_level == IsolationLevel::read_committed
                                              ? services_->lock_client.get_release_position()
                                              : 0;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (options.imported_snapshot != nullptr) [[unlikely]] {
+    return {*services_, *options.imported_snapshot, options};
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::shared_ptr<const Snapshot> snapshot = services_->storage.get_snapshot();
   // The node may have discarded its data for a state transfer while this thread was paused.
   if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
     throw NotSyncedError();
   }
   return {*services_, std::move(snapshot), options, release_position};
+}
+
+SequenceNumber TransactionManager::wait_for_position(ClientPosition position,
+                                                     const TransactionOptions& options) {
+  const WaitScope wait(WaitEvent::barrier);
+  const MonotonicTime start_time = SystemClock().get_monotonic_time();
+  while (true) {
+    const StorageState state = services_->storage.get_applied_state();
+    const PositionHistory history = decode_applied_view(state).position_history;
+    const std::optional<SequenceNumber> entry = history.find_sequence_number(position);
+    if (entry && *entry <= state.position.sequence_number) {
+      return *entry;
+    }
+    if (const NodeState node_state = services_->channel->get_state();
+        node_state != NodeState::synced) {
+      throw_refusal(node_state == NodeState::non_primary, options);
+    }
+    if (!entry) {
+      throw TransactionError(
+          "55000", fmt::format("quorate.min_sequence_number={} belongs to a history that a restore "
+                               "or recovery has abandoned; this history starts at position {}",
+                               position, history.first_position));
+    }
+    const Duration elapsed_time = SystemClock().get_monotonic_time() - start_time;
+    if (elapsed_time >= position_timeout) {
+      throw TransactionError(
+          "57P03", fmt::format("the node has not reached quorate.min_sequence_number={} within {} "
+                               "s; its position is {}",
+                               position, position_timeout.count(),
+                               history.get_position(state.position.sequence_number)));
+    }
+    throw_if_interrupted(options.client);
+    // The interval grows, so that many sessions cannot keep a lagging node busy.
+    sleep_for(std::clamp(elapsed_time / 8, min_position_poll_interval, max_position_poll_interval));
+  }
+}
+
+ClientPosition TransactionManager::get_client_position(SequenceNumber sequence_number) const {
+  return decode_applied_view(services_->storage.get_applied_state())
+      .position_history.get_position(sequence_number);
+}
+
+ClusterVersion TransactionManager::get_applied_cluster_version() const {
+  return decode_applied_view(services_->storage.get_applied_state()).cluster_version;
 }
 
 void TransactionManager::set_replay_executor(ReplayExecutor* executor) {
@@ -105,6 +163,15 @@ void TransactionManager::wait_for_submissions(const TransactionClient* client) {
 std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client) {
   wait_for_submissions(client);
   throw_if_interrupted(client);
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return services_->lock_client.list_locks();
+=======
+  return list_applied_locks();
+}
+
+std::vector<QueuedLock> TransactionManager::list_applied_locks() {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::vector<QueuedLock> locks = services_->lock_client.list_locks();
   // A request without a boot has not reached the sequencer, so it is in no queue yet.
   std::erase_if(locks, [](const QueuedLock& lock) { return lock.request.boot == BootId{}; });
@@ -138,6 +205,10 @@ void TransactionManager::prefetch_reads(std::span<const PredictedRead> reads,
   }
   services_->counters.predicted_read_count += reads.size();
   quorate::prefetch_reads(*services_->storage.get_snapshot(), reads, client, wait);
+}
+
+SequenceNumber TransactionManager::get_applied_sequence_number() const {
+  return services_->storage.get_snapshot()->get_sequence_number();
 }
 
 AdmissionQueue& TransactionManager::get_admission_queue() const {

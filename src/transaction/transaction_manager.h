@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "group/position_history.h"
 #include "locking/lock_queues.h"
 #include "replication/submission.h"
 #include "transaction/statistics.h"
@@ -37,6 +38,15 @@ class TransactionManager {
   // linearizable. Throws NotSyncedError.
   [[nodiscard]] Transaction begin(const TransactionOptions& options = {});
 
+  // Waits until this node has applied `position`, and returns an entry that includes it. Throws as
+  // begin(options) does if it has to wait on a node that is not synced, 57P03 after a timeout, and
+  // 55000 for a position that this history has abandoned.
+  [[nodiscard]] SequenceNumber wait_for_position(ClientPosition position,
+                                                 const TransactionOptions& options);
+  // Precondition: this node has applied `sequence_number`.
+  [[nodiscard]] ClientPosition get_client_position(SequenceNumber sequence_number) const;
+  [[nodiscard]] ClusterVersion get_applied_cluster_version() const;
+
   // Without an executor, every replay is declined. Waits until the previous one is not in use.
   void set_replay_executor(ReplayExecutor* executor);
 
@@ -56,6 +66,8 @@ class TransactionManager {
   void wait_for_submissions(const TransactionClient* client);
   // Waits for a barrier, and returns the cluster's granted and waiting lock requests.
   [[nodiscard]] std::vector<QueuedLock> list_locks(TransactionClient* client = nullptr);
+  // The same without a barrier.
+  [[nodiscard]] std::vector<QueuedLock> list_applied_locks();
   // As LockClient::list_blocking_processes(), after a barrier.
   [[nodiscard]] std::vector<std::int32_t> list_blocking_processes(std::int32_t process_id,
                                                                   TransactionClient* client);
@@ -64,6 +76,8 @@ class TransactionManager {
   // As Replica::read_applied_commits().
   [[nodiscard]] std::optional<OrderedTail> read_applied_commits(SequenceNumber after,
                                                                 SequenceNumber through) const;
+  // In any state of the node.
+  [[nodiscard]] SequenceNumber get_applied_sequence_number() const;
   [[nodiscard]] AdmissionQueue& get_admission_queue() const;
   // See read_prefetch.h. Uses the latest snapshot.
   void prefetch_reads(std::span<const PredictedRead> reads, const TransactionClient& client,

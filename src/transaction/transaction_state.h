@@ -66,7 +66,7 @@ struct Transaction::State final : RunningTransaction {
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
-    if (intent == ReadIntent::uncertified) {
+    if (intent == ReadIntent::uncertified || (skips_plain_reads && intent == ReadIntent::plain)) {
       return nullptr;
     }
     if (intent == ReadIntent::skipping_search) [[unlikely]] {
@@ -217,6 +217,10 @@ struct Transaction::State final : RunningTransaction {
   // keys there. Throws ConflictError if another command is affected too.
   [[nodiscard]] bool replay_changed_commands(const std::shared_ptr<const Snapshot>& later);
   void record_conflict(const ConflictError& conflict);
+  // Whether the running statement, or an earlier one, is a schema change that can pass others.
+  [[nodiscard]] bool merges_schema_changes() const;
+  // Precondition: the reads hold in `latest`.
+  void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
   void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool refresh_snapshot() override;
@@ -237,6 +241,7 @@ struct Transaction::State final : RunningTransaction {
   // The running statement's certified reads, once the transaction has been validated often.
   std::unique_ptr<DetachedReadSet> statement_reads;
   std::uint32_t full_validation_count = 0;
+  CommandId replayed_command_count = 0;
   // The last charge of `writes` to write_memory, or their spill, has failed.
   bool has_uncharged_writes = false;
   // See Transaction::certify_queries().
@@ -245,11 +250,20 @@ struct Transaction::State final : RunningTransaction {
   bool follows_unlocked_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
+<<<<<<< HEAD
   // A view has been created on `snapshot` while that lacked a grant.
   bool has_view_after_grant = false;
   bool has_removals = false;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  bool skips_plain_reads = false;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   bool is_finished = false;
   bool locks_writes = true;
+  // See CatalogMerge.
+  bool has_passed_catalog_changes = false;
+  // The snapshot whose catalog the running statement uses, unless that is the current one.
+  std::shared_ptr<const Snapshot> statement_catalog_snapshot;
   std::unique_ptr<ReadCommittedState> read_committed;
 };
 

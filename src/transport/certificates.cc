@@ -9,8 +9,11 @@
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include "common/file_descriptor.h"
+#include "common/status_macros.h"
 #include "transport/openssl.h"
 
 namespace quorate {
@@ -102,8 +105,8 @@ void sign_certificate(X509& certificate, const KeyPair& issuer) {
       "sign the certificate");
 }
 
-KeyPair generate_authority(const std::string& cluster_name) {
-  KeyPair pair = generate_key_pair({cluster_name, "authority", "Quorate cluster authority"});
+KeyPair generate_authority(const std::string& cluster_name, const std::string& name) {
+  KeyPair pair = generate_key_pair({cluster_name, "authority", name});
   X509& certificate = *pair.certificate;
   add_extension(certificate, certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(certificate, certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
@@ -111,16 +114,14 @@ KeyPair generate_authority(const std::string& cluster_name) {
   return pair;
 }
 
-KeyPair generate_leaf(const Identity& identity, const std::vector<std::string>& host_names,
-                      const KeyPair& authority) {
-  KeyPair pair =
-      generate_key_pair({identity.cluster_name, get_role_name(identity.role), identity.name});
+KeyPair generate_leaf(const Subject& subject, const char* key_usage,
+                      const std::vector<std::string>& host_names, const KeyPair& authority) {
+  KeyPair pair = generate_key_pair(subject);
   X509& certificate = *pair.certificate;
   X509& issuer = *authority.certificate;
   add_extension(certificate, issuer, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, issuer, NID_key_usage, "critical,digitalSignature");
-  add_extension(certificate, issuer, NID_ext_key_usage,
-                identity.role == CertificateRole::node ? "serverAuth,clientAuth" : "clientAuth");
+  add_extension(certificate, issuer, NID_ext_key_usage, key_usage);
   add_host_names(certificate, host_names);
   sign_certificate(certificate, authority);
   return pair;
@@ -220,16 +221,76 @@ absl::StatusOr<std::vector<fs::path>> create_missing_certificates(const fs::path
                     "use " + authority_files.private_key.string());
     authority = {*std::move(certificate), *std::move(private_key)};
   } else {
-    authority = generate_authority(cluster_name);
+    authority = generate_authority(cluster_name, "Quorate cluster authority");
     fs::create_directories(directory);
     write_key_pair(authority, authority_files);
     created_paths.push_back(authority_files.certificate);
   }
   for (const LeafRequest& leaf : leaves) {
-    write_key_pair(generate_leaf(leaf.identity, leaf.host_names, authority), leaf.files);
+    const auto& [leaf_cluster_name, role, name] = leaf.identity;
+    write_key_pair(
+        generate_leaf({leaf_cluster_name, get_role_name(role), name},
+                      role == CertificateRole::node ? "serverAuth,clientAuth" : "clientAuth",
+                      leaf.host_names, authority),
+        leaf.files);
     created_paths.push_back(leaf.files.certificate);
   }
   return created_paths;
+}
+
+using RevocationListPointer = OpenSslPointer<X509_CRL, X509_CRL_free>;
+
+// Concurrent revocations would otherwise lose one another's entries.
+FileDescriptor lock_directory(const fs::path& directory) {
+  FileDescriptor descriptor(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (descriptor.get() < 0 || ::flock(descriptor.get(), LOCK_EX) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot lock " + directory.string());
+  }
+  return descriptor;
+}
+
+absl::StatusOr<KeyPair> read_client_authority(const ClientAuthorityFiles& files) {
+  QUORATE_DECLARE_OR_RETURN(certificate, read_certificate(files.certificate));
+  QUORATE_DECLARE_OR_RETURN(private_key, read_private_key(files.private_key));
+  require_success(X509_check_private_key(certificate.get(), private_key.get()) == 1,
+                  "use " + files.private_key.string());
+  return KeyPair{std::move(certificate), std::move(private_key)};
+}
+
+// Adds `revoked_certificate`, unless it is null, and replaces the file atomically.
+void write_revocation_list(X509_CRL& list, X509* revoked_certificate, const KeyPair& authority,
+                           const fs::path& path) {
+  const OpenSslPointer<ASN1_TIME, ASN1_TIME_free> current_time(X509_gmtime_adj(nullptr, 0));
+  if (revoked_certificate != nullptr) {
+    X509_REVOKED* entry = X509_REVOKED_new();
+    require_success(
+        X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(revoked_certificate)) == 1 &&
+            X509_REVOKED_set_revocationDate(entry, current_time.get()) == 1 &&
+            X509_CRL_add0_revoked(&list, entry) == 1,
+        "extend the revocation list");
+  }
+  require_success(
+      X509_CRL_set_issuer_name(&list, X509_get_subject_name(authority.certificate.get())) == 1 &&
+          X509_CRL_set1_lastUpdate(&list, current_time.get()) == 1 &&
+          X509_CRL_set1_nextUpdate(&list, X509_get0_notAfter(authority.certificate.get())) == 1 &&
+          X509_CRL_sort(&list) == 1 &&
+          X509_CRL_sign(&list, authority.private_key.get(), EVP_sha256()) > 0,
+      "sign the revocation list");
+  const fs::path temporary_path = path.string() + ".new";
+  fs::remove(temporary_path);
+  create_pem_file(temporary_path, 0644,
+                  [&](BIO* file) { return PEM_write_bio_X509_CRL(file, &list); });
+  fs::rename(temporary_path, path);
+  write_and_sync(path.parent_path(), O_RDONLY | O_DIRECTORY, 0, [](int) {});
+}
+
+absl::StatusOr<CredentialFiles> get_client_files(const fs::path& directory,
+                                                 const std::string& client_name) {
+  QUORATE_RETURN_IF_ERROR(validate_name("client name", client_name));
+  if (client_name.find('/') != std::string::npos) {
+    return absl::InvalidArgumentError(fmt::format(R"(client name "{}" contains "/")", client_name));
+  }
+  return get_credential_files(directory / "clients", client_name);
 }
 
 }  // namespace
@@ -269,6 +330,59 @@ absl::StatusOr<std::vector<fs::path>> create_certificates(
   } catch (const std::runtime_error& error) {
     return absl::FailedPreconditionError(error.what());
   }
+}
+
+ClientAuthorityFiles get_client_authority_files(const fs::path& credentials_directory) {
+  return {credentials_directory / "client-ca.crt", credentials_directory / "client-ca.key",
+          credentials_directory / "client-ca.crl"};
+}
+
+absl::StatusOr<CredentialFiles> issue_client_certificate(const fs::path& credentials_directory,
+                                                         const std::string& cluster_name,
+                                                         const std::string& client_name,
+                                                         const std::string& role_name) try {
+  QUORATE_RETURN_IF_ERROR(validate_name("role name", role_name));
+  QUORATE_DECLARE_OR_RETURN(files, get_client_files(credentials_directory, client_name));
+  const FileDescriptor lock = lock_directory(credentials_directory);
+  if (fs::exists(files.certificate)) {
+    return absl::AlreadyExistsError(fmt::format("{} already exists", files.certificate.string()));
+  }
+  const ClientAuthorityFiles authority_files = get_client_authority_files(credentials_directory);
+  if (!fs::exists(authority_files.certificate)) {
+    const KeyPair new_authority = generate_authority(cluster_name, "Quorate client authority");
+    write_revocation_list(*RevocationListPointer(X509_CRL_new()), nullptr, new_authority,
+                          authority_files.revocation_list);
+    write_key_pair(new_authority, {{}, authority_files.certificate, authority_files.private_key});
+  }
+  QUORATE_DECLARE_OR_RETURN(authority, read_client_authority(authority_files));
+  fs::create_directories(files.certificate.parent_path());
+  write_key_pair(generate_leaf({cluster_name, client_name, role_name}, "clientAuth", {}, authority),
+                 files);
+  return files;
+} catch (const std::runtime_error& error) {
+  return absl::FailedPreconditionError(error.what());
+}
+
+absl::Status revoke_client_certificate(const fs::path& credentials_directory,
+                                       const std::string& client_name) try {
+  QUORATE_DECLARE_OR_RETURN(files, get_client_files(credentials_directory, client_name));
+  const FileDescriptor lock = lock_directory(credentials_directory);
+  const ClientAuthorityFiles authority_files = get_client_authority_files(credentials_directory);
+  QUORATE_DECLARE_OR_RETURN(certificate, read_certificate(files.certificate));
+  QUORATE_DECLARE_OR_RETURN(authority, read_client_authority(authority_files));
+  const fs::path& list_path = authority_files.revocation_list;
+  const OpenSslPointer<BIO, BIO_free> file(BIO_new_file(list_path.c_str(), "r"));
+  const RevocationListPointer list(
+      file ? PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr) : nullptr);
+  require_success(list && X509_CRL_verify(list.get(), authority.private_key.get()) == 1,
+                  "read " + list_path.string());
+  if (X509_REVOKED* entry = nullptr;
+      X509_CRL_get0_by_cert(list.get(), &entry, certificate.get()) == 0) {
+    write_revocation_list(*list, certificate.get(), authority, list_path);
+  }
+  return absl::OkStatus();
+} catch (const std::runtime_error& error) {
+  return absl::FailedPreconditionError(error.what());
 }
 
 }  // namespace quorate

@@ -35,4 +35,22 @@ absl::StatusOr<std::vector<std::filesystem::path>> create_certificates(
     const std::filesystem::path& credentials_directory, std::string_view cluster_name,
     const std::vector<NodeCertificateRequest>& nodes);
 
+// SQL clients have an authority of their own, so that none of them can reach the peer port.
+struct ClientAuthorityFiles {
+  std::filesystem::path certificate;
+  std::filesystem::path private_key;
+  std::filesystem::path revocation_list;
+};
+
+ClientAuthorityFiles get_client_authority_files(const std::filesystem::path& credentials_directory);
+
+// Writes clients/NAME.crt and clients/NAME.key, with the subject O=cluster name, OU=NAME, CN=role.
+// The first call creates the client authority and its revocation list. Never overwrites a file.
+absl::StatusOr<CredentialFiles> issue_client_certificate(
+    const std::filesystem::path& credentials_directory, const std::string& cluster_name,
+    const std::string& client_name, const std::string& role_name);
+// Adds clients/NAME.crt to the revocation list, unless it is there already.
+absl::Status revoke_client_certificate(const std::filesystem::path& credentials_directory,
+                                       const std::string& client_name);
+
 }  // namespace quorate

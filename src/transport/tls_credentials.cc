@@ -37,7 +37,7 @@ absl::StatusOr<std::shared_ptr<SSL_CTX>> create_context(const CredentialFiles& f
 // Release 0.1 neither offers nor selects one.
 void negotiate_cluster_version(SSL_CTX& context) {
   static constexpr unsigned char protocols[] =
-      "\x09quorate/5\x09quorate/4\x09quorate/3\x09quorate/2";
+      "\x09quorate/6\x09quorate/5\x09quorate/4\x09quorate/3\x09quorate/2";
   SSL_CTX_set_alpn_protos(&context, protocols, sizeof(protocols) - 1);
   const auto select_protocol = [](SSL*, const unsigned char** selected,
                                   unsigned char* selected_size, const unsigned char* offered,

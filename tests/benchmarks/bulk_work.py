@@ -70,7 +70,7 @@ def list_update_jobs(options):
     )
 
 
-# The last three use the rows of the first.
+# The last three use the rows of the first. Without it, those are loaded beforehand.
 WORK = {
     "copy": list_copy_jobs,
     "insert": list_insert_jobs,
@@ -147,6 +147,8 @@ def main():
     options.flags = flags
     with contextlib.redirect_stdout(sys.stderr), measure.create_cluster(options) as cluster:
         cluster.nodes[0].execute_sql(SCHEMA)
+        if "copy" not in options.work:
+            run_jobs(cluster, list_copy_jobs(options), options.bulk_connections)
         load = measure.start_quorate_load(options, cluster, "--skip-check")
         for name in options.work:
             measure_work(options, cluster, load, name)

@@ -17,7 +17,16 @@ from string import Template
 from compare_queries import Server, compare_statement, start_servers, wait_until_idle
 
 QUERY_DIRECTORY = Path(__file__).with_name("clerk_queries")
-QUERY_SETS = ("development", "validation", "holdout", "untuned", "aggregates", "reports", "audits")
+QUERY_SETS = (
+    "development",
+    "validation",
+    "holdout",
+    "untuned",
+    "aggregates",
+    "reports",
+    "audits",
+    "billing",
+)
 LOAD_BATCH_SIZE = 20_000
 VALUE_PATTERN = re.compile(r"\{('[^']*'|[\d.]+)\}")
 

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""T3: Quorate's highest rate with a p99 of 100 ms, against the saturation of each peer.
+"""Quorate's highest rate with a p99 of 100 ms, against the saturation of each peer.
 
 The three systems run evening-sort in alternation, each time on a new cluster. Requires root and the
 packages of packaging/peer-packages.txt. Prints a Markdown table.

@@ -1,6 +1,6 @@
 """Measures the server CPU time of queries and functions on one Quorate node and on PostgreSQL 15.
 
-PYTHONPATH=tests/library python3 tests/unit/benchmarks/compare_queries.py --row-count 10000000
+PYTHONPATH=tests/library python3 tests/benchmarks/compare_queries.py --row-count 10000000
 
 It starts both servers and prints Markdown tables. Each statement runs on both at the same time, so
 other load on the machine affects them alike.

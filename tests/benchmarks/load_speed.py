@@ -8,6 +8,7 @@ import collections
 import json
 import os
 import re
+import select
 import shutil
 import subprocess
 import time
@@ -52,6 +53,16 @@ def generate_input(path: Path, statement: str, rows: range) -> None:
         subprocess.run(["awk", program], stdout=output, check=True)
 
 
+def generate_inputs(prefix: Path, statement: str, starts: range) -> list[Path]:
+    """Writes one file for each first row in `starts`, unless it exists."""
+    prefix.parent.mkdir(parents=True, exist_ok=True)
+    row_ranges = [range(start, min(start + starts.step, starts.stop)) for start in starts]
+    paths = [Path(f"{prefix}-{rows.start}-{len(rows)}.txt") for rows in row_ranges]
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        list(pool.map(generate_input, paths, [statement] * len(paths), row_ranges))
+    return paths
+
+
 def read_thread_ticks(nodes: list[Node]) -> collections.Counter[str]:
     ticks: collections.Counter[str] = collections.Counter()
     for node in nodes:
@@ -62,16 +73,18 @@ def read_thread_ticks(nodes: list[Node]) -> collections.Counter[str]:
     return ticks
 
 
-def copy_file(node: Node, path: Path) -> None:
+def copy_files(node: Node, table_name: str, paths: list[Path]) -> None:
+    """Sends all files in one statement."""
     with (
         node.open_connection(sslmode="disable") as connection,
-        connection.cursor().copy("COPY t FROM STDIN") as copy,
-        path.open("rb") as source,
+        connection.cursor().copy(f"COPY {table_name} FROM STDIN") as copy,
     ):
-        while data := source.read(32768):
-            copy.write(data)
-            while connection.pgconn.flush():
-                time.sleep(0.001)
+        for path in paths:
+            with path.open("rb") as source:
+                while data := source.read(32768):
+                    copy.write(data)
+                    while connection.pgconn.flush():
+                        select.select([], [connection.fileno()], [])
 
 
 def main() -> None:
@@ -88,15 +101,11 @@ def main() -> None:
     parser.add_argument("--then", help="a statement to time after the load")
     arguments = parser.parse_args()
     schema, statement = SHAPES[arguments.shape]
-    input_directory = arguments.input_directory or arguments.directory
-    input_directory.mkdir(parents=True, exist_ok=True)
-    step = arguments.rows // arguments.statements
-    inputs = {
-        input_directory / f"{arguments.shape}-{start}-{step}.txt": range(start, start + step)
-        for start in range(0, step * arguments.statements, step)
-    }
-    with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda path: generate_input(path, statement, inputs[path]), inputs))
+    inputs = generate_inputs(
+        (arguments.input_directory or arguments.directory) / arguments.shape,
+        statement,
+        range(0, arguments.rows, -(-arguments.rows // arguments.statements)),
+    )
     directory = arguments.directory / f"cluster-{os.getpid()}"
     settings = {"memory_budget": arguments.memory_budget, "sql_thread_count": 4}
     try:
@@ -105,7 +114,7 @@ def main() -> None:
             node.execute_sql(schema)
             start_ticks, start_time = read_thread_ticks(cluster.nodes), time.monotonic()
             with ThreadPoolExecutor(arguments.connections) as pool:
-                list(pool.map(lambda path: copy_file(node, path), inputs))
+                list(pool.map(lambda path: copy_files(node, "t", [path]), inputs))
             seconds = time.monotonic() - start_time
             ticks = read_thread_ticks(cluster.nodes) - start_ticks
             megabytes = sum(path.stat().st_size for path in inputs) / 1e6
@@ -120,7 +129,7 @@ def main() -> None:
                 start_time = time.monotonic()
                 node.execute_sql(arguments.then)
                 report["then_seconds"] = round(time.monotonic() - start_time, 2)
-            assert node.execute_sql("SELECT count(*) FROM t") == [(step * len(inputs),)]
+            assert node.execute_sql("SELECT count(*) FROM t") == [(arguments.rows,)]
             print(json.dumps(report))
     finally:
         shutil.rmtree(directory)

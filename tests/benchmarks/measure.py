@@ -31,6 +31,7 @@ from cluster import (  # noqa: E402
     make_cheap_verifier,
     wait_until,
 )
+from thread_times import measure_thread_groups  # noqa: E402
 
 RATES = {
     "quorate": [25_000, 60_000, 100_000, 125_000, 150_000, 175_000, 200_000, 250_000],
@@ -193,11 +194,24 @@ def read_peak_memory(cluster):
 
 
 def measure_peak(options):
-    """T1, T4 and T11: one run at --rate."""
+    """One run at --rate."""
     with create_cluster(options) as cluster:
-        report = collect_report(start_quorate_load(options, cluster))
-        epoch = cluster.find_sequencer().get_status()["epoch"]
-        record_result(options, "peak", report, memory_mib=read_peak_memory(cluster), epoch=epoch)
+        load = start_quorate_load(options, cluster)
+        process_ids = [each.process.pid for each in [load, *cluster.nodes]]
+        groups = list(measure_thread_groups(process_ids, 0.8 * options.duration).items())[:5]
+        report = collect_report(load)
+        record_result(
+            options,
+            "peak",
+            report,
+            memory_mib=read_peak_memory(cluster),
+            epoch=cluster.find_sequencer().get_status()["epoch"],
+            thread_us={
+                name: round(1e6 * group.processor_count / report["writes_per_second"], 1)
+                for name, group in groups
+            },
+            runnable_share={name: round(group.max_runnable_share, 2) for name, group in groups},
+        )
 
 
 def sample_resources(node):
@@ -229,7 +243,7 @@ def measure_soak(options):
 
 
 def measure_capacity(options):
-    """T2 and T3: rising rates until p99 exceeds 100 ms, then saturation."""
+    """Rising rates until p99 exceeds 100 ms, then saturation."""
     with create_cluster(options) as cluster:
         for rate in options.rates or RATES["quorate"]:
             report = collect_report(start_quorate_load(options, cluster, rate=rate))
@@ -329,7 +343,7 @@ def measure_large_transaction(options):
 
 
 def measure_peer(options, measures_only_saturation=False):
-    """T3: Galera or PostgreSQL on the same work and network."""
+    """Galera or PostgreSQL on the same work and network."""
     system = options.scenario
     with create_directory() as parent:
         directory = parent / system
@@ -356,7 +370,7 @@ def measure_peer(options, measures_only_saturation=False):
 
 
 def measure_hot_row(options):
-    """T10."""
+    """Updates of one row from all sites, at --rate and at saturation."""
     with create_cluster(options) as cluster:
         for flags in ([], ["--closed-loop"]):
             load = start_quorate_load(
@@ -371,7 +385,7 @@ def select_faults(options, faults):
 
 
 def measure_failures(options):
-    """T5 and T9: one short run per fault, which strikes after 3 s and ends 4 s later."""
+    """One short run per fault, which strikes after 3 s and ends 4 s later."""
 
     def crash_nodes(nodes):
         for node in nodes:
@@ -415,7 +429,7 @@ def measure_failures(options):
 
 
 def measure_flapping(options):
-    """T6: one run per target; the link changes its state every 3 to 10 s."""
+    """One run per target; the link changes its state every 3 to 10 s."""
     with create_cluster(options) as cluster:
         for target in options.targets:
             load = start_quorate_load(options, cluster)

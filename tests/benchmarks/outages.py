@@ -3,6 +3,7 @@
 
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import os
 import resource
@@ -16,11 +17,15 @@ import measure
 from async_client import log_in, run_query
 from cluster import ADMIN_PASSWORD, wait_until
 from preload_libraries import SLOW_SYNC_LIBRARY_SOURCE, compile_library
+from thread_times import measure_thread_groups
 from transfers import QUIET_SECONDS, edit_endpoints, exclude_clients, summarize_seconds
 
-STORM_CLIENT_COUNT = 10_200
-STORM_PROCESS_COUNT = 24
+# A third of a storm's clients is enough for a third of the processors.
+STORM_CLIENT_COUNT = int(os.environ.get("QUORATE_STORM_CLIENT_COUNT", 10_200))
+STORM_PROCESSORS = measure.SERVER_PROCESSORS[len(measure.SERVER_PROCESSORS) * 3 // 4 :]
 CONNECT_TIMEOUT_SECONDS = 2
+# Per process. With more, its own processor time exceeds the timeout, and no login completes.
+MAX_CONCURRENT_LOGIN_COUNT = 512
 # A slow part may harm the other nodes' clients for this long.
 REACTION_SECONDS = 5
 
@@ -43,70 +48,113 @@ def measure_site_loss(options):
         measure.record_result(options, "east lost", report, second_p99_ms=seconds)
 
 
-async def commit_after_reconnect(host, port, identifier, context):
+class TlsStream:
+    """Computes its ClientHello before the storm. With P-384, that is half of a client's work."""
+
+    def __init__(self, context):
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self.incoming, self.outgoing)
+        self.reader = self.writer = None
+        with contextlib.suppress(ssl.SSLWantReadError):
+            self.tls.do_handshake()
+
+    async def open_connection(self, host, port):
+        self.reader, self.writer = await asyncio.open_connection(host, port)
+        self.writer.write(struct.pack("!ii", 8, 80877103))
+        await self.reader.readexactly(1)
+        await self.run_operation(self.tls.do_handshake)
+
+    async def run_operation(self, operation, *arguments):
+        while True:
+            try:
+                return operation(*arguments)
+            except ssl.SSLWantReadError:
+                self.writer.write(self.outgoing.read())
+                if not self.incoming.write(await self.reader.read(65_536)):
+                    raise ConnectionResetError from None
+
+    def write(self, data):
+        self.tls.write(data)
+
+    async def readexactly(self, size):
+        data = b""
+        while len(data) < size:
+            data += await self.run_operation(self.tls.read, size - len(data))
+        return data
+
+
+async def commit_after_reconnect(host, port, identifier, stream, login_permits):
     """Returns the time of the commit, the count of timeouts, and the open connection."""
     timeout_count = 0
     while True:
-        writer = None
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                reader, writer = await asyncio.open_connection(host, port)
-                writer.write(struct.pack("!ii", 8, 80877103))
-                await reader.readexactly(1)
-                await writer.start_tls(context)
-                await log_in(reader, writer, ADMIN_PASSWORD)
+            async with login_permits, asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                await stream.open_connection(host, port)
+                await log_in(stream, stream, ADMIN_PASSWORD)
         except (OSError, asyncio.IncompleteReadError):
             timeout_count += 1
-            if writer:
-                writer.transport.abort()
+            if stream.writer:
+                stream.writer.transport.abort()
             await asyncio.sleep(0.1)
+            stream = TlsStream(stream.tls.context)
             continue
-        await run_query(reader, writer, f"INSERT INTO reconnects VALUES ({identifier})")
-        return time.time(), timeout_count, writer
+        await run_query(stream, stream, f"INSERT INTO reconnects VALUES ({identifier})")
+        return time.time(), timeout_count, stream
 
 
-def run_storm_process(addresses, identifiers):
+def run_storm_process(addresses, identifiers, start_time):
     async def run_clients():
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        permits = asyncio.Semaphore(MAX_CONCURRENT_LOGIN_COUNT)
         clients = [
-            commit_after_reconnect(*addresses[each % len(addresses)], each, context)
+            commit_after_reconnect(
+                *addresses[each % len(addresses)], each, TlsStream(context), permits
+            )
             for each in identifiers
         ]
+        await asyncio.sleep(start_time - time.time())
         return [result[:2] for result in await asyncio.wait_for(asyncio.gather(*clients), 60)]
 
-    # The established clients must not wait for these, which would have machines of their own.
-    os.sched_setaffinity(0, measure.PROCESSORS)
-    os.nice(10)
+    os.sched_setaffinity(0, STORM_PROCESSORS)
+    gc.disable()
     _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     return asyncio.run(run_clients())
 
 
 def measure_reconnects(options):
-    """T15: three times, 10,200 further clients connect at once, and each commits a row."""
+    """T15: three times, 10,200 further clients connect at once, and each commits a row.
+
+    They would have machines of their own, so they get a quarter of the servers' processors.
+    """
+    del measure.SERVER_PROCESSORS[-len(STORM_PROCESSORS) :]
+    process_count = len(STORM_PROCESSORS)
     with measure.create_cluster(options) as cluster:
         node = cluster.nodes[0]
         node.execute_sql("CREATE TABLE reconnects (id int PRIMARY KEY)")
         addresses = [(each.host, each.sql_port) for each in cluster.nodes]
         load = measure.start_quorate_load(options, cluster)
+        process_ids = [each.process.pid for each in [load, *cluster.nodes]]
         storms = []
         for round_index in range(3):
-            time.sleep(QUIET_SECONDS)
             identifiers = range(
                 round_index * STORM_CLIENT_COUNT, (round_index + 1) * STORM_CLIENT_COUNT
             )
-            shares = [
-                identifiers[index::STORM_PROCESS_COUNT] for index in range(STORM_PROCESS_COUNT)
-            ]
-            with multiprocessing.Pool(STORM_PROCESS_COUNT) as pool:
-                start_time = time.time()
-                results = pool.starmap(run_storm_process, [(addresses, each) for each in shares])
+            shares = [identifiers[index::process_count] for index in range(process_count)]
+            with multiprocessing.Pool(process_count) as pool:
+                start_time = time.time() + QUIET_SECONDS
+                pending = pool.starmap_async(
+                    run_storm_process, [(addresses, each, start_time) for each in shares]
+                )
+                time.sleep(QUIET_SECONDS)
+                groups = measure_thread_groups(process_ids, 1)
+                results = pending.get()
             times, timeout_counts = zip(*(each for share in results for each in share), strict=True)
-            storms.append((start_time, max(times), sum(timeout_counts)))
+            storms.append((start_time, max(times), sum(timeout_counts), groups))
         report = measure.collect_report(load)
         assert node.execute_sql("SELECT count(*) FROM reconnects") == [(3 * STORM_CLIENT_COUNT,)]
-        for start_time, end_time, timeout_count in storms:
+        for start_time, end_time, timeout_count, groups in storms:
             measure.record_result(
                 options,
                 "reconnects",
@@ -116,6 +164,10 @@ def measure_reconnects(options):
                     report, start_time - QUIET_SECONDS + 2, start_time - 1
                 ),
                 p99_during=summarize_seconds(report, start_time, end_time),
+                first_second_load={
+                    name: (round(group.processor_count, 1), round(group.max_runnable_share, 2))
+                    for name, group in list(groups.items())[:5]
+                },
             )
 
 

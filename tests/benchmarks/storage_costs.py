@@ -1,6 +1,6 @@
 """Measures what storage costs one node for data that is unlike evening-sort's.
 
-PYTHONPATH=tests/library python3 tests/unit/benchmarks/storage_costs.py
+PYTHONPATH=tests/library python3 tests/benchmarks/storage_costs.py
 
 Prints a Markdown table. QUORATE_BINARY_DIRECTORY selects the build.
 """

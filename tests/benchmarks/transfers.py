@@ -125,7 +125,13 @@ def repeat_transfer(options, cluster, joiner, directory_copy=None):
 
 
 def measure_catch_up(options):
+<<<<<<< HEAD
     """T7: a node misses --backlog entries. One log retains them at first, and then none does."""
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    """T7: a node misses --backlog entries."""
+=======
+    """A node misses --backlog entries."""
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     with measure.create_cluster(options, ["east-2"]) as cluster:
         joiner, donor = cluster.nodes[:2]
         measure.collect_report(
@@ -157,7 +163,7 @@ def measure_catch_up(options):
 
 
 def measure_snapshot(options):
-    """T8: a node loses its disk, with a donor in its site and without one."""
+    """A node loses its disk, with a donor in its site and without one."""
     with measure.create_cluster(options) as cluster:
         load_filler(cluster, options.filler_mib)
         for joiner in map(cluster.get_node, ("east-1", "west-1")):
@@ -166,7 +172,7 @@ def measure_snapshot(options):
 
 
 def measure_copy_speed(options):
-    """T8 and T17."""
+    """The speed of whole copies of the data, with a rate limit that is never reached."""
     with measure.create_cluster(options) as cluster:
         load_filler(cluster, options.filler_mib)
         for node in cluster.nodes:

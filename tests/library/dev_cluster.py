@@ -163,6 +163,11 @@ class DevCluster:
         self.cleanup_stack.callback(connection.close)
         return connection
 
+    def get_url(self, node=0):
+        """For drivers other than psycopg."""
+        address = "{host}:{port}".format(**self.nodes[node])
+        return f"postgresql://admin:{self.password}@{address}/quorate"
+
     def try_execute(self, node, statement, parameters=None):
         """Runs statement on a new connection, with a statement_timeout of 10 s."""
         try:

@@ -131,7 +131,7 @@ def read_log_tail(cluster, node, line_count=8):
 
 
 def append_node(cluster, name, weight=1):
-    """Follows "Add a node" in docs/operations.md. Returns the index of the new node."""
+    """Follows "Add a node" in docs/membership.md. Returns the index of the new node."""
     index = len(cluster.nodes)
     node = dict(cluster.nodes[0], name=name, pid_file=cluster.directory / f"{name}.pid")
     host, port = node["host"], node["port"] + index
@@ -163,7 +163,7 @@ def change_node(cluster, command, name):
 
 
 def add_node(cluster, name, port_offset, site_node=0, weight=1):
-    """Follows "Add a node" in docs/operations.md, in the site of site_node. Returns the index."""
+    """Follows "Add a node" in docs/membership.md, in the site of site_node. Returns the index."""
     node = dict(cluster.nodes[site_node], name=name, pid_file=cluster.directory / f"{name}.pid")
     host, port = node["host"], cluster.nodes[0]["port"] + port_offset
     with cluster.config_path.open("a") as file:
@@ -180,7 +180,7 @@ def add_node(cluster, name, port_offset, site_node=0, weight=1):
 
 
 def remove_last_node(cluster):
-    """Follows "Remove a node" in docs/operations.md. The node keeps its entry in cluster.nodes."""
+    """Follows "Remove a node" in docs/membership.md. The node keeps its entry in cluster.nodes."""
     stop_node(cluster, -1)
     name = cluster.nodes[-1]["name"]
     change_node(cluster, "remove", name)

@@ -11,11 +11,18 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
-from cluster import reserve_loopback_address, wait_until
+from cluster import ADMIN_PASSWORD, REPOSITORY_DIRECTORY, Node, reserve_loopback_address, wait_until
 
+<<<<<<< HEAD
 POSTGRES_BINARY_DIRECTORY = Path(
     os.environ.get("QUORATE_POSTGRES_DIRECTORY", "/usr/lib/postgresql/15/bin")
 )
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+=======
+POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+POSTGRES_17_DIRECTORY = REPOSITORY_DIRECTORY / "build/postgresql-17/bin"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 # PostgreSQL and PgBouncer refuse to run as root.
 UNPRIVILEGED_USER: dict[str, Any] = {"user": "nobody"} if os.geteuid() == 0 else {}
 
@@ -32,18 +39,19 @@ def create_unprivileged_directory() -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def run_postgres(**settings: object) -> Iterator[str]:
+def run_postgres(version: int = 15, **settings: object) -> Iterator[str]:
     """Yields the connection string of an empty server whose defaults match Quorate's.
 
     `settings` override server settings. fsync is off by default.
     """
     host, reservation = reserve_loopback_address()
+    programs = {15: POSTGRES_BINARY_DIRECTORY, 17: POSTGRES_17_DIRECTORY}[version]
     with reservation, create_unprivileged_directory() as directory:
         options = {"cwd": directory, **UNPRIVILEGED_USER}
-        initdb = [POSTGRES_BINARY_DIRECTORY / "initdb", "-D", "data", "-U", "admin", "--no-sync"]
+        initdb = [programs / "initdb", "-D", "data", "-U", "admin", "--no-sync"]
         initdb += ["--auth=trust", "--locale=C", "--encoding=UTF8"]
         subprocess.run(initdb, check=True, capture_output=True, **options)
-        command = [POSTGRES_BINARY_DIRECTORY / "postgres", "-D", "data", "-F", "-k", ""]
+        command = [programs / "postgres", "-D", "data", "-F", "-k", ""]
         command += ["-h", host, "-p", str(_PORT), "--TimeZone=UTC", "--log_min_messages=panic"]
         command += ["--default_transaction_isolation=serializable"]
         command += [f"--{name}={value}" for name, value in settings.items()]
@@ -57,3 +65,25 @@ def run_postgres(**settings: object) -> Iterator[str]:
         finally:
             process.send_signal(signal.SIGQUIT)
             process.wait()
+
+
+@contextlib.contextmanager
+def run_pgbouncer(node: Node) -> Iterator[str]:
+    """Yields the connection string of a pooler in transaction mode with one session on `node`."""
+    port = node.sql_port + 100
+    with create_unprivileged_directory() as directory:
+        (directory / "users.txt").write_text(f'"admin" "{ADMIN_PASSWORD}"\n')
+        (directory / "pgbouncer.ini").write_text(
+            f"[databases]\nquorate = host={node.host} port={node.sql_port}\n"
+            f"[pgbouncer]\nlisten_addr = {node.host}\nlisten_port = {port}\nunix_socket_dir =\n"
+            "auth_type = scram-sha-256\nauth_file = users.txt\npool_mode = transaction\n"
+            "default_pool_size = 1\nserver_tls_sslmode = require\n"
+        )
+        command = ["/usr/sbin/pgbouncer", "pgbouncer.ini"]
+        with subprocess.Popen(command, cwd=directory, **UNPRIVILEGED_USER) as process:
+            try:
+                address = node.get_connection_string(port=port)
+                wait_until(lambda: psycopg.pq.PGconn.ping(address.encode()) == 0, "PgBouncer")
+                yield address
+            finally:
+                process.kill()

@@ -14,7 +14,7 @@ from sql_workloads import load_keyed_rows
 # The oldest release whose nodes can run beside those of this one.
 PREVIOUS_RELEASE = 3
 COMPATIBLE_RELEASES = [PREVIOUS_RELEASE, 4]
-LATEST_CLUSTER_VERSION = 5
+LATEST_CLUSTER_VERSION = 6
 MAX_LOAD_COUNT = 8
 
 

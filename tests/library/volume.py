@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 from cluster import wait_until
+from node_operations import get_data_directory
 from runtime_records import drop_runtime_record
 
 # From linux/ext4.h: stop the file system without writing its journal or any cached data.
@@ -119,3 +120,15 @@ class Volume:
         run_command("umount", "--lazy", self.mount_point)
         self._image.unlink()
         self._saved_image.unlink(missing_ok=True)
+
+
+def restart_on_volumes(cluster) -> list[Volume]:
+    """Recreates a DevCluster with each node's data directory on an empty volume."""
+    cluster.run_dev("down")
+    volumes = []
+    for node in range(len(cluster.nodes)):
+        shutil.rmtree(get_data_directory(cluster, node))
+        volumes.append(Volume(get_data_directory(cluster, node)))
+        cluster.cleanup_stack.callback(volumes[-1].remove_volume)
+    cluster.run_dev("up")
+    return volumes

@@ -50,7 +50,7 @@ absl::Status flush_changes(TableStore& store, const Storage& source) {
   const auto base = store.take_snapshot({});
   const auto target = source.get_snapshot();
   ChangeIterator changes(*base, *target);
-  return store.ingest(changes, {}, source.get_applied_state());
+  return store.ingest(std::array<RowIterator*, 1>{&changes}, {}, source.get_applied_state());
 }
 
 }  // namespace

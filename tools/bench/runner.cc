@@ -79,11 +79,8 @@ void RunResult::merge_from(const RunResult& other) {
 RunResult run_workload(const Options& options, const Backend& backend, Ledger& ledger,
                        absl::FunctionRef<WallTime()> choose_start_time) {
   const std::size_t node_count = options.count_active_nodes();
-  // A login over a real network mostly waits for round trips, so more threads than processors help.
-  const std::size_t connector_thread_count =
-      options.client_count > 1
-          ? 12
-          : std::clamp<std::size_t>(std::thread::hardware_concurrency() / 8, 1, 4);
+  // A login mostly waits for two round trips to a quorum, so more threads than processors help.
+  constexpr std::size_t connector_thread_count = 12;
   std::deque<Connector> connectors;
   std::deque<CommitTimeline> timelines;
   for (std::size_t index = 0; index < node_count; ++index) {

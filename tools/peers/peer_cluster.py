@@ -84,6 +84,7 @@ def start_galera(nodes: list[Node]) -> dict[str, object]:
         configuration.write_text(f"""[mysqld]
 user=nobody
 datadir={node.directory}
+tmpdir={node.directory.parent}
 socket={socket}
 port={node.sql_port}
 skip_name_resolve

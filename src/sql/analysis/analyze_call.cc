@@ -105,7 +105,10 @@ ResolvedPtr ExpressionAnalyzer::analyze_function_call(const PgQuery__FuncCall& c
   ResolvedList arguments =
       routine.arguments ? std::move(*routine.arguments) : analyze_call_arguments(call, name);
   if (routine.function) {
-    reject_aggregate_syntax(call, name);
+    if (routine.function->definition->kind != FunctionKind::aggregate ||
+        call.agg_within_group != 0) {
+      reject_aggregate_syntax(call, name);
+    }
   } else if (call.agg_within_group != 0) {
     if (!is_ordered_set_aggregate(name)) {
       throw_unsupported(fmt::format("WITHIN GROUP with function {}", name));

@@ -196,10 +196,13 @@ ResolvedPtr ExpressionAnalyzer::analyze_type_cast(const PgQuery__TypeCast& cast)
 
 ResolvedPtr ExpressionAnalyzer::analyze_collation(const PgQuery__CollateClause& clause) {
   const ResolvedPtr operand = analyze_expression(*clause.arg);
-  validate_collation(QUORATE_NODES(clause, collname), operand->type, context_);
+  // Earlier releases ignored the clause, and so accepted conflicts.
+  const Type type = options_.stored_text_rules != nullptr
+                        ? operand->type.get_base_type()
+                        : apply_collation(&clause, operand->type, context_);
   const std::string_view name = get_string(*QUORATE_NODES(clause, collname).back());
   return make_resolved({.kind = ResolvedKind::collation,
-                        .type = operand->type,
+                        .type = type,
                         .arguments = {operand},
                         .value = Value::from_string(name)});
 }
@@ -275,7 +278,12 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                            : analyze_expression(*node));
   }
   const bool has_subarrays = std::ranges::any_of(
+<<<<<<< HEAD
       get_types(elements), [this](Type type) { return coercer_.is_subarray_type(type); });
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+      get_types(elements), [](Type type) { return is_array_type(type) && !is_domain_type(type); });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (element_type) {
     if (!is_vector_type(*element_type) && has_subarrays) {
       element_type = get_array_type(*element_type);
@@ -289,11 +297,21 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
+<<<<<<< HEAD
   return make_resolved(ResolvedKind::array_constructor,
                        has_subarrays || is_domain_type(*element_type)
                            ? coercer_.resolve_stacked_type(*element_type)
                            : get_array_type(*element_type),
                        std::move(elements));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return make_resolved(ResolvedKind::array_constructor, get_stacked_type(*element_type),
+                       std::move(elements));
+=======
+  return make_resolved(
+      ResolvedKind::array_constructor,
+      has_subarrays ? get_stacked_type(*element_type) : get_array_type(*element_type),
+      std::move(elements));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row, StarPosition position) {

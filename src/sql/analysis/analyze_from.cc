@@ -6,6 +6,7 @@
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/tree_traversal.h"
+#include "sql/analysis/type_names.h"
 #include "sql/catalog/routine.h"
 #include "sql/functions/registry.h"
 
@@ -114,10 +115,18 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_from_item(const Node& node) {
 
 const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) {
   try {
+<<<<<<< HEAD
     if (*range.catalogname != '\0' && range.catalogname != database_name) {
       throw_unsupported("a cross-database reference");
     }
     const BoundNameScope bound_name(context_, options_.bound_names, range.relname);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    if (*range.catalogname != '\0' && range.catalogname != database_name) {
+      throw_unsupported("a cross-database reference");
+    }
+=======
+    context_.catalog->require_current_database(range.catalogname);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     const Relation& relation =
         context_.catalog->resolve_relation({range.schemaname, range.relname}, context_.search_path);
     if (options_.name_record != nullptr && *range.schemaname == '\0') {
@@ -202,9 +211,9 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_relation(const PgQuery__Range
     return finish_item({.source = std::move(source)}, std::move(entry), range.alias);
   }
   const Relation& relation = resolve_relation(range);
-  return finish_item({.source = RelationSource{relation.oid}},
-                     names_.make_relation_entry(relation, relation.name, names_.allocate_range()),
-                     range.alias);
+  return finish_item(
+      {.source = RelationSource{relation.oid, relation.partitioning && range.inh == 0}},
+      names_.make_relation_entry(relation, relation.name, names_.allocate_range()), range.alias);
 }
 
 QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_from_subquery(
@@ -279,7 +288,9 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_json_records(
                                     name.starts_with("jsonb") ? types::jsonb : types::json);
   RangeEntry entry{.alias = name, .range = names_.allocate_range()};
   for (const Node* node : QUORATE_NODES(range, coldeflist)) {
-    const Type type = coercer_.resolve_type(*node->column_def->type_name);
+    const Type type =
+        apply_collation(node->column_def->coll_clause,
+                        coercer_.resolve_type(*node->column_def->type_name), context_);
     if (is_array_type(type)) {
       throw_unsupported(fmt::format("an array column in the definition list of {}", name));
     }
@@ -325,7 +336,9 @@ void QueryAnalyzer::add_from_call(ResolvedPtr call, std::string_view name, NodeL
     auto defined = std::make_shared<std::vector<RecordField>>();
     for (const Node* node : definitions) {
       defined->push_back(
-          {node->column_def->colname, coercer_.resolve_type(*node->column_def->type_name)});
+          {node->column_def->colname,
+           apply_collation(node->column_def->coll_clause,
+                           coercer_.resolve_type(*node->column_def->type_name), context_)});
     }
     fields = std::move(defined);
   } else if (needs_definitions && call->call != nullptr && call->get_overload().routine_oid != 0) {

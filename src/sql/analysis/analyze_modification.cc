@@ -189,6 +189,7 @@ RangeEntry QueryAnalyzer::analyze_target(const PgQuery__RangeVar& range, Command
   require_modifiable_relation(target);
   modification = {.command = command,
                   .target = &target,
+                  .excludes_partitions = target.partitioning && range.inh == 0,
                   .alias = range.alias != nullptr ? range.alias->aliasname : range.relname,
                   .old_range = names_.allocate_range(),
                   .new_range = names_.allocate_range()};
@@ -379,8 +380,9 @@ ConflictClause QueryAnalyzer::analyze_conflict_clause(const PgQuery__OnConflictC
 }
 
 void require_modifiable_relation(const Relation& relation) {
-  if (relation.kind == RelationKind::sequence) {
-    throw_sql_error(SqlState::wrong_object_type, "cannot change sequence \"{}\"", relation.name);
+  if (relation.kind == RelationKind::sequence || relation.is_materialized_view()) {
+    throw_sql_error(SqlState::wrong_object_type, "cannot change {} \"{}\"",
+                    relation.get_kind_name(), relation.name);
   }
   if (relation.kind == RelationKind::virtual_table) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for table {}",

@@ -1,7 +1,12 @@
 #include <algorithm>
 #include <deque>
 
+<<<<<<< HEAD
 #include "sql/analysis/bound_names.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/analysis/collation_derivation.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
@@ -385,6 +390,10 @@ AnalyzedStatement ExpressionAnalyzer::analyze_call_statement(const PgQuery__Func
   coercer_.untype_output_placeholders();
   auto [arguments, function, outputs] = analyze_routine_call(call, /*is_procedure=*/true);
   ProcedureCall procedure{*function};
+  const CollationId collation = merge_collations(*arguments).collation;
+  for (Type& type : procedure.function.argument_types) {
+    type.collation = is_collatable_type(type) ? collation : CollationId();
+  }
   const Routine& routine = context_.catalog->resolve_routine(function->definition->routine_oid);
   for (const ResolvedPtr& argument : *arguments) {
     if (contains_kind(*argument, ResolvedKind::subquery)) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/analysis/collation_derivation.h"
 #include "sql/analysis/query_analyzer.h"
 #include "sql/types/comparison.h"
 
@@ -46,13 +47,14 @@ void QueryAnalyzer::combine_queries(const PgQuery__SelectStmt& select, const Mut
   for (std::size_t index = 0; index < left->column_count; ++index) {
     ResolvedPtr& left_value = left->targets[index].value;
     ResolvedPtr& right_value = right->targets[index].value;
-    const Type type = select_common_type(std::array{left_value->type, right_value->type},
-                                         operation.get_keyword(), coercer_.get_type_catalog());
+    Type type = select_common_type(std::array{left_value->type, right_value->type},
+                                   operation.get_keyword(), coercer_.get_type_catalog());
     for (ResolvedPtr* value : {&left_value, &right_value}) {
       if ((*value)->type.is(types::unknown)) {
         *value = coercer_.coerce(*value, type);
       }
     }
+    type.collation = merge_collations(std::array{left_value, right_value}).collation;
     if (operation.set_operator != SetOperator::set_union || !operation.keeps_duplicates) {
       coercer_.require_comparable_type(type, "equality");
       // A hash table would not compare the rows that differ in those fields.
@@ -165,7 +167,7 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
   binding.columns = list_table_columns(definition, *initial);
   for (NamedValue& column : binding.columns) {
     // Only the type carries over: later iterations may yield records with other fields.
-    column = {column.name, make_resolved_constant({}, column.value->type)};
+    column = {column.name, make_placeholder(0, column.value->type)};
   }
   for (const std::size_t index : base_type_indexes) {
     auto& value = binding.columns[index].value;
@@ -189,8 +191,18 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
                                  format_type(type, coercer_.get_type_catalog())))
           .with_hint("Cast the output of the non-recursive term to the correct type.");
     }
+<<<<<<< HEAD
     if (type != initial_type && std::ranges::count(base_type_indexes, index) == 0) {
       base_type_indexes.push_back(index);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    if (type.collation != initial_type.collation &&
+        (initial_type.collation || type.collation.has_unicode_rules())) {
+      throw_sql_error(
+          SqlState::collation_mismatch,
+          R"(recursive query "{}" column {} has collation "{}" in non-recursive term but collation "{}" overall)",
+          binding.name, index + 1, initial_type.collation.get_name(), type.collation.get_name());
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
   if (base_type_indexes.size() > base_type_count) {

@@ -4,7 +4,12 @@
 #include <array>
 #include <tuple>
 
+<<<<<<< HEAD
 #include "sql/analysis/bound_names.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/analysis/collation_derivation.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
@@ -21,7 +26,8 @@
 namespace quorate::sql {
 namespace {
 
-// True if the literal would have another value in another time zone or at another time.
+// True if the literal would have another value in another time zone or DateStyle, or at another
+// time.
 bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
                         const EvaluationContext& context) {
   if (!is_input_context_dependent(cast.target_type)) {
@@ -33,7 +39,16 @@ bool depends_on_session(const Value& text, const Cast& cast, const Value& value,
   other_context.transaction_time = context.transaction_time - std::chrono::hours(4'001);
   other_context.statement_time = other_context.transaction_time;
   try {
-    return !are_values_identical(value, cast.apply(text, other_context));
+    // A text that starts with the year has one meaning in every order.
+    const std::string_view start = text.get_string().substr(0, 5);
+    const bool is_iso_date = start.find_first_not_of("0123456789") == 4 && start.ends_with('-');
+    constexpr std::array orders = {DateOrder::month_first, DateOrder::day_first,
+                                   DateOrder::year_first};
+    return std::ranges::any_of(
+        std::span(orders).first(is_iso_date ? 1 : orders.size()), [&](DateOrder order) {
+          other_context.settings.date_order = order;
+          return !are_values_identical(value, cast.apply(text, other_context));
+        });
   } catch (const SqlError&) {
     return true;
   }
@@ -50,23 +65,6 @@ ResolvedPtr make_cast(const ResolvedPtr& operand, Type type, bool is_explicit) {
                         .type = type,
                         .arguments = {operand},
                         .index = is_explicit && type.typmod >= 0 ? 1U : 0U});
-}
-
-// Throws 42P21 if two of `arguments` have COLLATE clauses that name different collations.
-void validate_explicit_collations(const ResolvedList& arguments) {
-  std::string_view first_name;
-  for (const ResolvedPtr& argument : arguments) {
-    if (argument->kind != ResolvedKind::collation) {
-      continue;
-    }
-    const std::string_view name = argument->value.get_string();
-    if (!first_name.empty() && name != first_name) {
-      throw_sql_error(SqlState::collation_mismatch,
-                      R"(collation mismatch between explicit collations "{}" and "{}")", first_name,
-                      name);
-    }
-    first_name = name;
-  }
 }
 
 }  // namespace
@@ -204,12 +202,14 @@ ResolvedPtr Coercer::try_coerce(const ResolvedPtr& expression, Type type,
   }
   if (expression->kind == ResolvedKind::collation) {
     ResolvedPtr operand = try_coerce(expression->arguments[0], type, cast_context);
-    return operand == nullptr || !is_collatable_type(type)
-               ? operand
-               : make_resolved({.kind = ResolvedKind::collation,
-                                .type = operand->type,
-                                .arguments = {operand},
-                                .value = expression->value});
+    if (operand == nullptr || !is_collatable_type(type)) {
+      return operand;
+    }
+    ResolvedExpression clause = *expression;
+    clause.type = operand->type;
+    clause.type.collation = expression->type.collation;
+    clause.arguments = {operand};
+    return make_resolved(std::move(clause));
   }
   const bool is_untyped = expression->type.is(types::unknown);
   if (is_untyped && expression->kind == ResolvedKind::parameter) {
@@ -398,10 +398,11 @@ ResolvedPtr Coercer::resolve_unknown_type(const ResolvedPtr& expression) {
 }
 
 Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view construct) {
-  const Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
+  Type type = select_common_type(get_types(expressions), construct, get_type_catalog());
   for (ResolvedPtr& expression : expressions) {
     expression = coerce(expression, type);
   }
+  type.collation = merge_collations(expressions).collation;
   return type;
 }
 
@@ -441,9 +442,6 @@ std::optional<std::pair<Type, Type>> Coercer::find_dissimilar_fields(
 }
 
 void Coercer::coerce_arguments(ResolvedList& arguments, const ResolvedFunction& function) {
-  if (options_.stored_text_rules == nullptr) {
-    validate_explicit_collations(arguments);
-  }
   const bool accepts_date_types = function.definition->comparison && !options_.uses_version_3_types;
   for (std::size_t index = 0; index < arguments.size(); ++index) {
     if (!accepts_date_types || !is_local_datetime_type(arguments[index]->type)) {
@@ -497,6 +495,7 @@ ResolvedFunction Coercer::resolve_predicate(std::string_view name, Type left, Ty
 }
 
 void Coercer::require_comparable_type(Type type, std::string_view operator_kind) const {
+  reject_collation_conflict(type);
   if (!is_comparable_type(type)) {
     throw_sql_error(SqlState::undefined_function, "could not identify an {} operator for type {}",
                     operator_kind, describe_type(type));

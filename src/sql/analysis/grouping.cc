@@ -4,6 +4,7 @@
 
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/tree_traversal.h"
+#include "sql/types/row_locator.h"
 
 namespace quorate::sql {
 namespace {
@@ -125,6 +126,11 @@ void Grouping::visit_ungrouped_reads(
     }
     if (node.kind == ResolvedKind::column) {
       visitor(node);
+    } else if (node.kind == ResolvedKind::table_oid && node.type.is(types::tid)) {
+      throw_sql_error(SqlState::grouping_error,
+                      "column \"{}.ctid\" must appear in the GROUP BY clause or be used in an "
+                      "aggregate function",
+                      relation->second->name);
     } else if (node.relation_oid != 0) {
       for (std::size_t index = 0; const Column& column : relation->second->columns) {
         const ResolvedPtr field = make_resolved_column(node.range, index++, column.type);

@@ -7,6 +7,7 @@
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/types/row_locator.h"
 
 namespace quorate::sql {
 namespace {
@@ -16,11 +17,12 @@ ResolvedPtr resolve_system_column(const RangeEntry& entry, std::string_view name
   if (entry.relation == nullptr || entry.relation->kind == RelationKind::view) {
     return nullptr;
   }
-  if (name == "tableoid") {
-    return make_resolved(
-        {.kind = ResolvedKind::table_oid, .type = types::oid, .range = entry.range});
+  if (name == "tableoid" || name == "ctid") {
+    return make_resolved({.kind = ResolvedKind::table_oid,
+                          .type = name == "ctid" ? types::tid : types::oid,
+                          .range = entry.range});
   }
-  constexpr std::array<std::string_view, 5> heap_columns = {"ctid", "xmin", "xmax", "cmin", "cmax"};
+  constexpr std::array<std::string_view, 4> heap_columns = {"xmin", "xmax", "cmin", "cmax"};
   if (std::ranges::count(heap_columns, name) > 0) {
     throw_unsupported(fmt::format("system column \"{}\"", name));
   }
@@ -356,8 +358,8 @@ const RangeEntry& NameResolver::resolve_entry(NodeList qualifiers) const {
   if (qualifiers.size() > 3) {
     throw SqlError(SqlState::syntax_error, "improper qualified name (too many dotted names)");
   }
-  if (qualifiers.size() == 3 && get_string(*qualifiers[0]) != database_name) {
-    throw_unsupported("a cross-database reference");
+  if (qualifiers.size() == 3) {
+    catalog_.require_current_database(get_string(*qualifiers[0]));
   }
   const std::string_view alias = get_string(*qualifiers.back());
   const Schema* schema = qualifiers.size() > 1

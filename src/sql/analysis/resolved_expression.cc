@@ -1,5 +1,6 @@
 #include "sql/analysis/resolved_expression.h"
 
+#include "sql/analysis/collation_derivation.h"
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/tree_traversal.h"
 
@@ -20,6 +21,7 @@ ResolvedPtr make_resolved(ResolvedExpression&& expression) {
     size += count_terms(*expression.query);
   }
   expression.size = check_expression_size(size);
+  derive_collation(expression);
   return std::make_shared<const ResolvedExpression>(std::move(expression));
 }
 

@@ -147,6 +147,8 @@ struct ResolvedExpression {
   int location = -1;
   // The number of terms, counting a shared one at each use. Derived by make_resolved().
   std::uint32_t size = 1;
+  // Whether type.collation comes from a COLLATE clause. Likewise derived.
+  bool has_explicit_collation = false;
 
   [[nodiscard]] bool is_constant() const { return kind == ResolvedKind::constant; }
   [[nodiscard]] bool is_implicit_cast() const { return notation == Notation::implicit; }

@@ -53,6 +53,8 @@ struct ConflictClause {
 struct Modification {
   CommandKind command = CommandKind::insert;
   const Relation* target = nullptr;
+  // As in RelationSource.
+  bool excludes_partitions = false;
   std::string alias;
   RangeId old_range{};
   RangeId new_range{};

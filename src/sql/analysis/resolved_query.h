@@ -13,6 +13,7 @@
 
 #include "sql/analysis/clause_kinds.h"
 #include "sql/analysis/resolved_expression.h"
+#include "sql/types/sql_error.h"
 
 namespace quorate::sql {
 
@@ -40,8 +41,15 @@ struct NamedValue {
 
 struct RelationSource {
   Oid oid = 0;
+  // ONLY, before a partitioned table.
+  bool excludes_partitions = false;
 
-  void serialize(auto& archive) { archive.transfer_relation(oid); }
+  void serialize(auto& archive) {
+    archive.transfer_relation(oid);
+    if (excludes_partitions) {
+      throw_unsupported("ONLY before a partitioned table in a stored query");
+    }
+  }
 };
 
 struct SubquerySource {

@@ -1,8 +1,10 @@
 #include "sql/analysis/type_names.h"
 
+#include "sql/catalog/database_locale.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
 #include "sql/parser/nodes.h"
+#include "sql/types/collation.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -22,6 +24,11 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
        !context.catalog->find_type(name, context.search_path));
   if (name.schema.empty() || name.schema == "pg_catalog" || is_extension_type) {
     if (const std::optional<Type> type = find_builtin_type(name.name)) {
+      // Its values ignore the case of ASCII letters only.
+      if (get_scalar_type(*type).is(types::citext) &&
+          get_database_locale(context.catalog).default_collation) {
+        throw_unsupported("citext in a database whose collation is not \"C\"");
+      }
       return type;
     }
   }
@@ -141,18 +148,38 @@ bool is_object_name_type(Type type) {
   return descriptor.is_object_identifier && descriptor.depends_on_catalog;
 }
 
-void validate_collation(NodeList qualified_name, Type type, const StatementContext& context) {
+Type apply_collation(NodeList qualified_name, Type type, const StatementContext& context) {
   if (qualified_name.empty()) {
-    return;
+    return type;
   }
   if (!type.is(types::unknown) && !is_collatable_type(type)) {
     throw_sql_error(SqlState::datatype_mismatch, "collations are not supported by type {}",
                     format_type(type.drop_typmod(), context.evaluation->catalog));
   }
   const std::string_view name = get_string(*qualified_name.back());
-  if (name != "C" && name != "POSIX" && name != "default" && name != "ucs_basic") {
-    throw_unsupported(fmt::format("collation \"{}\"", name));
+  const bool is_in_catalog = qualified_name.size() == 1 ||
+                             get_string(*qualified_name[qualified_name.size() - 2]) == "pg_catalog";
+  if (!is_in_catalog || find_collation(name) == nullptr) {
+    const bool is_system_locale = is_in_catalog && name.find('_') == 2;
+    throw SqlError(is_system_locale ? SqlState::feature_not_supported : SqlState::undefined_object,
+                   fmt::format(R"(collation "{}" for encoding "UTF8" {})", name,
+                               is_system_locale ? "is not supported" : "does not exist"))
+        .with_hint(R"(Use "C.utf8", or an ICU collation such as "de-DE-x-icu".)");
   }
+  const CollationId collation = CollationId::from_name(name);
+  if (has_row_types(context)) {
+    type.collation = collation;
+  } else if (collation.has_unicode_rules()) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "collation \"{}\" cannot be used until every node is upgraded", name);
+  }
+  return type;
+}
+
+Type apply_collation(const PgQuery__CollateClause* clause, Type type,
+                     const StatementContext& context) {
+  return clause != nullptr ? apply_collation(QUORATE_NODES(*clause, collname), type, context)
+                           : type;
 }
 
 }  // namespace quorate::sql

@@ -33,9 +33,13 @@ std::optional<Oid> require_type_usage(const PgQuery__TypeName& type_name,
 // True if a literal of `type` is the name of a catalog object, or an array of such names.
 [[nodiscard]] bool is_object_name_type(Type type);
 
-// Throws 42804 if `type` has no collation, and 0A000 unless the collation orders by bytes. An empty
-// `qualified_name` means that none was written.
-void validate_collation(NodeList qualified_name, Type type, const StatementContext& context);
+// Returns `type` with the named collation, if the name is not empty. Throws 42804 if `type` has no
+// collation, 42704 for an unknown name, and 0A000 for a locale of the operating system.
+[[nodiscard]] Type apply_collation(NodeList qualified_name, Type type,
+                                   const StatementContext& context);
+// `clause` may be null.
+[[nodiscard]] Type apply_collation(const PgQuery__CollateClause* clause, Type type,
+                                   const StatementContext& context);
 
 // The schemas whose objects hide the built-in ones, because the search path lists pg_catalog later.
 [[nodiscard]] SearchPath list_schemas_before_builtins(const StatementContext& context);

@@ -4,6 +4,7 @@
 #include <stdexcept>
 
 #include "common/codec.h"
+#include "sql/catalog/database.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/routine.h"
 #include "sql/catalog/temporary_schema.h"
@@ -20,7 +21,7 @@ namespace {
 
 // Each calls `visit` with every name of the descriptor, and the OID that it resolves to.
 void visit_names(const Schema& schema, const auto& visit) {
-  visit({NameKind::schema, 0, schema.name}, schema.oid);
+  visit({NameKind::schema, get_database_key(schema.database_oid), schema.name}, schema.oid);
 }
 
 void visit_names(const Relation& relation, const auto& visit) {
@@ -44,6 +45,10 @@ void visit_names(const Routine& routine, const auto& visit) {
   visit({NameKind::routine, 0, routine.name}, routine.oid);
 }
 
+void visit_names(const Database& database, const auto& visit) {
+  visit({NameKind::database, 0, database.name}, database.oid);
+}
+
 void visit_names(const Role& role, const auto& visit) {
   visit({NameKind::role, 0, role.name}, role.oid);
 }
@@ -63,18 +68,21 @@ std::size_t estimate_memory_size(const Descriptor& descriptor) {
 }  // namespace
 
 struct Catalog::Contents {
-  void visit_descriptor(Oid oid, const auto& visit) const {
-    const auto visit_in = [&](const auto& descriptors) {
-      if (const auto* descriptor = descriptors.find_value(oid)) {
-        visit(**descriptor);
-      }
-    };
+  void visit_maps(const auto& visit_in) const {
     visit_in(schemas);
     visit_in(relations);
     visit_in(enums);
     visit_in(roles);
+    visit_in(databases);
     visit_in(routines);
     visit_in(domains);
+  }
+  void visit_descriptor(Oid oid, const auto& visit) const {
+    visit_maps([&](const auto& descriptors) {
+      if (const auto* descriptor = descriptors.find_value(oid)) {
+        visit(**descriptor);
+      }
+    });
   }
   void visit_names_of(Oid oid, const auto& visit) const {
     visit_descriptor(oid, [&](const auto& descriptor) { visit_names(descriptor, visit); });
@@ -86,6 +94,7 @@ struct Catalog::Contents {
   DescriptorMap<Relation> relations;
   DescriptorMap<EnumDescriptor> enums;
   DescriptorMap<Role> roles;
+  DescriptorMap<Database> databases;
   DescriptorMap<Routine> routines;
   DescriptorMap<Domain> domains;
   PersistentMap<std::string, std::set<Oid>> routine_oids_by_name;
@@ -129,7 +138,7 @@ const Descriptor* Catalog::find_by_oid(const DescriptorMap<Descriptor>& descript
   }
   report_descriptor_read(oid);
   const auto* descriptor = descriptors.find_value(oid);
-  return descriptor != nullptr ? descriptor->get() : nullptr;
+  return descriptor != nullptr && is_visible(**descriptor) ? descriptor->get() : nullptr;
 }
 
 Oid Catalog::find_oid(const CatalogName& name) const {
@@ -138,16 +147,31 @@ Oid Catalog::find_oid(const CatalogName& name) const {
     report_descriptor_read(table_oid != nullptr ? *table_oid : *oid);
     return *oid;
   }
-  // Nothing can be created in pg_catalog.
-  if (observer_ != nullptr && name.schema_oid != pg_catalog_schema_oid) {
+  // Nothing can be created in pg_catalog, and a temporary object writes no name key.
+  const auto is_temporary = [&] {
+    const auto* schema = contents_->schemas.find_value(name.schema_oid);
+    return name.kind == NameKind::schema
+               ? is_temporary_schema_name(name.name)
+               : schema != nullptr && is_temporary_schema_name((*schema)->name);
+  };
+  if (observer_ != nullptr && name.schema_oid != pg_catalog_schema_oid && !is_temporary()) {
     observer_->record_read(make_name_key(name));
   }
   return 0;
 }
 
+Oid Catalog::find_schema_oid(std::string_view name) const {
+  const Oid database_key = get_database_key(database_oid_);
+  const Oid* shared_oid =
+      database_key != 0 ? contents_->oids_by_name.find_value({NameKind::schema, 0, name}) : nullptr;
+  return shared_oid != nullptr && is_system_schema(*shared_oid)
+             ? *shared_oid
+             : find_oid({NameKind::schema, database_key, name});
+}
+
 Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search_path) const {
   const auto find_in_schema = [&](std::string_view schema_name) {
-    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
+    const Oid schema_oid = find_schema_oid(schema_name);
     return schema_oid != 0 ? find_oid({kind, schema_oid, name.name}) : 0;
   };
   if (!name.schema.empty()) {
@@ -168,33 +192,34 @@ const CatalogHeader& Catalog::get_header() const {
   return contents_->header;
 }
 
-const DescriptorMap<Schema>& Catalog::get_schemas() const {
-  return read_all_contents().schemas;
+DescriptorRange<Schema> Catalog::get_schemas() const {
+  return {*this, read_all_contents().schemas};
 }
 
-const DescriptorMap<Relation>& Catalog::get_relations() const {
-  return read_all_contents().relations;
+DescriptorRange<Relation> Catalog::get_relations() const {
+  return {*this, read_all_contents().relations};
 }
 
-const DescriptorMap<EnumDescriptor>& Catalog::get_enums() const {
-  return read_all_contents().enums;
+DescriptorRange<EnumDescriptor> Catalog::get_enums() const {
+  return {*this, read_all_contents().enums};
 }
 
 const DescriptorMap<Role>& Catalog::get_roles() const {
   return read_all_contents().roles;
 }
 
-const DescriptorMap<Routine>& Catalog::get_routines() const {
-  return read_all_contents().routines;
+DescriptorRange<Routine> Catalog::get_routines() const {
+  return {*this, read_all_contents().routines};
 }
 
-const DescriptorMap<Domain>& Catalog::get_domains() const {
-  return read_all_contents().domains;
+DescriptorRange<Domain> Catalog::get_domains() const {
+  return {*this, read_all_contents().domains};
 }
 
 std::size_t Catalog::get_descriptor_count() const {
-  return get_schemas().size() + get_relations().size() + get_enums().size() + get_roles().size() +
-         get_routines().size() + get_domains().size();
+  std::size_t count = 0;
+  read_all_contents().visit_maps([&](const auto& descriptors) { count += descriptors.size(); });
+  return count;
 }
 
 const Schema* Catalog::find_schema(Oid oid) const {
@@ -202,7 +227,7 @@ const Schema* Catalog::find_schema(Oid oid) const {
 }
 
 const Schema* Catalog::find_schema(std::string_view name) const {
-  return find_schema(find_oid({NameKind::schema, 0, name}));
+  return find_schema(find_schema_oid(name));
 }
 
 const Schema& Catalog::resolve_schema(std::string_view name, SearchPath search_path) const {
@@ -339,6 +364,7 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
     if (named_schema.empty() && is_temporary_schema_name(schema_name)) {
       continue;
     }
+<<<<<<< HEAD
     const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
     if (observer_ != nullptr && schema_oid != 0 && schema_oid != pg_catalog_schema_oid) {
       observer_->record_read(make_name_key({NameKind::routine, schema_oid, name.name}));
@@ -348,6 +374,17 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
         continue;
       }
       if (const Routine* routine = find_routine(oid);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
+    for (const Oid oid : *oids) {
+      const Routine* routine = find_routine(oid);
+      if (routine->schema_oid == schema_oid &&
+=======
+    const Oid schema_oid = find_schema_oid(schema_name);
+    for (const Oid oid : *oids) {
+      const Routine* routine = find_routine(oid);
+      if (routine != nullptr && routine->schema_oid == schema_oid &&
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
           signatures.insert(routine->list_input_type_oids()).second) {
         routines.push_back(routine);
       }
@@ -391,6 +428,75 @@ const Role& Catalog::resolve_role(std::string_view name) const {
     throw_sql_error(SqlState::undefined_object, "role \"{}\" does not exist", name);
   }
   return *role;
+}
+
+Catalog Catalog::select_database(Oid database_oid) const {
+  Catalog copy(*this, observer_);
+  copy.database_oid_ = database_oid;
+  return copy;
+}
+
+bool Catalog::is_visible_schema(Oid oid) const {
+  const auto* schema = database_oid_ != 0 ? contents_->schemas.find_value(oid) : nullptr;
+  return schema == nullptr || is_visible(**schema);
+}
+
+const DescriptorMap<Database>& Catalog::get_databases() const {
+  return read_all_contents().databases;
+}
+
+std::vector<Oid> Catalog::list_database_object_oids() const {
+  const Catalog shared_objects = select_database(UINT32_MAX);
+  std::vector<Oid> oids;
+  read_all_contents().visit_maps([&](const auto& descriptors) {
+    for (const auto& [oid, descriptor] : descriptors) {
+      if (is_visible(*descriptor) && !shared_objects.is_visible(*descriptor)) {
+        oids.push_back(oid);
+      }
+    }
+  });
+  return oids;
+}
+
+const Database& Catalog::get_database() const {
+  const Database* database =
+      find_database(database_oid_ != 0 ? database_oid_ : default_database_oid);
+  if (database == nullptr) {
+    throw SqlError(SqlState::database_dropped, "the session's database has been dropped");
+  }
+  return *database;
+}
+
+void Catalog::require_current_database(std::string_view name) const {
+  if (!name.empty() && name != get_database().name) {
+    throw_unsupported("a cross-database reference");
+  }
+}
+
+const Database* Catalog::find_database(Oid oid) const {
+  return find_by_oid(contents_->databases, oid);
+}
+
+const Database* Catalog::find_database(std::string_view name) const {
+  return find_database(find_oid({NameKind::database, 0, name}));
+}
+
+const Database& Catalog::resolve_database(std::string_view name) const {
+  const Database* database = find_database(name);
+  if (database == nullptr) {
+    throw_sql_error(SqlState::invalid_catalog_name, "database \"{}\" does not exist", name);
+  }
+  return *database;
+}
+
+std::shared_ptr<const void> Catalog::share_descriptor(Oid oid) const {
+  std::shared_ptr<const void> owner;
+  contents_->visit_maps([&](const auto& descriptors) {
+    if (const auto* descriptor = descriptors.find_value(oid)) {
+      owner = *descriptor;
+    }
+  });
+  return owner;
 }
 
 std::vector<CatalogName> Catalog::list_names(Oid oid) const {
@@ -465,6 +571,10 @@ void Catalog::put_descriptor(std::shared_ptr<const Domain> domain) {
   put_into_map(get_mutable_contents().domains, std::move(domain));
 }
 
+void Catalog::put_descriptor(std::shared_ptr<const Database> database) {
+  put_into_map(get_mutable_contents().databases, std::move(database));
+}
+
 void Catalog::remove_descriptor(Oid oid) {
   Contents& contents = get_mutable_contents();
   if (const auto* routine = contents.routines.find_value(oid)) {
@@ -491,6 +601,7 @@ void Catalog::remove_descriptor(Oid oid) {
   contents.relations.remove_key(oid);
   contents.enums.remove_key(oid);
   contents.roles.remove_key(oid);
+  contents.databases.remove_key(oid);
   contents.routines.remove_key(oid);
   contents.domains.remove_key(oid);
 }

@@ -5,8 +5,11 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/assert.h"
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/session_merger.h"
+#include "transaction/catalog_merge.h"
 
 namespace quorate::sql {
 namespace {
@@ -18,6 +21,10 @@ struct LastCatalog {
 };
 
 thread_local LastCatalog last_catalog;
+
+bool has_merged_catalog(Transaction& transaction) {
+  return CatalogMerge(transaction).has_passed_changes() && !transaction.get_catalog_version();
+}
 
 }  // namespace
 
@@ -38,7 +45,19 @@ std::shared_ptr<const Catalog> CatalogCache::get_catalog(Transaction& transactio
   return last_catalog.catalog;
 }
 
+std::uint64_t CatalogCache::convert_version(Transaction& transaction, std::uint64_t version) {
+  const CatalogMerge merge(transaction);
+  if (!merge.has_passed_changes()) {
+    return version;
+  }
+  Transaction committed = merge.fork_snapshot_reader();
+  return version ^ read_catalog_header(committed).value().version;
+}
+
 void CatalogCache::insert_catalog(std::shared_ptr<const Catalog> catalog) {
+  // Later versions are derived from it, for every database and for background work.
+  QUORATE_ASSERT(catalog->get_database_oid() == 0, "a cached catalog selects database oid={}",
+                 catalog->get_database_oid());
   const std::lock_guard lock(mutex_);
   catalogs_.push_front(std::move(catalog));
   if (catalogs_.size() > capacity) {
@@ -47,9 +66,12 @@ void CatalogCache::insert_catalog(std::shared_ptr<const Catalog> catalog) {
 }
 
 std::shared_ptr<const Catalog> CatalogCache::find_or_load_catalog(Transaction& transaction) {
-  const std::optional<CatalogHeader> header = read_catalog_header(transaction);
+  std::optional<CatalogHeader> header = read_catalog_header(transaction);
   if (!header) {
     return system_catalog_;
+  }
+  if (has_merged_catalog(transaction)) {
+    header->version = convert_version(transaction, header->version);
   }
   while (true) {
     std::unique_lock lock(mutex_);
@@ -88,6 +110,17 @@ std::shared_ptr<const Catalog> CatalogCache::load_catalog(Transaction& transacti
     load_descriptors(transaction, *catalog, oids);
     return catalog;
   };
+  if (has_merged_catalog(transaction)) {
+    const CatalogMerge merge(transaction);
+    Transaction committed = merge.fork_snapshot_reader();
+    const std::shared_ptr<const Catalog> base = get_catalog(committed);
+    const std::shared_ptr<Catalog> catalog =
+        derive_catalog(*base, list_written_oids(merge.get_workspace()));
+    CatalogHeader merged_header = header;
+    merged_header.raise_allocators(base->get_header());
+    catalog->set_header(merged_header);
+    return catalog;
+  }
   std::set<Oid> changed_oids;
   for (const CatalogChange& change : read_catalog_changes(transaction, header.version)) {
     changed_oids.insert(change.oids.begin(), change.oids.end());

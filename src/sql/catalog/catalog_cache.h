@@ -22,6 +22,10 @@ class CatalogCache {
   explicit CatalogCache(std::shared_ptr<const Catalog> system_catalog);
 
   [[nodiscard]] std::shared_ptr<const Catalog> get_catalog(Transaction& transaction);
+  // The header's version that gives the catalog of `transaction` the version `version`. It is its
+  // own inverse. A merged catalog is identified by both the written header and the snapshot's.
+  [[nodiscard]] static std::uint64_t convert_version(Transaction& transaction,
+                                                     std::uint64_t version);
   void insert_catalog(std::shared_ptr<const Catalog> catalog);
 
  private:

@@ -13,12 +13,12 @@
 namespace quorate::sql {
 
 // Relations and indexes share one namespace, and so do enums and domains.
-enum class NameKind : std::uint8_t { schema, relation, type, role, routine };
+enum class NameKind : std::uint8_t { schema, relation, type, role, routine, database };
 
 // A name that at most one object has, or that of any number of routines in all schemas.
 struct CatalogName {
   NameKind kind = NameKind::schema;
-  // Zero for schemas, roles and routines.
+  // Zero for roles, routines and databases; get_database_key() for schemas.
   Oid schema_oid = 0;
   std::string_view name;
 

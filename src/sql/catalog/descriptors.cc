@@ -11,6 +11,20 @@ const Element* find_element(const std::vector<Element>& elements, auto predicate
   return found != elements.end() ? &*found : nullptr;
 }
 
+template <typename Attribute>
+void collect_attribute(std::map<std::size_t, Attribute>& attributes, std::size_t position,
+                       const Attribute& attribute) {
+  if (attribute != Attribute()) {
+    attributes[position] = attribute;
+  }
+}
+
+void restore_attribute(const auto& attributes, std::size_t position, auto& attribute) {
+  if (const auto entry = attributes.find(position); entry != attributes.end()) {
+    attribute = entry->second;
+  }
+}
+
 }  // namespace
 
 std::string_view get_keywords(TriggerTiming timing) {
@@ -26,8 +40,15 @@ std::string_view get_keywords(TriggerEvent event) {
                                          : "TRUNCATE";
 }
 
+std::vector<IndexKey> Index::list_declared_keys() const {
+  std::vector<IndexKey> declared_keys = keys;
+  std::ranges::transform(exclusion_elements, declared_keys.begin(),
+                         [&](const ExclusionElement& element) { return keys[element.key_index]; });
+  return declared_keys;
+}
+
 bool Index::has_expressions() const {
-  return !predicate.empty() ||
+  return !predicate.empty() || !token_method.empty() ||
          std::ranges::any_of(keys, [](const IndexKey& key) { return !key.column; });
 }
 
@@ -117,13 +138,17 @@ std::string_view Relation::get_kind_name() const {
     case RelationKind::composite_type:
       return "type";
     default:
-      return "table";
+      return is_materialized_view() ? "materialized view" : "table";
   }
 }
 
 std::vector<std::string> Relation::list_key_names(const Index& index) const {
+  std::vector<IndexKey> keys = index.list_declared_keys();
+  for (const ColumnIndex column : index.included_columns) {
+    keys.push_back({.column = column});
+  }
   std::vector<std::string> names;
-  for (const IndexKey& key : index.keys) {
+  for (const IndexKey& key : keys) {
     const std::string base_name = !key.name.empty() ? key.name
                                   : key.column      ? columns[*key.column].name
                                                     : "expr";
@@ -140,13 +165,29 @@ ElementAttributes ElementAttributes::from_table(const Relation& table) {
   ElementAttributes attributes;
   for (const Index& index : table.indexes) {
     for (const IndexKey& key : index.keys) {
+      collect_attribute(attributes.key_collations, attributes.key_names.size(),
+                        key.order.collation);
+      collect_attribute(attributes.key_operator_classes, attributes.key_names.size(),
+                        key.operator_class);
       attributes.key_names.push_back(key.name);
+    }
+    const std::size_t position = &index - table.indexes.data();
+    collect_attribute(attributes.text_library_versions, position, index.text_library_version);
+    collect_attribute(attributes.token_methods, position, index.token_method);
+    std::string bytes;
+    Encoder encoder(bytes);
+    const_cast<Index&>(index).serialize_attributes(encoder);
+    if (bytes.size() > 1) {
+      attributes.index_attributes.emplace(index.oid, std::move(bytes));
     }
   }
   if (std::ranges::all_of(attributes.key_names, &std::string::empty)) {
     attributes.key_names.clear();
   }
   for (const Constraint& constraint : table.constraints) {
+    if (constraint.parent_oid != 0) {
+      attributes.parent_constraint_oids.emplace(constraint.oid, constraint.parent_oid);
+    }
     if (constraint.is_no_inherit) {
       attributes.no_inherit_oids.push_back(constraint.oid);
     }
@@ -156,12 +197,24 @@ ElementAttributes ElementAttributes::from_table(const Relation& table) {
 
 void ElementAttributes::assign_to_table(Relation& table) const {
   auto key_name = key_names.begin();
+  std::size_t key_position = 0;
   for (Index& index : table.indexes) {
     for (IndexKey& key : index.keys) {
       key.name = key_name != key_names.end() ? *key_name++ : std::string();
+      restore_attribute(key_collations, key_position, key.order.collation);
+      restore_attribute(key_operator_classes, key_position++, key.operator_class);
+    }
+    const std::size_t position = &index - table.indexes.data();
+    restore_attribute(text_library_versions, position, index.text_library_version);
+    restore_attribute(token_methods, position, index.token_method);
+    if (const auto entry = index_attributes.find(index.oid); entry != index_attributes.end()) {
+      Decoder decoder(entry->second);
+      index.serialize_attributes(decoder);
     }
   }
   for (Constraint& constraint : table.constraints) {
+    const auto parent = parent_constraint_oids.find(constraint.oid);
+    constraint.parent_oid = parent != parent_constraint_oids.end() ? parent->second : 0;
     constraint.is_no_inherit = std::ranges::count(no_inherit_oids, constraint.oid) != 0;
   }
 }

@@ -32,9 +32,9 @@ using StorageId = Identifier<struct StorageIdTag>;
 // An index into Relation::columns, and into a row. PostgreSQL's attnum is one higher.
 using ColumnIndex = std::uint16_t;
 
-inline constexpr std::string_view database_name = "quorate";
 inline constexpr std::string_view administrator_role_name = "admin";
-inline constexpr Oid database_oid = 5;
+// "quorate", the only database below cluster version 4.
+inline constexpr Oid default_database_oid = 5;
 inline constexpr Oid administrator_role_oid = 10;
 inline constexpr Oid pg_catalog_schema_oid = 11;
 inline constexpr Oid public_schema_oid = 2200;
@@ -42,6 +42,16 @@ inline constexpr Oid information_schema_oid = 13000;
 inline constexpr Oid quorate_schema_oid = 13001;
 // The grantee that stands for every role.
 inline constexpr Oid public_role_oid = 0;
+
+// Every database has these.
+[[nodiscard]] constexpr bool is_system_schema(Oid schema_oid) {
+  return schema_oid == pg_catalog_schema_oid || schema_oid == information_schema_oid ||
+         schema_oid == quorate_schema_oid;
+}
+// Identifies a database in the keys and fields that had a zero there in cluster version 3.
+[[nodiscard]] constexpr Oid get_database_key(Oid database_oid) {
+  return database_oid == default_database_oid ? 0 : database_oid;
+}
 
 inline constexpr std::size_t max_column_count = 1600;
 inline constexpr std::size_t max_index_key_count = 32;
@@ -62,6 +72,8 @@ enum class Privilege : std::uint16_t {
   usage = 1U << 7U,
   create = 1U << 8U,
   execute = 1U << 9U,
+  temporary = 1U << 10U,
+  connect = 1U << 11U,
 };
 
 struct Grant {
@@ -135,8 +147,24 @@ struct IndexKey {
   KeyOrder order;
   // Empty for the present name of `column`, or "expr". Stored in ElementAttributes.
   std::string name;
+  // Empty for the default one. Stored in ElementAttributes, as order.collation is.
+  std::string operator_class;
 
+  // Keeps a collation that the index itself names.
+  void follow_column_type(Type old_type, Type new_type) {
+    if (type.collation != old_type.collation && is_collatable_type(new_type)) {
+      new_type.collation = type.collation;
+    }
+    type = new_type;
+  }
   void serialize(auto& archive) { archive(column, expression, type, order); }
+};
+
+struct ExclusionElement {
+  std::uint32_t key_index = 0;
+  std::string operator_name;
+
+  void serialize(auto& archive) { archive(key_index, operator_name); }
 };
 
 // Entries are ordered by `keys`, then by the keys of the table's clustered index.
@@ -155,8 +183,31 @@ struct Index {
   // False during an online build: writes maintain the index, but queries must not use it.
   bool is_ready = true;
   std::string comment;
+  // Empty unless the entries depend on it (sql/table/index_text_rules.h). Stored in
+  // ElementAttributes.
+  std::string text_library_version;
+  // "gin" or "gist" for an index with an entry per token (sql/table/token_index.h).
+  // Otherwise empty. Stored in ElementAttributes.
+  std::string token_method;
 
-  // In a key or as the predicate.
+  // The following are stored in ElementAttributes.
+  // INCLUDE. Entries do not hold their values.
+  std::vector<ColumnIndex> included_columns;
+  // The partitioned table's index that this one is a part of, or zero.
+  Oid parent_oid = 0;
+  // Those of an exclusion constraint, in their written order. `keys` starts with those of `=`.
+  std::vector<ExclusionElement> exclusion_elements;
+  // Only shown: the exclusion constraint was declared with USING gist.
+  bool is_declared_as_gist = false;
+
+  void serialize_attributes(auto& archive) {
+    serialize_tagged_fields(archive, tag_field<180>(included_columns), tag_field<181>(parent_oid),
+                            tag_field<182>(exclusion_elements),
+                            tag_field<183>(is_declared_as_gist));
+  }
+  // The keys in their written order.
+  [[nodiscard]] std::vector<IndexKey> list_declared_keys() const;
+  // In a key or as the predicate. The extraction of tokens counts as one.
   [[nodiscard]] bool has_expressions() const;
   // Marks a pending index that only the commit of a block may complete.
   [[nodiscard]] static std::string make_provisional_name(Oid oid) {
@@ -169,7 +220,14 @@ struct Index {
 };
 
 // not_null exists only until an online SET NOT NULL completes.
-enum class ConstraintKind : std::uint8_t { primary_key, unique, check, foreign_key, not_null };
+enum class ConstraintKind : std::uint8_t {
+  primary_key,
+  unique,
+  check,
+  foreign_key,
+  not_null,
+  exclusion
+};
 // What an online validation that fails does to its constraint.
 enum class PendingValidation : std::uint8_t { none, drop_on_failure, keep_on_failure };
 enum class ReferentialAction : std::uint8_t { no_action, restrict, cascade, set_null, set_default };
@@ -195,9 +253,12 @@ struct Constraint {
   std::string comment;
   // CHECK ... NO INHERIT. Stored in ElementAttributes.
   bool is_no_inherit = false;
+  // The partitioned table's check or foreign key that this one copies. Stored in ElementAttributes.
+  Oid parent_oid = 0;
 
   [[nodiscard]] bool has_own_index() const {
-    return kind == ConstraintKind::primary_key || kind == ConstraintKind::unique;
+    return kind == ConstraintKind::primary_key || kind == ConstraintKind::unique ||
+           kind == ConstraintKind::exclusion;
   }
   void serialize(auto& archive) {
     archive(oid, name, kind, columns, index_oid, check_expression, referenced_table_oid,
@@ -307,6 +368,9 @@ struct Trigger {
   bool is_initially_deferred = false;
   std::string comment;
 
+  // The partitioned table's trigger that this one copies, or zero.
+  Oid parent_oid = 0;
+
   [[nodiscard]] bool has_event(TriggerEvent event) const {
     return (events & static_cast<unsigned>(event)) != 0;
   }
@@ -314,7 +378,113 @@ struct Trigger {
   void serialize(auto& archive) {
     archive(oid, name, function_oid, arguments, timing, events, is_for_each_row, columns, condition,
             old_table_name, new_table_name, mode, is_constraint, is_deferrable,
-            is_initially_deferred, comment);
+            is_initially_deferred, comment, parent_oid);
+  }
+};
+
+// The values of pg_policy.polcmd.
+enum class PolicyCommand : char {
+  all = '*',
+  select = 'r',
+  insert = 'a',
+  update = 'w',
+  remove = 'd'
+};
+
+struct Policy {
+  Oid oid = 0;
+  std::string name;
+  PolicyCommand command = PolicyCommand::all;
+  bool is_permissive = true;
+  std::vector<Oid> role_oids;
+  // Each is empty, or a query of the table whose WHERE clause is the condition.
+  StoredDefinition using_query;
+  StoredDefinition check_query;
+  std::string comment;
+
+  void serialize(auto& archive) {
+    archive(oid, name, command, is_permissive, role_oids, using_query, check_query, comment);
+  }
+};
+
+// The values of pg_partitioned_table.partstrat.
+enum class PartitionStrategy : char { range = 'r', list = 'l', hash = 'h' };
+
+// All that routing needs, so a write depends on no partition but its own. See
+// sql/table/partitions.h.
+struct PartitionScheme {
+  struct Partition {
+    Oid oid = 0;
+    // Zero unless the strategy is hash.
+    std::uint32_t modulus = 0;
+    std::uint32_t remainder = 0;
+
+    void serialize(auto& archive) { archive(oid, modulus, remainder); }
+  };
+  // The encoded keys from `begin` to before `end`.
+  struct Interval {
+    std::string begin;
+    std::string end;
+    Oid partition_oid = 0;
+
+    void serialize(auto& archive) { archive(begin, end, partition_oid); }
+  };
+
+  PartitionStrategy strategy = PartitionStrategy::range;
+  std::vector<IndexKey> keys;
+  // In the order of their bounds, with the default one last.
+  std::vector<Partition> partitions;
+  // Ascending and disjoint: one for each range or list value.
+  std::vector<Interval> intervals;
+  Oid default_partition_oid = 0;
+
+  void serialize(auto& archive) {
+    archive(strategy, keys, partitions, intervals, default_partition_oid);
+  }
+};
+
+// One value of FOR VALUES.
+struct BoundValue {
+  // Also the first byte of its encoded key.
+  enum class Kind : char { minimum = 1, finite, maximum, null };
+
+  Kind kind = Kind::finite;
+  // See storage_encoding.h.
+  std::string stored_value;
+
+  void serialize(auto& archive) { archive(kind, stored_value); }
+};
+
+// The values of pg_class.relreplident.
+enum class ReplicaIdentity : char { primary_key = 'd', nothing = 'n', full = 'f', index = 'i' };
+
+// How a publication that names a table publishes it.
+struct PublicationMember {
+  Oid oid = 0;
+  // Ascending. Empty for all.
+  std::vector<ColumnIndex> columns;
+  StoredDefinition filter;
+
+  void serialize(auto& archive) { archive(oid, columns, filter); }
+};
+
+// A table's part in publications and subscriptions (publication.h).
+struct TableFeed {
+  ReplicaIdentity identity = ReplicaIdentity::primary_key;
+  Oid identity_index_oid = 0;
+  // By the OID of the publication.
+  std::map<Oid, PublicationMember> members;
+  // Makes each change of a publication conflict with the writers of its tables.
+  std::uint64_t publication_change_count = 0;
+  // It has lost its ttl while it was published.
+  bool has_had_expiry = false;
+  // Nonzero while all rows belong to this subscription's unfinished copy. Nothing else may write.
+  Oid copying_subscription_oid = 0;
+
+  [[nodiscard]] bool is_default() const { return encode(*this) == encode(TableFeed{}); }
+  void serialize(auto& archive) {
+    archive(identity, identity_index_oid, members, publication_change_count, has_had_expiry,
+            copying_subscription_oid);
   }
 };
 
@@ -331,6 +501,14 @@ struct ElementAttributes {
   // Of all keys of all indexes. Empty if none has a name.
   std::vector<std::string> key_names;
   std::vector<Oid> no_inherit_oids;
+  // By the position among all keys, or among the indexes. Only those that are set.
+  std::map<std::size_t, CollationId> key_collations;
+  std::map<std::size_t, std::string> key_operator_classes;
+  std::map<std::size_t, std::string> text_library_versions;
+  std::map<std::size_t, std::string> token_methods;
+  // By OID, the result of Index::serialize_attributes(), unless it has no field.
+  std::map<Oid, std::string> index_attributes;
+  std::map<Oid, Oid> parent_constraint_oids;
 
   [[nodiscard]] static ElementAttributes from_table(const Relation& table);
   void assign_to_table(Relation& table) const;
@@ -363,8 +541,8 @@ struct Relation {
   // Options of WITH (...), as pg_class.reloptions shows them.
   std::map<std::string, std::string> options;
 
-  // Views only. Its first columns.size() result columns are the view's. It runs with the owner's
-  // privileges.
+  // Views and materialized views only. Its first columns.size() result columns are the view's. It
+  // runs with the owner's privileges.
   StoredDefinition view_query;
   // Only while view_query is text.
   std::vector<ViewDependency> view_text_dependencies;
@@ -381,9 +559,29 @@ struct Relation {
   bool is_unlogged = false;
   // Temporary tables only.
   CommitAction commit_action = CommitAction::preserve_rows;
+  // A materialized view after WITH NO DATA.
+  bool is_unpopulated = false;
+
+  // Set for a partitioned table. Its own indexes stay empty.
+  std::optional<PartitionScheme> partitioning;
+  // Nonzero for a partition.
+  Oid parent_oid = 0;
+  // Those of IN, or those of FROM followed by those of TO.
+  std::vector<BoundValue> bound_values;
+
+  // In the order of their names.
+  std::vector<Policy> policies;
+  bool has_row_security = false;
+  bool forces_row_security = false;
+
+  TableFeed feed;
+
   // Virtual tables and sequences only. Not stored.
   VirtualRowProducer row_producer;
 
+  [[nodiscard]] bool is_materialized_view() const {
+    return kind == RelationKind::table && !view_query.empty();
+  }
   // Finds visible columns only.
   [[nodiscard]] std::optional<ColumnIndex> find_column(std::string_view column_name) const;
   [[nodiscard]] const Index* find_index(Oid index_oid) const;
@@ -401,7 +599,8 @@ struct Relation {
   // itself while it is being reclustered by a complete primary key.
   [[nodiscard]] std::vector<Oid> list_pending_oids() const;
   [[nodiscard]] bool has_provisional_index(Oid index_oid) const;
-  // The distinct names that pg_attribute gives the keys of an index on this table.
+  // The distinct names that pg_attribute gives the declared keys and the included columns of an
+  // index.
   [[nodiscard]] std::vector<std::string> list_key_names(const Index& index) const;
   // The visible columns, as the fields of a whole row.
   [[nodiscard]] RecordShape make_row_shape() const;
@@ -411,7 +610,7 @@ struct Relation {
                ? Type{.oid = oid, .descriptor_oid = composite_descriptor_oid}
                : types::record;
   }
-  // "table", "view", "sequence" or "type", for messages.
+  // Such as "table" or "materialized view", for messages.
   [[nodiscard]] std::string_view get_kind_name() const;
   [[nodiscard]] const Index& get_clustered_index() const { return indexes.front(); }
 
@@ -421,16 +620,36 @@ struct Relation {
             view_query, view_text_dependencies, sequence);
     const ElementAttributes own_attributes = ElementAttributes::from_table(*this);
     ElementAttributes attributes = own_attributes;
-    if (archive.has_trailing_fields(pending_expiry || !rewritten_checks.empty() ||
-                                    !triggers.empty() || ignores_foreign_keys || is_unlogged ||
-                                    commit_action != CommitAction::preserve_rows ||
-                                    attributes != ElementAttributes{})) {
+    if (archive.has_trailing_fields(
+            pending_expiry || !feed.is_default() || !rewritten_checks.empty() ||
+            !triggers.empty() || ignores_foreign_keys || is_unlogged ||
+            commit_action != CommitAction::preserve_rows || is_unpopulated || partitioning ||
+            parent_oid != 0 || !policies.empty() || has_row_security || forces_row_security ||
+            attributes != ElementAttributes{})) {
       archive(pending_expiry);
       serialize_trailing_tagged_fields(
           archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
           tag_field<31>(attributes.no_inherit_oids), tag_field<50>(triggers),
           tag_field<51>(ignores_foreign_keys), tag_field<52>(is_unlogged),
+<<<<<<< HEAD
           tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
+                                       tag_field<30>(attributes.key_names),
+                                       tag_field<31>(attributes.no_inherit_oids),
+                                       tag_field<50>(triggers), tag_field<51>(ignores_foreign_keys),
+                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action));
+=======
+          tag_field<53>(commit_action), tag_field<140>(feed),
+          tag_field<180>(attributes.index_attributes),
+          tag_field<181>(attributes.parent_constraint_oids), tag_field<182>(is_unpopulated),
+          tag_field<183>(partitioning), tag_field<184>(parent_oid), tag_field<185>(bound_values),
+          tag_field<186>(policies), tag_field<187>(has_row_security),
+          tag_field<188>(forces_row_security), tag_field<210>(attributes.key_collations),
+          tag_field<211>(attributes.key_operator_classes),
+          tag_field<212>(attributes.text_library_versions),
+          tag_field<213>(attributes.token_methods));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {
@@ -444,8 +663,14 @@ struct Schema {
   std::string name;
   AccessControl access;
   std::string comment;
+  Oid database_oid = default_database_oid;
 
-  void serialize(auto& archive) { archive(oid, name, access, comment); }
+  void serialize(auto& archive) {
+    archive(oid, name, access, comment);
+    if (archive.has_trailing_fields(database_oid != default_database_oid)) {
+      serialize_tagged_fields(archive, tag_field<180>(database_oid));
+    }
+  }
 };
 
 struct EnumDescriptor {
@@ -470,7 +695,7 @@ enum class GrantTarget : char { table = 'r', sequence = 'S', schema = 'n', routi
 // What a role's new objects grant.
 struct DefaultPrivileges {
   Oid oid = 0;
-  // Zero for all schemas.
+  // get_database_key() for all schemas of a database.
   Oid schema_oid = 0;
   GrantTarget target = GrantTarget::table;
   AccessControl access;
@@ -487,6 +712,8 @@ struct Role {
   bool inherits_privileges = true;
   // PostgreSQL's "SCRAM-SHA-256$iterations:salt$stored_key:server_key". Empty: no password.
   std::string scram_verifier;
+  // During a rotation. It has the salt and the iteration count of the first.
+  std::string second_scram_verifier;
   std::optional<WallTime> password_expiry;
   // The roles of which this one is a direct member.
   std::vector<Oid> parent_role_oids;
@@ -495,6 +722,9 @@ struct Role {
   // On each node.
   std::optional<std::uint32_t> connection_limit;
   std::vector<DefaultPrivileges> default_privileges;
+  bool can_create_databases = false;
+  bool bypasses_row_security = false;
+  bool can_replicate = false;
 
   [[nodiscard]] bool needs_cluster_version_2() const {
     return !settings.empty() || connection_limit || !default_privileges.empty();
@@ -509,13 +739,20 @@ struct Role {
   void serialize(auto& archive) {
     archive(oid, name, is_superuser, can_login, can_create_roles, inherits_privileges,
             scram_verifier, password_expiry, parent_role_oids);
-    if (archive.has_trailing_fields(needs_cluster_version_2())) {
+    if (archive.has_trailing_fields(needs_cluster_version_2() || can_replicate ||
+                                    can_create_databases || bypasses_row_security ||
+                                    !second_scram_verifier.empty())) {
       archive(settings, connection_limit, default_privileges);
     }
     // Before version 4, READ COMMITTED meant REPEATABLE READ.
     bool has_statement_snapshots = defaults_to_read_committed();
-    if (archive.has_trailing_fields(has_statement_snapshots)) {
-      serialize_tagged_fields(archive, tag_field<10>(has_statement_snapshots));
+    if (archive.has_trailing_fields(has_statement_snapshots || can_replicate ||
+                                    can_create_databases || bypasses_row_security ||
+                                    !second_scram_verifier.empty())) {
+      serialize_tagged_fields(archive, tag_field<10>(has_statement_snapshots),
+                              tag_field<140>(can_replicate), tag_field<160>(second_scram_verifier),
+                              tag_field<180>(can_create_databases),
+                              tag_field<181>(bypasses_row_security));
     } else if (has_statement_snapshots) {
       default_to_repeatable_read();
     }

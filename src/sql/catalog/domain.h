@@ -26,12 +26,15 @@ struct Domain {
     type.domain_oid = oid;
     return type;
   }
+  // As in PostgreSQL, VALUE lacks the collation that the domain itself declares.
   [[nodiscard]] Relation make_value_relation() const {
-    return {.oid = oid,
-            .schema_oid = schema_oid,
-            .name = name,
-            .kind = RelationKind::composite_type,
-            .columns = {{.name = "value", .type = base_type}}};
+    return {
+        .oid = oid,
+        .schema_oid = schema_oid,
+        .name = name,
+        .kind = RelationKind::composite_type,
+        .columns = {{.name = "value",
+                     .type = base_type.domain_oid != 0 ? base_type : base_type.get_base_type()}}};
   }
 
   void serialize(auto& archive) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <vector>
 
+#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/temporary_schema.h"
 #include "sql/context/statement_context.h"
 #include "sql/types/sql_error.h"
 
@@ -38,6 +40,12 @@ bool reaches_role(const Catalog& catalog, Oid member_oid, Oid role_oid, bool req
 
 }  // namespace
 
+const PrivilegeName* find_privilege(std::string_view keyword) {
+  const PrivilegeName* name = std::ranges::find(
+      privilege_names, keyword == "temp" ? "temporary" : keyword, &PrivilegeName::keyword);
+  return name != std::end(privilege_names) ? name : nullptr;
+}
+
 void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, bool is_granted) {
   auto grant = std::ranges::find(access.grants, grantee, &Grant::grantee);
   if (grant == access.grants.end()) {
@@ -61,14 +69,15 @@ AccessControl make_default_access(const Catalog& catalog, Oid owner_oid, Oid sch
                                   GrantTarget target) {
   AccessControl access{.owner = owner_oid};
   const auto& entries = catalog.resolve_role(owner_oid).default_privileges;
-  if (std::ranges::none_of(entries, [target](const DefaultPrivileges& defaults) {
-        return defaults.target == target && defaults.schema_oid == 0;
+  const Oid database_key = get_database_key(catalog.get_database_oid());
+  if (std::ranges::none_of(entries, [&](const DefaultPrivileges& defaults) {
+        return defaults.target == target && defaults.schema_oid == database_key;
       })) {
     access.grants = list_initial_grants(target);
   }
   for (const DefaultPrivileges& defaults : entries) {
     if (defaults.target == target &&
-        (defaults.schema_oid == 0 || defaults.schema_oid == schema_oid)) {
+        (defaults.schema_oid == database_key || defaults.schema_oid == schema_oid)) {
       for (const Grant& grant : defaults.access.grants) {
         change_grant(access, grant.grantee, grant.privileges, true);
       }
@@ -103,12 +112,32 @@ bool has_privilege(const Catalog& catalog, Oid role_oid, const AccessControl& ac
                                       (grant.grantee == public_role_oid ||
                                        reaches_role(catalog, role_oid, grant.grantee, true));
                              }) ||
-         has_privileges_of_role(catalog, role_oid, access.owner);
+         has_privileges_of_role(catalog, role_oid, access.owner) ||
+         (privilege == Privilege::select &&
+          reaches_role(catalog, role_oid, read_all_data_role_oid, true));
+}
+
+bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
+                   Privilege privilege) {
+  return has_privilege(catalog, role_oid, schema.access, privilege) ||
+         (privilege == Privilege::usage && !is_temporary_schema_name(schema.name) &&
+          reaches_role(catalog, role_oid, read_all_data_role_oid, true));
+}
+
+bool is_row_security_active(const Catalog& catalog, Oid role_oid, const Relation& table) {
+  if (!table.has_row_security) {
+    return false;
+  }
+  const Role* role = catalog.find_role(role_oid);
+  return (role == nullptr || !(role->is_superuser || role->bypasses_row_security)) &&
+         (table.forces_row_security ||
+          !has_privileges_of_role(catalog, role_oid, table.access.owner));
 }
 
 bool can_read_relation(const Catalog& catalog, Oid role_oid, const Relation& relation) {
   const Schema* schema = catalog.find_schema(relation.schema_oid);
-  return schema != nullptr && has_privilege(catalog, role_oid, schema->access, Privilege::usage) &&
+  return schema != nullptr && !is_row_security_active(catalog, role_oid, relation) &&
+         has_privilege(catalog, role_oid, *schema, Privilege::usage) &&
          has_privilege(catalog, role_oid, relation.access, Privilege::select);
 }
 
@@ -123,7 +152,7 @@ void require_privilege(const Catalog& catalog, Oid role_oid, const Relation& rel
 
 void require_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
                        Privilege privilege) {
-  if (!has_privilege(catalog, role_oid, schema.access, privilege)) {
+  if (!has_privilege(catalog, role_oid, schema, privilege)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied for schema {}",
                     schema.name);
   }

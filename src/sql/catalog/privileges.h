@@ -11,12 +11,16 @@ struct PrivilegeName {
 };
 
 inline constexpr PrivilegeName privilege_names[] = {
-    {Privilege::insert, "insert", 'a'},     {Privilege::select, "select", 'r'},
-    {Privilege::update, "update", 'w'},     {Privilege::delete_rows, "delete", 'd'},
-    {Privilege::truncate, "truncate", 'D'}, {Privilege::references, "references", 'x'},
-    {Privilege::trigger, "trigger", 't'},   {Privilege::usage, "usage", 'U'},
-    {Privilege::create, "create", 'C'},     {Privilege::execute, "execute", 'X'},
+    {Privilege::insert, "insert", 'a'},       {Privilege::select, "select", 'r'},
+    {Privilege::update, "update", 'w'},       {Privilege::delete_rows, "delete", 'd'},
+    {Privilege::truncate, "truncate", 'D'},   {Privilege::references, "references", 'x'},
+    {Privilege::trigger, "trigger", 't'},     {Privilege::usage, "usage", 'U'},
+    {Privilege::create, "create", 'C'},       {Privilege::execute, "execute", 'X'},
+    {Privilege::temporary, "temporary", 'T'}, {Privilege::connect, "connect", 'c'},
 };
+
+// Null if `keyword` names no privilege.
+[[nodiscard]] const PrivilegeName* find_privilege(std::string_view keyword);
 
 constexpr std::uint16_t combine_privileges(auto... privileges) {
   return static_cast<std::uint16_t>((static_cast<unsigned>(privileges) | ...));
@@ -57,7 +61,12 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
 [[nodiscard]] bool has_privileges_of_role(const Catalog& catalog, Oid member_oid, Oid role_oid);
 [[nodiscard]] bool has_privilege(const Catalog& catalog, Oid role_oid, const AccessControl& access,
                                  Privilege privilege);
-// Whether the role has SELECT on the relation and USAGE on its schema.
+[[nodiscard]] bool has_privilege(const Catalog& catalog, Oid role_oid, const Schema& schema,
+                                 Privilege privilege);
+// Whether the table's policies apply to the role.
+[[nodiscard]] bool is_row_security_active(const Catalog& catalog, Oid role_oid,
+                                          const Relation& table);
+// Whether the role has SELECT on all rows of the relation, and USAGE on its schema.
 [[nodiscard]] bool can_read_relation(const Catalog& catalog, Oid role_oid,
                                      const Relation& relation);
 

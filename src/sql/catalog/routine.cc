@@ -6,6 +6,7 @@
 
 #include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/catalog/user_aggregate.h"
 #include "sql/functions/overload_resolution.h"
 
 namespace quorate::sql {
@@ -85,7 +86,9 @@ RoutineLanguage resolve_language(std::string_view name) {
 void Routine::create_definition() {
   FunctionDefinition function{
       .name = name,
-      .kind = returns_set ? FunctionKind::set_returning : FunctionKind::scalar,
+      .kind = aggregate     ? FunctionKind::aggregate
+              : returns_set ? FunctionKind::set_returning
+                            : FunctionKind::scalar,
       .result_type = result_type,
       // No call is folded into a plan, which serves every role.
       .options = {.volatility = std::max(volatility, Volatility::setting_dependent),
@@ -93,6 +96,7 @@ void Routine::create_definition() {
                   .records_effects = true},
       .scalar_function =
           [](const FunctionCall& call) { return get_runner(call).call_function(call); },
+      .make_accumulator = make_user_accumulator,
       .make_generator =
           [](const FunctionCall& call) { return get_runner(call).call_set_function(call); },
       .routine_oid = oid};

@@ -49,7 +49,26 @@ enum class RoutineLanguage : std::uint8_t { sql, plpgsql };
 // Throws 42704, or 0A000 for a language that PostgreSQL has built in.
 [[nodiscard]] RoutineLanguage resolve_language(std::string_view name);
 
-// A user's function or procedure.
+// A function's OID is that of a routine, or PostgreSQL's for a built-in one. Zero means none.
+struct AggregateDefinition {
+  Type state_type;
+  // In text form. Nullopt means NULL.
+  std::optional<std::string> initial_state;
+  Oid transition_oid = 0;
+  Oid final_oid = 0;
+  // FINALFUNC_EXTRA: the final function gets a NULL for each argument too.
+  bool has_final_arguments = false;
+  // These two are only shown.
+  Oid combine_oid = 0;
+  char final_modification = 'r';
+
+  void serialize(auto& archive) {
+    archive(state_type, initial_state, transition_oid, final_oid, has_final_arguments, combine_oid,
+            final_modification);
+  }
+};
+
+// A user's function, procedure or aggregate.
 struct Routine {
   // Zero for the block of a DO statement.
   Oid oid = 0;
@@ -83,6 +102,8 @@ struct Routine {
   std::string cost;
   std::string row_count;
   std::string comment;
+  // An aggregate has no body.
+  std::optional<AggregateDefinition> aggregate;
   // Not stored. Has a parameter for each of list_arguments(), and a set has one column.
   std::shared_ptr<const FunctionDefinition> definition;
 
@@ -93,7 +114,13 @@ struct Routine {
   // The output parameters, if they form a record.
   [[nodiscard]] std::vector<RecordField> list_result_fields() const;
   [[nodiscard]] std::string_view get_kind_name() const {
-    return is_procedure ? "procedure" : "function";
+    return is_procedure ? "procedure" : aggregate ? "aggregate" : "function";
+  }
+  // Whether its attributes let a query contain its body instead of a call.
+  [[nodiscard]] bool may_be_inlined() const {
+    return language == RoutineLanguage::sql && !is_strict && !is_security_definer &&
+           settings.size() == (has_standard_body ? 1 : 0) &&
+           !(returns_set && volatility == Volatility::volatile_call);
   }
   // The input types in parentheses: "(integer,text)".
   [[nodiscard]] std::string format_input_types(const TypeCatalog* catalog) const;
@@ -106,8 +133,14 @@ struct Routine {
     archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
+<<<<<<< HEAD
     serialize_tagged_fields(archive, tag_field<1>(has_qualified_body),
                             tag_field<2>(inherited_column_counts));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    serialize_tagged_fields(archive);
+=======
+    serialize_tagged_fields(archive, tag_field<180>(aggregate));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 };
 

@@ -10,11 +10,13 @@
 #include "sql/functions/postgresql_functions.h"
 #include "sql/types/routine_references.h"
 #include "sql/types/text.h"
+#include "transaction/catalog_merge.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
 
+<<<<<<< HEAD
 // For a caller that reads only the relation's name and row type. CatalogEditor writes the key of
 // the name when those change, so a new index or constraint does not abort the caller's transaction.
 const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
@@ -31,14 +33,33 @@ const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
 // The system catalogs show the names and OIDs of every session's temporary objects.
 SearchPath select_lookup_path(const std::string& schema_name, SearchPath search_path) {
   return is_temporary_schema_name(schema_name) ? SearchPath(&schema_name, 1) : search_path;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// `pool` may be null.
+void charge_memory(QueryMemoryPool* pool, std::ptrdiff_t size_change) {
+  if (pool == nullptr) {
+    return;
+  }
+  const auto change = static_cast<std::size_t>(size_change);
+  const std::size_t used_byte_count = pool->used_byte_count += change;
+  // The other half stays free for the statements that use the values.
+  if (size_change > 0 && used_byte_count > pool->capacity / 2) {
+    pool->used_byte_count -= change;
+    throw SqlError(SqlState::out_of_memory, "out of memory")
+        .with_detail("The transaction has returned too many values of ctid.");
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
 
 SchemaSession::SchemaSession(SchemaService& service, StatementContext& context)
-    : service_(service), context_(context) {
+    : service_(service),
+      context_(context),
+      row_locators_(*context.evaluation, std::bind_front(charge_memory, context.memory_pool)) {
   context.evaluation->catalog = this;
   context.evaluation->set_service(this);
+  context.evaluation->set_service(&row_locators_);
 }
 
 SchemaSession::~SchemaSession() = default;
@@ -55,23 +76,49 @@ void SchemaSession::refresh_catalog() {
   }
   std::shared_ptr<const Catalog> catalog = service_.get_catalog(*context_.transaction);
   storage_version_ = version;
-  if (catalog != catalog_ || !replaced_catalogs_.empty()) [[unlikely]] {
-    catalog_ = std::move(catalog);
+  CatalogMerge(*context_.transaction).finish_statement();
+  if (catalog != cluster_catalog_ || !replaced_catalogs_.empty()) [[unlikely]] {
+    cluster_catalog_ = std::move(catalog);
+    catalog_ = std::make_shared<Catalog>(cluster_catalog_->select_database(context_.database_oid));
     context_.catalog = &certified_catalog_.emplace(Catalog(*catalog_, this));
     replaced_catalogs_.clear();
   }
 }
 
-void SchemaSession::record_read(std::string_view key) {
-  if (context_.transaction != nullptr) {
-    context_.transaction->certify_key(key);
+void SchemaSession::select_database(Oid database_oid) {
+  if (std::exchange(context_.database_oid, database_oid) != database_oid) {
+    storage_version_.reset();
+    cluster_catalog_.reset();
   }
 }
 
-void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog) {
+void SchemaSession::record_read(std::string_view key) {
+  if (context_.transaction == nullptr) {
+    return;
+  }
+  if (key == catalog_header_key) [[unlikely]] {
+    merger_.record_listing();
+    if (context_.is_in_block && context_.catalog_edit_id == 0) {
+      CatalogMerge(*context_.transaction).enable_merges(merger_);
+    }
+  } else if (CatalogMerge(*context_.transaction).is_enabled() &&
+             key.starts_with(catalog_key_prefix) && !context_.requires_primary &&
+             !context_.transaction->get_statement_effects().contains(Effect::write)) [[unlikely]] {
+    // A query of the system catalogs also meets the temporary objects of other sessions.
+    const auto oid = static_cast<Oid>(Decoder(key.substr(1)).read_varint());
+    if (const Schema* schema = find_temporary_schema(*catalog_, oid);
+        schema != nullptr && is_other_temporary_schema(schema->name, context_.search_path)) {
+      return;
+    }
+  }
+  context_.transaction->certify_key(key);
+}
+
+void SchemaSession::replace_catalog(std::shared_ptr<const Catalog> catalog,
+                                    std::shared_ptr<const Catalog> certified_catalog) {
   first_uncommitted_oid_ = first_uncommitted_oid_.value_or(catalog->get_header().next_oid);
   replaced_catalogs_.push_back(std::exchange(catalog_, std::move(catalog)));
-  context_.catalog = catalog_.get();
+  context_.catalog = replaced_catalogs_.emplace_back(std::move(certified_catalog)).get();
 }
 
 void SchemaSession::defer_check(DeferredCheck check) {
@@ -219,10 +266,21 @@ void SchemaSession::finish_rollback() {
   type_change_count = 0;
   constraint_timing.defers_all.reset();
   constraint_timing.defers_named.clear();
+<<<<<<< HEAD
   first_freed_oid = std::exchange(first_uncommitted_oid_, {});
   if (first_freed_oid) {
     forget_freed_oids(*first_freed_oid);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
+    forget_freed_oids(*first_oid);
+=======
+  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
+    forget_uncommitted_enums(nullptr);
+    forget_freed_sequences(*first_oid);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
+  row_locators_.finish_transaction();
+  merger_.finish_transaction(context_.search_path);
 }
 
 void SchemaSession::finish_rollback_to(WritePosition savepoint) {
@@ -238,15 +296,22 @@ void SchemaSession::finish_rollback_to(WritePosition savepoint) {
     }
   }
   if (first_uncommitted_oid_) {
-    forget_freed_oids(catalog_->get_header().next_oid);
+    forget_uncommitted_enums(catalog_.get());
+    forget_freed_sequences(catalog_->get_header().next_oid);
   }
 }
 
-void SchemaSession::forget_freed_oids(Oid first_oid) {
-  for (auto entry = uncommitted_enum_ids.lower_bound(first_oid);
-       entry != uncommitted_enum_ids.end(); entry = uncommitted_enum_ids.erase(entry)) {
-    rolled_back_enum_ids.insert(entry->second);
-  }
+void SchemaSession::forget_uncommitted_enums(const Catalog* catalog) {
+  std::erase_if(uncommitted_enum_ids, [&](const auto& entry) {
+    const bool is_rolled_back = catalog == nullptr || catalog->find_enum(entry.first) == nullptr;
+    if (is_rolled_back) {
+      rolled_back_enum_ids.insert(entry.second);
+    }
+    return is_rolled_back;
+  });
+}
+
+void SchemaSession::forget_freed_sequences(Oid first_oid) {
   SequenceValues& sequences = context_.evaluation->variables.sequences;
   std::erase_if(sequences.entries, [&](const SequenceValues::Entry& entry) {
     return entry.sequence_oid >= first_oid;

@@ -13,7 +13,9 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine_runner.h"
 #include "sql/catalog/schema_service.h"
+#include "sql/catalog/session_merger.h"
 #include "sql/context/statement_context.h"
+#include "sql/types/row_locator.h"
 #include "transaction/options.h"
 
 namespace quorate::sql {
@@ -75,6 +77,8 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // Points context.catalog to the catalog of context.transaction. It stays valid until the next
   // call, and context.transaction certifies every look-up in it.
   void refresh_catalog();
+  // Takes effect at the next refresh_catalog().
+  void select_database(Oid database_oid);
   // The same catalog, for look-ups that no result depends on.
   [[nodiscard]] const std::shared_ptr<const Catalog>& get_uncertified_catalog() const {
     return catalog_;
@@ -113,12 +117,25 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] StatementContext& get_context() const { return context_; }
   // Throws 0A000 unless allows_user_code.
   [[nodiscard]] RoutineRunner& get_routine_runner() const;
+<<<<<<< HEAD
   // For MaintenanceScope. A null runner is created when it is needed.
   void exchange_routine_runner(std::unique_ptr<RoutineRunner>& runner) {
     routine_runner_.swap(runner);
   }
   // Switches context.catalog within a statement; the previous catalog stays alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // Switches context.catalog within a statement; the previous catalog stays alive.
+  void replace_catalog(std::shared_ptr<const Catalog> catalog);
+=======
+  [[nodiscard]] SessionMerger& get_merger() { return merger_; }
+  // Certifies look-ups in context.transaction.
+  [[nodiscard]] CatalogObserver& get_observer() { return *this; }
+  // Switches to `catalog` within a statement, and context.catalog to `certified_catalog`, which is
+  // a copy of it. The previous catalogs stay alive.
+  void replace_catalog(std::shared_ptr<const Catalog> catalog,
+                       std::shared_ptr<const Catalog> certified_catalog);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   [[nodiscard]] bool has_deferred_checks() const { return !deferred_checks_.empty(); }
   [[nodiscard]] bool has_deferred_triggers() const;
@@ -160,11 +177,17 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   using TaskList = std::vector<std::function<void(StatementContext&)>>;
 
   void record_read(std::string_view key) override;
-  // Later objects reuse the OIDs from `first_oid` on, which a rollback has freed.
-  void forget_freed_oids(Oid first_oid);
+  // Later objects may reuse the OIDs from `first_oid` on, which a rollback has freed.
+  void forget_freed_sequences(Oid first_oid);
+  // Those that `catalog` lacks, or all if it is null.
+  void forget_uncommitted_enums(const Catalog* catalog);
 
   SchemaService& service_;
   StatementContext& context_;
+  SessionMerger merger_{service_};
+  RowLocatorTable row_locators_;
+  // As the service last returned it. catalog_ has only the objects of the session's database.
+  std::shared_ptr<const Catalog> cluster_catalog_;
   std::shared_ptr<const Catalog> catalog_;
   // Transaction::get_catalog_version() at the last refresh_catalog().
   std::optional<SequenceNumber> storage_version_;

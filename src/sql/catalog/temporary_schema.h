@@ -19,6 +19,7 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
   return is_temporary_schema_name(catalog.get_schema(schema_oid).name);
 }
 
+<<<<<<< HEAD
 // The session uses it under any role.
 [[nodiscard]] inline Schema make_temporary_schema(Oid oid, std::string name) {
   return {.oid = oid,
@@ -26,6 +27,12 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
           .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
                                                static_cast<std::uint16_t>(Privilege::create)}}}};
 }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// The temporary schema that `oid` is, or that holds that object; otherwise null. Reports no
+// look-up.
+[[nodiscard]] const Schema* find_temporary_schema(const Catalog& catalog, Oid oid);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 // Returns `name` unless it is the alias and the session has a temporary schema.
 [[nodiscard]] inline std::string_view expand_schema_alias(std::string_view name,

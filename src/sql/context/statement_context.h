@@ -40,6 +40,8 @@ struct StatementContext {
   // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
   EvaluationContext* evaluation = nullptr;
   Oid role_oid = 0;
+  // Zero for work that has no session, whose catalog has the objects of all databases.
+  Oid database_oid = 0;
   // The role that became role_oid through SET ROLE, or zero.
   Oid assuming_role_oid = 0;
   // The argument of that SET ROLE, which role_oid may no longer be.
@@ -49,7 +51,15 @@ struct StatementContext {
   Oid calling_role_oid = 0;
   // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
   Oid defining_role_oid = 0;
+<<<<<<< HEAD
   // The routines that are running.
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // The routines that are running. Only the statement outside all of them is confirmed.
+=======
+  // Nonzero in the worker of a subscription.
+  Oid subscription_oid = 0;
+  // The routines that are running. Only the statement outside all of them is confirmed.
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::uint32_t routine_depth = 0;
   // Only a statement at this routine_depth is confirmed.
   std::uint32_t confirmed_routine_depth = 0;
@@ -66,6 +76,8 @@ struct StatementContext {
   bool is_in_block = false;
   // session_replication_role is replica.
   bool is_replica = false;
+  // The setting row_security. Without it, a statement fails if a policy would apply.
+  bool allows_row_security = true;
   // Set for a utility statement.
   bool has_savepoints = false;
   // The snapshot includes every commit that was acknowledged before the statement began.

@@ -6,14 +6,21 @@
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/published_tables.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
+<<<<<<< HEAD
 #include "sql/ddl/row_type_dependents.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/ddl/publications.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/column_defaults.h"
+#include "sql/table/index_text_rules.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"
 
@@ -27,6 +34,7 @@ namespace {
 }
 
 // Gives existing rows their value: in the descriptor if it is the same for all, else by a rewrite.
+<<<<<<< HEAD
 void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {
   const Relation& table = ddl.catalog.get_relation(old_table.oid);
   const Column& column = table.columns[index];
@@ -63,9 +71,49 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
   }
 }
 
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {
+  const Relation& table = ddl.catalog.get_relation(old_table.oid);
+  const Column& column = table.columns[index];
+  Value value;
+  if (const ResolvedPtr definition = load_default_value(column, table, ddl.context)) {
+    const StandaloneExpression expression =
+        lower_standalone_expression(*definition, &table, ddl.context);
+    // The value must satisfy a domain only if there are rows.
+    if (expression.volatility == Volatility::volatile_call ||
+        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
+        !expression.column_positions.empty()) {
+      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
+        return;
+      }
+      const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
+      rewrite_table(ddl.editor, ddl.context, old_table, table, std::span(&index, 1),
+                    [&](std::span<const Value>, std::span<Value> row) {
+                      defaults.complete_row(row, *ddl.context.evaluation);
+                    });
+      return;
+    }
+    value = expression.evaluate({}, *ddl.context.evaluation);
+  }
+  if (!value.is_null()) {
+    ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+      append_stored_value(edited.columns[index].missing_value.emplace(), value);
+    });
+  } else if (column.is_not_null) {
+    // A failed online validation could not take the column back.
+    ddl.allows_online_change = false;
+    add_checked_constraint(ddl, table.oid, {.kind = ConstraintKind::not_null, .columns = {index}},
+                           false);
+  }
+}
+
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 // Whether every stored value of `source` is already a valid value of `target`.
 bool preserves_stored_values(Type source, Type target) {
-  if (target.domain_oid != 0 && target.domain_oid != source.domain_oid) {
+  // A CHECK constraint can depend on the collation.
+  if ((target.domain_oid != 0 && target.domain_oid != source.domain_oid) ||
+      target.collation != source.collation) {
     return false;
   }
   const auto is_text = [](Type type) { return type.is(types::text) || type.is(types::varchar); };
@@ -148,7 +196,7 @@ void revalidate_checks(DdlContext& ddl, const Relation& old_table,
 }
 
 // Resolves the expressions that involve the retyped `columns` of `table` again. Returns whether an
-// index expression is among them.
+// index expression is among them, or the order of an index changes.
 bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& table,
                        std::span<const ColumnIndex> columns) {
   // Returns null if the definition stays as it is.
@@ -190,11 +238,14 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
   for (Index& index : table.indexes) {
     for (IndexKey& key : index.keys) {
       if (key.column) {
-        key.type = table.columns[*key.column].type;
+        const CollationId old_collation = get_key_collation(key.type, table, ddl.context);
+        key.follow_column_type(old_table.columns[*key.column].type,
+                               table.columns[*key.column].type);
+        is_indexed |= get_key_collation(key.type, table, ddl.context) != old_collation;
       } else if (const ResolvedPtr adapted = adapt_index_definition(key.expression, std::nullopt)) {
         key.type = adapted->type;
       }
-      require_indexable_type(key.type, ddl.context);
+      require_indexable_key(index, key, ddl.context);
     }
     adapt_index_definition(index.predicate, types::boolean);
   }
@@ -232,11 +283,8 @@ Type resolve_new_type(DdlContext& ddl, const Relation& table, ColumnIndex index,
                     "cannot specify USING when altering type of generated column");
   }
   require_type_usage(*definition.type_name, ddl.context);
-  const Type type = resolve_type_name(*definition.type_name, ddl.context);
-  if (definition.coll_clause != nullptr) {
-    validate_collation(QUORATE_NODES(*definition.coll_clause, collname), type, ddl.context);
-  }
-  return type;
+  return apply_collation(definition.coll_clause,
+                         resolve_type_name(*definition.type_name, ddl.context), ddl.context);
 }
 
 void recheck_foreign_keys(DdlContext& ddl, const Relation& table,
@@ -293,10 +341,93 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
                               Type type) {
+<<<<<<< HEAD
   require_no_typed_dependent(ddl.editor, table, index);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  for (const DefinitionSite& site :
+       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
+    // The statement may have dropped the dependent.
+    if (site.kind == DefinitionSite::Kind::view &&
+        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a view or rule");
+    }
+    if (site.kind >= DefinitionSite::Kind::trigger) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a trigger, a routine or a domain");
+    }
+    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
+        table.columns[site.element].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a generated column");
+    }
+  }
+=======
+  for (const DefinitionSite& site :
+       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
+    // The statement may have dropped the dependent.
+    if (site.kind == DefinitionSite::Kind::view &&
+        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a view or rule");
+    }
+    if (site.kind == DefinitionSite::Kind::publication) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a publication");
+    }
+    if (site.kind >= DefinitionSite::Kind::trigger) {
+      throw_sql_error(
+          SqlState::feature_not_supported,
+          "cannot alter type of a column used by a trigger, a policy, a routine or a domain");
+    }
+    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
+        table.columns[site.element].generation == ColumnGeneration::stored) {
+      throw_sql_error(SqlState::feature_not_supported,
+                      "cannot alter type of a column used by a generated column");
+    }
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
       !type.is(types::timestamptz)) {
     throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
+  }
+}
+
+void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {
+  const Relation& table = ddl.catalog.get_relation(old_table.oid);
+  const Column& column = table.columns[index];
+  Value value;
+  if (const ResolvedPtr definition = load_default_value(column, table, ddl.context)) {
+    const StandaloneExpression expression =
+        lower_standalone_expression(*definition, &table, ddl.context);
+    // The value must satisfy a domain only if there are rows.
+    if (expression.volatility == Volatility::volatile_call ||
+        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
+        !expression.column_positions.empty()) {
+      if (expression.volatility == Volatility::volatile_call) {
+        require_unpublished_table(ddl, table, "a volatile default for a new column");
+      }
+      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
+        return;
+      }
+      const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
+      rewrite_table(ddl.editor, ddl.context, old_table, table, std::span(&index, 1),
+                    [&](std::span<const Value>, std::span<Value> row) {
+                      defaults.complete_row(row, *ddl.context.evaluation);
+                    });
+      return;
+    }
+    value = expression.evaluate({}, *ddl.context.evaluation);
+  }
+  if (!value.is_null()) {
+    ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
+      append_stored_value(edited.columns[index].missing_value.emplace(), value);
+    });
+  } else if (column.is_not_null) {
+    // A failed online validation could not take the column back.
+    ddl.allows_online_change = false;
+    add_checked_constraint(ddl, table.oid, {.kind = ConstraintKind::not_null, .columns = {index}},
+                           false);
   }
 }
 
@@ -334,6 +465,11 @@ void alter_column_types(DdlContext& ddl, const Relation& original_table,
     conversions.push_back(
         analyze_conversion(ddl, original_table, index, type, definition.raw_default));
     require_retypable_column(ddl, table, index, type);
+    if (is_present(definition.raw_default) ||
+        !(preserves_stored_values(old_type, type) ||
+          (is_integer_type(old_type) && is_integer_type(type)))) {
+      require_unpublished_table(ddl, table, "converting a column");
+    }
     needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
   }
   for (const ColumnIndex index : indexes) {
@@ -346,6 +482,8 @@ void alter_column_types(DdlContext& ddl, const Relation& original_table,
     needs_rewrite = true;
     ddl.allows_online_change = false;
   }
+  ddl.allows_online_change &=
+      std::ranges::count(table.constraints, ConstraintKind::exclusion, &Constraint::kind) == 0;
   // A statement that may run online has one command.
   if (needs_rewrite && ddl.allows_online_change &&
       try_retype_online(ddl, table, new_table, indexes[0], *conversions[0])) {
@@ -395,6 +533,12 @@ void set_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTa
 }
 
 void drop_not_null(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command) {
+  if (const Index* identity = find_identity_index(table);
+      identity != nullptr && table.feed.identity == ReplicaIdentity::index &&
+      std::ranges::count(identity->keys, table.find_column(command.name), &IndexKey::column) > 0) {
+    throw_sql_error(SqlState::invalid_table_definition,
+                    "column \"{}\" is in index used as replica identity", command.name);
+  }
   const ColumnIndex index = resolve_column(table, command.name);
   if (table.columns[index].is_identity()) {
     throw_column_error(SqlState::syntax_error, table, index, "is an identity column");

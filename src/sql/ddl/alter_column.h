@@ -24,4 +24,7 @@ void alter_identity(DdlContext& ddl, const Relation& table, const PgQuery__Alter
 // DROP IDENTITY and DROP EXPRESSION.
 void drop_generation(DdlContext& ddl, const Relation& table, const PgQuery__AlterTableCmd& command);
 
+// Gives the existing rows the value of the column that was appended to `old_table`.
+void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index);
+
 }  // namespace quorate::sql

@@ -5,8 +5,11 @@
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/partitioning.h"
+#include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/table/partitions.h"
 
 namespace quorate::sql {
 namespace {
@@ -87,6 +90,21 @@ void alter_constraint_timing(DdlContext& ddl, const Relation& table, const Comma
   });
 }
 
+// USING is no part of a descriptor, so propagate_to_partitions() cannot repeat it.
+void alter_tree_column_types(DdlContext& ddl, const Relation& root,
+                             std::span<const Command* const> commands) {
+  if (root.parent_oid != 0) {
+    throw_sql_error(SqlState::invalid_table_definition, "cannot alter inherited column \"{}\"",
+                    commands[0]->name);
+  }
+  for (const Relation* member : list_partition_tree(ddl.catalog, root)) {
+    for (const Command* command : commands) {
+      reject_partition_key_column(ddl, *member, resolve_column(*member, command->name));
+    }
+    alter_column_types(ddl, *member, commands);
+  }
+}
+
 [[noreturn]] void throw_unsupported_command(const Command& command, std::string_view object_name) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
@@ -114,6 +132,9 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
       return drop_generation(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
       return add_constraint(ddl, table.oid, make_table_constraint_clause(*command.def->constraint));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition:
+      return run_partition_command(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ValidateConstraint:
       return validate_named_constraint(ddl, table, command);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint:
@@ -134,6 +155,8 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetCompression:
       return validate_compression(get_string(*command.def),
                                   table.columns[resolve_column(table, command.name)].type);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ReplicaIdentity:
+      return set_replica_identity(ddl, table, *command.def->replica_identity_stmt);
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetLogged:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_SetUnLogged:
       return set_unlogged(ddl, table,
@@ -141,9 +164,17 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
     case PG_QUERY__ALTER_TABLE_TYPE__AT_ClusterOn:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropCluster:
     case PG_QUERY__ALTER_TABLE_TYPE__AT_DropOids:
-
-    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
       return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableRowSecurity:
+      return set_row_security_flag(
+          ddl, table, &Relation::has_row_security,
+          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_EnableRowSecurity);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ForceRowSecurity:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_NoForceRowSecurity:
+      return set_row_security_flag(
+          ddl, table, &Relation::forces_row_security,
+          command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ForceRowSecurity);
     default:
       if (!try_set_trigger_mode(ddl, table, command)) {
         throw_unsupported_command(command, "TABLE");
@@ -178,7 +209,11 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   const std::multimap<int, const Command*> commands = order_commands(statement);
   const std::string object_name = get_object_type_name(statement.objtype);
   if (statement.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX) {
-    throw_unsupported_command(*commands.begin()->second, object_name);
+    const Command& command = *commands.begin()->second;
+    if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AttachPartition) {
+      return attach_partition_index(ddl, *statement.relation, *command.def->partition_cmd->name);
+    }
+    throw_unsupported_command(command, object_name);
   }
   const Relation* named =
       ddl.find_owned_relation(get_name(*statement.relation), statement.missing_ok != 0);
@@ -186,7 +221,12 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
     return;
   }
   ddl.get_client().require_unused_relation(*named, "ALTER TABLE");
-  SchemaSession::from_context(ddl.context).run_deferred_checks(named->oid);
+  for (const Relation* member : list_partition_tree(ddl.catalog, *named)) {
+    SchemaSession::from_context(ddl.context).run_deferred_checks(member->oid);
+  }
+  ddl.allows_online_change &=
+      !named->partitioning ||
+      commands.begin()->second->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
 
   // A failed online validation undoes only its own subcommand.
   ddl.allows_online_change &= commands.size() == 1;
@@ -198,6 +238,10 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
     const Relation& relation = ddl.catalog.get_relation(named->oid);
     if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ChangeOwner) {
       change_relation_owner(ddl, relation, *command->newowner);
+    } else if (relation.is_materialized_view() &&
+               (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_SetRelOptions ||
+                command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions)) {
+      option_commands.push_back(command);
     } else if (statement.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
       throw_unsupported_command(*command, object_name);
     } else {
@@ -208,7 +252,7 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
       } else if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType) {
         type_commands.push_back(command);
         if (type_commands.size() == commands.count(phase)) {
-          alter_column_types(ddl, *named, type_commands);
+          alter_tree_column_types(ddl, *named, type_commands);
         }
       } else if (command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn) {
         column_commands.push_back(command);

@@ -18,12 +18,7 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
                                          transaction.get_cluster_version() >= ClusterVersion::v5});
   transaction.put(repair_position_key, encode_end_of_repair());
   transaction.put(upgrade_prepared_key, {});
-  write_descriptor(
-      transaction,
-      Schema{.oid = public_schema_oid,
-             .name = "public",
-             .access = {.grants = {{public_role_oid, combine_privileges(Privilege::usage)}}},
-             .comment = "standard public schema"});
+  write_descriptor(transaction, make_public_schema(public_schema_oid, default_database_oid));
   write_descriptor(transaction, Role{.oid = administrator_role_oid,
                                      .name = std::string(administrator_role_name),
                                      .is_superuser = true,

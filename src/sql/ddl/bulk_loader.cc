@@ -5,20 +5,19 @@
 #include <utility>
 
 #include "sql/expression/expression.h"
+#include "sql/table/foreign_keys.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/row_writer.h"
+#include "sql/table/table_parts.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t chunk_input_size = std::size_t{2} << 20U;
-constexpr std::size_t max_chunk_record_count = 65'536;
+// Limits the number of short records, each of which has a constant cost.
+constexpr std::size_t min_average_record_size = 32;
 // The input, the unsorted and the sorted rows, and what sorts them.
-constexpr std::size_t chunk_workspace_size = 4 * chunk_input_size;
-// A batch that fits one table of the storage spares it writing the fragments.
-constexpr std::size_t min_batch_size = std::size_t{8} << 20U;
-constexpr std::size_t max_batch_size = std::size_t{48} << 20U;
+constexpr std::size_t workspace_per_input_byte = 4;
 // Row numbers start again here, with a new batch.
 constexpr std::uint64_t max_row_number = std::uint64_t{1} << 31U;
 
@@ -48,22 +47,24 @@ bool BulkLoader::can_load_table(const WritePlan& plan, const CopyRowParser& pars
   const Relation& table = *plan.table;
   Transaction& transaction = *context.transaction;
   const BulkInserter inserter(transaction);
-  // The entry of an expression may pin a time zone, which is a write of its own.
   const auto is_loadable = [&](const Index& index) {
-    const std::string prefix = make_storage_prefix(index.storage_id);
-    return !index.has_expressions() &&
-           !transaction.has_written_in({prefix, get_prefix_end(prefix)});
+    return !transaction.has_written_in(get_index_keys(index).get_range());
   };
-  // A worker has no catalog for the constraints of a domain or the fields of a row.
-  bool requires_session =
-      plan.triggers != nullptr || std::ranges::any_of(table.columns, [](const Column& column) {
-        return column.type.domain_oid != 0 || is_composite_type(get_scalar_type(column.type));
-      });
+  bool reads_earlier_rows = plan.triggers != nullptr;
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
-    requires_session |= expression.root->calls_routine;
+    reads_earlier_rows |=
+        expression.root->calls_routine && expression.volatility == Volatility::volatile_call;
   });
-  return !requires_session && plan.outgoing_foreign_keys.empty() &&
-         table.list_pending_oids().empty() && std::ranges::all_of(table.indexes, is_loadable) &&
+  // check_foreign_keys() reads the whole table.
+  if (!plan.outgoing_foreign_keys.empty() && !context.is_replica &&
+      transaction.fork_reader(nullptr)
+          .scan_prefix(make_storage_prefix(table.get_clustered_index().storage_id))
+          .next()) {
+    return false;
+  }
+  return !reads_earlier_rows && plan.capture == nullptr && plan.exclusions.empty() &&
+         !table.partitioning && table.list_pending_oids().empty() &&
+         std::ranges::all_of(table.indexes, is_loadable) &&
          inserter.get_expiry_time() != WallTime::min() &&
          !inserter.get_memory_pool().spill_directory.empty();
 }
@@ -93,10 +94,23 @@ BulkLoader::BulkLoader(const WritePlan& plan, const CopyRowParser& parser,
     certify_enum_labels(column.type);
   }
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
+<<<<<<< HEAD
     uses_workers_ &= expression.volatility != Volatility::volatile_call;
     visit_expression(*expression.root,
                      [&](const Expression& part) { certify_enum_labels(part.type); });
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    uses_workers_ &= expression.volatility != Volatility::volatile_call;
+=======
+    uses_workers_ &=
+        expression.volatility != Volatility::volatile_call && !expression.root->calls_routine;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   });
+  // A worker has no catalog for the constraints of a domain or the fields of a row.
+  uses_workers_ &= std::ranges::none_of(plan.table->columns, [](const Column& column) {
+    return column.type.domain_oid != 0 || is_composite_type(get_scalar_type(column.type));
+  });
+  uses_workers_ &= std::ranges::none_of(plan.secondary_indexes, &IndexEntryEncoder::calls_routine);
+  uses_workers_ &= !(plan.partition_constraint && plan.partition_constraint->has_expressions());
   // Certifies the earliest deadline that the workers can compute.
   if (const std::optional<RowExpiry>& expiry = plan.table->expiry; expiry && !expiry->column) {
     std::ignore = compute_row_deadline(expiry, {}, context);
@@ -108,11 +122,11 @@ BulkLoader::~BulkLoader() = default;
 void BulkLoader::add_record(CopyRecord record) {
   if (!open_chunk_) {
     open_chunk_ = std::make_unique<CopyChunk>();
-    open_chunk_->input.reserve(chunk_input_size + chunk_input_size / 16);
+    open_chunk_->input.reserve(chunk_input_size_ + chunk_input_size_ / 16);
   }
   open_chunk_->add_record(record);
-  if (open_chunk_->input.size() >= chunk_input_size ||
-      open_chunk_->record_count == max_chunk_record_count) {
+  if (open_chunk_->input.size() >= chunk_input_size_ ||
+      open_chunk_->record_count == chunk_input_size_ / min_average_record_size) {
     submit_chunk();
   }
 }
@@ -131,7 +145,8 @@ void BulkLoader::submit_chunk() {
   OptionalWriteMemory& workspace = chunk.workspace.emplace();
   while (!submitted_chunks_.empty() &&
          (!uses_workers_ || submitted_chunks_.size() >= 2 * get_background_thread_count() ||
-          !workspace.try_reserve_workspace(inserter_.get_memory_pool(), chunk_workspace_size))) {
+          !workspace.try_reserve_workspace(inserter_.get_memory_pool(),
+                                           workspace_per_input_byte * chunk_input_size_))) {
     collect_oldest_chunk();
   }
   submitted_chunks_.push_back(std::move(open_chunk_));
@@ -176,7 +191,7 @@ std::unique_ptr<CopyChunk> BulkLoader::collect_chunk(std::unique_ptr<CopyChunk> 
     storage_.emplace(*plan_.table, context_);
   }
   if (storage_) {
-    store_batches(get_batch_size());
+    store_batches(inserter_.get_batch_size());
   }
   return remainder;
 }
@@ -200,7 +215,35 @@ std::uint64_t BulkLoader::finish_load() {
   if (storage_) {
     storage_->attach_to_table();
   }
+  if (!plan_.outgoing_foreign_keys.empty() && !context_.is_replica) {
+    check_foreign_keys();
+  }
   return row_count_;
+}
+
+void BulkLoader::check_foreign_keys() const {
+  // The table may have new storage.
+  const Relation& table = context_.catalog->get_relation(plan_.table->oid);
+  const std::vector<ForeignKey> foreign_keys = list_outgoing_foreign_keys(*context_.catalog, table);
+  Transaction& transaction = *context_.transaction;
+  const RowDecoder decoder(table, list_all_columns(table));
+  Row row(table.columns.size());
+  EventQueue events;
+  for (Cursor cursor = transaction.scan_prefix(
+           make_storage_prefix(table.get_clustered_index().storage_id), ScanDirection::forward,
+           {ReadIntent::uncertified, Visibility::latest});
+       cursor.next(); context_.check_interrupts()) {
+    decoder.decode_row(cursor.get_key(), cursor.get_value(), row);
+    for (const ForeignKey& foreign_key : foreign_keys) {
+      if (const auto event =
+              make_child_event(foreign_key, {.new_row = row, .new_row_key = cursor.get_key()},
+                               /*may_remove_parent=*/false, transaction)) {
+        events.push_event(*event, context_);
+      }
+    }
+  }
+  StatementModifications modifications;
+  process_foreign_key_events(events, modifications, context_);
 }
 
 void BulkLoader::insert_collected_rows() {
@@ -217,21 +260,21 @@ void BulkLoader::insert_collected_rows() {
   }
 }
 
-std::size_t BulkLoader::get_batch_size() const {
-  return std::clamp(inserter_.get_memory_pool().capacity / 10, min_batch_size, max_batch_size);
-}
-
 void BulkLoader::store_batches(std::size_t min_size) {
   while (!collected_chunks_.empty() && collected_size_ >= min_size) {
-    wait_for_batch();
+    ChunkList chunks;
     std::size_t size = 0;
     do {
-      size += batch_chunks_.emplace_back(std::move(collected_chunks_.front()))->get_encoded_size();
+      size += chunks.emplace_back(std::move(collected_chunks_.front()))->get_encoded_size();
       collected_chunks_.pop_front();
-    } while (size < get_batch_size() && !collected_chunks_.empty() &&
-             collected_chunks_.front()->first_row_number > batch_chunks_.back()->first_row_number);
+    } while (size < inserter_.get_batch_size() && !collected_chunks_.empty() &&
+             collected_chunks_.front()->first_row_number > chunks.back()->first_row_number);
     collected_size_ -= std::min(size, collected_size_);
-    storage_->start_batch(list_segments(batch_chunks_));
+    // The previous batch commits meanwhile.
+    std::vector<RowSegment> sorted_rows = storage_->sort_batch(list_segments(chunks));
+    wait_for_batch();
+    batch_chunks_ = std::move(chunks);
+    storage_->start_batch(std::move(sorted_rows));
   }
 }
 

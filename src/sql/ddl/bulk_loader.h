@@ -36,7 +36,8 @@ class BulkLoader {
   void add_record(CopyRecord record);
   // For an error that follows the records so far. Throws theirs, if they have one.
   void check_records();
-  // Returns the number of rows. It may change context.catalog.
+  // Returns the number of rows. Checks the foreign keys of all the statement's rows. It may change
+  // context.catalog.
   [[nodiscard]] std::uint64_t finish_load();
 
  private:
@@ -49,9 +50,9 @@ class BulkLoader {
   void collect_all_chunks();
   // Throws if a key of the collected chunks is a duplicate.
   void insert_collected_rows();
-  [[nodiscard]] std::size_t get_batch_size() const;
   void store_batches(std::size_t min_size);
   void wait_for_batch();
+  void check_foreign_keys() const;
   [[noreturn]] void throw_duplicate(const ChunkList& chunks, const DuplicateKey& duplicate) const;
 
   const WritePlan& plan_;
@@ -59,8 +60,9 @@ class BulkLoader {
   StatementContext& context_;
   Progress& progress_;
   BulkInserter inserter_;
+  const std::size_t chunk_input_size_ = inserter_.get_segment_size();
   const ChunkEncoder encoder_;
-  // Volatile expressions run on the session, in the order of the input.
+  // Volatile expressions, routines and domains run on the session, in the order of the input.
   bool uses_workers_ = true;
   std::unique_ptr<CopyChunk> open_chunk_;
   ChunkList submitted_chunks_;

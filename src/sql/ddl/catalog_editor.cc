@@ -4,15 +4,30 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
+<<<<<<< HEAD
 #include "sql/catalog/schema_service.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/catalog/predefined_roles.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
+<<<<<<< HEAD
 #include "sql/ddl/row_type_dependents.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/index_text_rules.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
 #include "storage/expiry_history.h"
+<<<<<<< HEAD
 #include "transaction/locks/transaction_locks.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "transaction/catalog_merge.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -123,6 +138,37 @@ void reject_version_4_types(const Relation& relation) {
   }
 }
 
+// A tid means nothing after its session.
+void reject_row_locator_columns(const Relation& relation) {
+  const auto is_locator = [](const Column& column) {
+    return get_scalar_type(column.type).is(types::tid);
+  };
+  if (std::ranges::any_of(relation.columns, is_locator) ||
+      (relation.column_rewrite && is_locator(relation.column_rewrite->column))) {
+    throw_unsupported("a column of type tid");
+  }
+}
+
+// Below cluster version 4, only "C" occurs: it is derived from the type `name`.
+void remove_collations(Relation& relation) {
+  for (Column& column : relation.columns) {
+    column.type.collation = {};
+  }
+  for (Index& index : relation.indexes) {
+    std::ranges::for_each(index.keys, [](IndexKey& key) { key.type.collation = {}; });
+  }
+}
+
+// An index that gets empty storage, as by TRUNCATE, takes this node's libraries.
+void renew_text_rules(StatementContext& context, const Relation& old_table, Relation& new_table) {
+  for (Index& index : new_table.indexes) {
+    if (has_foreign_text_rules(index) &&
+        std::ranges::count(list_storage_ids(old_table), index.storage_id) == 0) {
+      assign_text_rules(new_table, index, context);
+    }
+  }
+}
+
 void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
                               const Relation* old_table) {
   for (const Index& index : table.indexes) {
@@ -136,6 +182,7 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
+<<<<<<< HEAD
 bool has_new_user_typed_field(const Relation& old_relation, const Relation& relation) {
   for (std::size_t index = 0; index < relation.columns.size(); ++index) {
     if (const Type type = relation.columns[index].type;
@@ -161,29 +208,61 @@ void declare_uncommitted_identifiers(TransactionLocks& locks, const Relation& ta
       locks.add_uncommitted_prefix(make_storage_prefix(index.storage_id));
     }
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+SessionMerger* select_merger(const StatementContext& context, bool prefers_merge) {
+  SessionMerger& merger = SchemaSession::from_context(context).get_merger();
+  CatalogMerge merge(*context.transaction);
+  // A routine's change within another one follows that.
+  if (context.catalog_edit_id == 0) {
+    prefers_merge ? merge.enable_merges(merger) : merge.disable_merges();
+  }
+  return merge.is_enabled() ? &merger : nullptr;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
 
-CatalogEditor::CatalogEditor(StatementContext& context)
+CatalogEditor::CatalogEditor(StatementContext& context, bool prefers_merge)
     : context_(context),
       old_catalog_(*context.catalog, nullptr),
+      merger_(select_merger(context, prefers_merge)),
       catalog_(old_catalog_.make_shared_copy()),
       header_(catalog_->get_header()) {
   context.transaction->require_certification();
+  if (merger_ != nullptr) {
+    context.transaction->record_effect(Effect::schema_change);
+  } else {
+    context.transaction->keep_snapshot();
+  }
   // A statement that changes nothing, such as DROP ... IF EXISTS, also depends on the catalog.
   context.transaction->certify_key(make_descriptor_key(catalog_header_oid));
   header_.version = generate_random_id();
-  SchemaSession::from_context(context).replace_catalog(catalog_);
+  update_copies();
+  SchemaSession::from_context(context).replace_catalog(catalog_, certified_catalog_);
   context.catalog_edit_id = generate_random_id();
   context.resolution_epoch = 0;
 }
 
+<<<<<<< HEAD
 const DependencyGraph& CatalogEditor::get_dependency_graph() {
   if (dependency_graph_ == nullptr) {
     dependency_graph_ = std::make_shared<DependencyGraph>(old_catalog_, context_);
   }
   return *dependency_graph_;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+void CatalogEditor::record_read(std::string_view key) {
+  if (key != catalog_header_key) {
+    context_.transaction->certify_key(key);
+  }
+}
+
+void CatalogEditor::update_copies() {
+  CatalogObserver& session = SchemaSession::from_context(context_).get_observer();
+  *certified_catalog_ = Catalog(*catalog_, merger_ != nullptr ? &session : nullptr);
+  observed_catalog_ = Catalog(*catalog_, merger_ != nullptr ? this : nullptr);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 Oid CatalogEditor::allocate_oid() {
@@ -192,29 +271,57 @@ Oid CatalogEditor::allocate_oid() {
                     "the catalog has reached its limit of {} relations, schemas, types and roles",
                     max_descriptor_count);
   }
+<<<<<<< HEAD
   header_.next_oid = std::max<Oid>(
       header_.next_oid, SchemaSession::from_context(context_).get_service().min_free_oid);
   if (header_.next_oid > UINT32_MAX - 2) {
     throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
   }
   return std::exchange(header_.next_oid, header_.next_oid + 2);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (header_.next_oid > UINT32_MAX - 2) {
+    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
+  }
+  return std::exchange(header_.next_oid, header_.next_oid + 2);
+=======
+  require_free_oids(header_, 2);
+  const Oid oid =
+      merger_ != nullptr ? merger_->allocate_oid(*context_.transaction) : header_.next_oid;
+  header_.raise_allocators({.next_oid = oid + 2});
+  return oid;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 StorageId CatalogEditor::allocate_storage_id() {
-  return std::exchange(header_.next_storage_id, header_.next_storage_id + 1);
+  const StorageId storage_id = merger_ != nullptr
+                                   ? merger_->allocate_storage_id(*context_.transaction)
+                                   : header_.next_storage_id;
+  header_.raise_allocators({.next_storage_id = storage_id + 1});
+  return storage_id;
 }
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
+<<<<<<< HEAD
   SchemaSession::from_context(context_).has_put_type_or_role |=
       !std::holds_alternative<Routine>(descriptor) && !std::holds_alternative<Schema>(descriptor);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (const auto* role = std::get_if<Role>(&descriptor);
+      role != nullptr && is_predefined_role(role->oid)) {
+    throw_sql_error(SqlState::reserved_name, "role name \"{}\" is reserved",
+                    catalog_->resolve_role(role->oid).name);
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
     if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
       throw_sql_error(SqlState::program_limit_exceeded,
                       "table \"{}\" exceeds the limit of {} indexes and constraints",
                       relation->name, max_table_element_count);
     }
+    reject_row_locator_columns(*relation);
     if (context_.transaction->get_cluster_version() < ClusterVersion::v4) {
       reject_version_4_types(*relation);
+      remove_collations(*relation);
     }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&
@@ -225,28 +332,49 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
+<<<<<<< HEAD
       SchemaSession::from_context(context_).type_change_count +=
           has_new_user_typed_field(*old_relation, *relation) ? 1 : 0;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+      renew_text_rules(context_, *old_relation, *relation);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       cancel_invalid_reclustering(*old_relation, *relation);
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
     declare_uncommitted_identifiers(context_.transaction->get_locks(), *relation,
                                     old_catalog_.get_header());
   }
+<<<<<<< HEAD
   std::vector<StoredDescriptor> dependents = adapt_dependents(*this, descriptor);
   retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
                     std::get_if<Relation>(&descriptor));
 
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
+                    std::get_if<Relation>(&descriptor));
+
+=======
+  const Oid oid = std::visit([](const auto& alternative) { return alternative.oid; }, descriptor);
+  retire_descriptor(oid, std::get_if<Relation>(&descriptor));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   add_descriptor(*catalog_, std::move(descriptor));
+<<<<<<< HEAD
   for (StoredDescriptor& dependent : dependents) {
     put_descriptor(std::move(dependent));
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  keep_snapshot_if_permanent(oid);
+  update_copies();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void CatalogEditor::remove_descriptor(Oid oid) {
+  keep_snapshot_if_permanent(oid);
   retire_descriptor(oid, nullptr);
-
   catalog_->remove_descriptor(oid);
+  update_copies();
 }
 
 const Relation& CatalogEditor::edit_relation(Oid oid, absl::FunctionRef<void(Relation&)> edit) {
@@ -276,8 +404,15 @@ void CatalogEditor::finish() {
   }
   check_memory_size();
   catalog_->set_header(header_);
+  update_copies();
   Transaction& transaction = *context_.transaction;
-  write_catalog_header(transaction, header_);
+  const CatalogMerge merge(transaction);
+  // A stale catalog lacks the changes that the statement has passed, so it gets another version.
+  CatalogHeader stored_header = header_;
+  stored_header.version = merge.is_statement_catalog_stale()
+                              ? generate_random_id()
+                              : CatalogCache::convert_version(transaction, header_.version);
+  write_catalog_header(transaction, stored_header);
   write_catalog_change(
       transaction,
       {old_catalog_.get_version(), header_.version, {changed_oids_.begin(), changed_oids_.end()}});
@@ -285,11 +420,12 @@ void CatalogEditor::finish() {
     if (const std::optional<std::string> value = encode_descriptor(*catalog_, oid)) {
       transaction.put(make_descriptor_key(oid), *value);
     } else {
-      transaction.remove(make_descriptor_key(oid));
+      erase_descriptor(transaction, oid);
     }
     if (const Relation* relation = catalog_->find_relation(oid)) {
       pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
+<<<<<<< HEAD
     const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
     // SchemaSession certifies only the name of a relation whose OID or row type is all it reads.
     if (catalog_->has_version_5_rules()) {
@@ -306,9 +442,39 @@ void CatalogEditor::finish() {
       if (std::ranges::find(old_names, name) == old_names.end()) {
         transaction.put(make_name_key(name), encode(header_.version));
       }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+    for (const CatalogName& name : catalog_->list_names(oid)) {
+      if (std::ranges::find(old_names, name) == old_names.end()) {
+        transaction.put(make_name_key(name), encode(header_.version));
+      }
+=======
+    write_name_keys(oid);
+  }
+  merge.validate_statement_changes();
+  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(
+      std::make_shared<Catalog>(catalog_->select_database(0)));
+}
+
+// A schema change takes no lock that would keep its tables as they are.
+void CatalogEditor::keep_snapshot_if_permanent(Oid oid) {
+  if (context_.transaction->is_read_committed() && !is_temporary_object(*catalog_, oid)) {
+    context_.transaction->keep_snapshot();
+  }
+}
+
+void CatalogEditor::write_name_keys(Oid oid) {
+  // Only one session creates objects in a temporary schema, and a shared key could abort others.
+  if (is_temporary_object(*catalog_, oid)) {
+    return;
+  }
+  const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
+  for (const CatalogName& name : catalog_->list_names(oid)) {
+    if (std::ranges::find(old_names, name) == old_names.end()) {
+      context_.transaction->put(make_name_key(name), encode(header_.version));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
-  SchemaSession::from_context(context_).get_service().get_catalog_cache().insert_catalog(catalog_);
 }
 
 void CatalogEditor::check_memory_size() const {
@@ -324,21 +490,14 @@ void CatalogEditor::check_memory_size() const {
 
 void CatalogEditor::retire_descriptor(Oid oid, const Relation* replacement) {
   changed_oids_.insert(oid);
+  if (merger_ != nullptr) {
+    record_read(make_descriptor_key(oid));
+  }
   ++context_.catalog_edit_id;
   context_.resolution_epoch = 0;
   catalog_->set_header(header_);
-  const auto retire_from = [&](const auto& descriptors) {
-    if (const auto* descriptor = descriptors.find_value(oid)) {
-      retired_descriptors_.push_back(*descriptor);
-    }
-  };
-  retire_from(catalog_->get_schemas());
-  retire_from(catalog_->get_relations());
-  retire_from(catalog_->get_enums());
-  retire_from(catalog_->get_roles());
-  retire_from(catalog_->get_routines());
-  retire_from(catalog_->get_domains());
-  if (const Relation* relation = catalog_->find_relation(oid)) {
+  retired_descriptors_.push_back(catalog_->share_descriptor(oid));
+  if (const Relation* relation = catalog_->select_database(0).find_relation(oid)) {
     discard_unreferenced_storage(*context_.transaction, *relation, replacement);
   }
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/session_merger.h"
 #include "sql/context/statement_context.h"
 #include "storage/expiry_history.h"
 
@@ -14,15 +15,17 @@ class DependencyGraph;
 
 // Changes the catalog within context.transaction. Each change is visible in context.catalog at
 // once. A replaced or removed descriptor stays valid as long as the editor.
-class CatalogEditor {
+class CatalogEditor final : private CatalogObserver {
  public:
-  // Requires certification of the transaction. `context` has a SchemaSession.
-  explicit CatalogEditor(StatementContext& context);
+  // Requires certification of the transaction. `context` has a SchemaSession. With `prefers_merge`,
+  // the change can commit beside independent ones, and its identifiers cost a separate commit. A
+  // transaction's first change decides for the later ones.
+  explicit CatalogEditor(StatementContext& context, bool prefers_merge = false);
   CatalogEditor(const CatalogEditor&) = delete;
   CatalogEditor& operator=(const CatalogEditor&) = delete;
-  ~CatalogEditor() { context_.catalog_edit_id = outer_edit_id_; }
+  ~CatalogEditor() override { context_.catalog_edit_id = outer_edit_id_; }
 
-  [[nodiscard]] const Catalog& get_catalog() const { return *catalog_; }
+  [[nodiscard]] const Catalog& get_catalog() const { return observed_catalog_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
   // As it was when the editor was created.
   [[nodiscard]] const Catalog& get_old_catalog() const { return old_catalog_; }
@@ -33,6 +36,8 @@ class CatalogEditor {
   // Returns an even OID and reserves the next one too, as types require.
   [[nodiscard]] Oid allocate_oid();
   [[nodiscard]] StorageId allocate_storage_id();
+  // Keeps the identifiers below those of `limits` from being allocated again.
+  void raise_allocators(const CatalogHeader& limits) { header_.raise_allocators(limits); }
 
   // Both reclaim, at commit, the indexes and sequence counters that are no longer referenced.
   // Putting a relation with other columns also adapts the definitions that use its row type.
@@ -53,13 +58,24 @@ class CatalogEditor {
   void finish();
 
  private:
+  void record_read(std::string_view key) override;
+  // Call after each change of catalog_.
+  void update_copies();
+  void keep_snapshot_if_permanent(Oid oid);
+  void write_name_keys(Oid oid);
   void check_memory_size() const;
   void retire_descriptor(Oid oid, const Relation* replacement);
 
   StatementContext& context_;
   const std::uint64_t outer_edit_id_ = context_.catalog_edit_id;
   const Catalog old_catalog_;
+  // Null unless the transaction merges its changes. Otherwise it certifies the header instead of
+  // each look-up.
+  SessionMerger* const merger_;
   std::shared_ptr<Catalog> catalog_;
+  // Copies of *catalog_: for context.catalog, and for get_catalog(), whose listings are no reads.
+  std::shared_ptr<Catalog> certified_catalog_ = std::make_shared<Catalog>();
+  Catalog observed_catalog_;
   CatalogHeader header_;
   std::vector<std::shared_ptr<const void>> retired_descriptors_;
   std::set<Oid> changed_oids_;

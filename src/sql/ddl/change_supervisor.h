@@ -41,6 +41,8 @@ class ChangeSupervisor {
 
   // The supervisor also drops the abandoned ones.
   TemporarySchemaRegistry temporary_schemas;
+  // A session that ends meanwhile leaves its change pending instead of removing it.
+  std::atomic<bool> is_node_draining = false;
 
  private:
   struct Observation {

@@ -6,6 +6,7 @@
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/functions/registry.h"
+#include "sql/types/collation.h"
 
 namespace quorate::sql {
 namespace {
@@ -65,7 +66,8 @@ std::vector<ConstraintClause> define_column(DdlContext& ddl, Relation& table,
   const ColumnIndex index = resolve_column(table, definition.colname);
   Column& column = table.columns[index];
   std::vector<ConstraintClause> clauses;
-  bool has_sequence = find_serial_type(*definition.type_name).has_value();
+  bool has_sequence =
+      definition.type_name != nullptr && find_serial_type(*definition.type_name).has_value();
   NodeList sequence_options;
   bool is_declared_nullable = false;
   int default_count = has_sequence ? 1 : 0;
@@ -129,10 +131,7 @@ Type resolve_column_type(const PgQuery__ColumnDef& definition, const StatementCo
   require_type_usage(*definition.type_name, context);
   const Type type = serial_type ? *serial_type : resolve_type_name(*definition.type_name, context);
   validate_compression(definition.compression, type);
-  if (definition.coll_clause != nullptr) {
-    validate_collation(QUORATE_NODES(*definition.coll_clause, collname), type, context);
-  }
-  return type;
+  return apply_collation(definition.coll_clause, type, context);
 }
 
 void reject_system_column_name(const Relation& relation, std::string_view name) {
@@ -149,6 +148,7 @@ ColumnIndex append_column(Relation& relation, Column column) {
                     column.name);
   }
   reject_system_column_name(relation, column.name);
+  require_determinate_collation(column.type.collation, fmt::format("column \"{}\"", column.name));
   const TypeCategory category = get_type_category(column.type);
   if (category == TypeCategory::pseudo || category == TypeCategory::unknown) {
     throw_sql_error(SqlState::invalid_table_definition, "column \"{}\" has pseudo-type {}",

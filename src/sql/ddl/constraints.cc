@@ -4,7 +4,9 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/table/partitions.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,7 +56,9 @@ void adopt_index(DdlContext& ddl, const Relation& table, const PgQuery__Constrai
                     index->name);
   }
   for (const IndexKey& key : index->keys) {
-    if (!index->is_unique || !index->predicate.empty() || !key.column || key.order != KeyOrder{}) {
+    if (!index->is_unique || !index->predicate.empty() || !key.column || key.order.is_descending ||
+        key.order.nulls_first || !key.operator_class.empty() ||
+        key.type.collation != table.columns[*key.column].type.collation) {
       throw_sql_error(SqlState::wrong_object_type,
                       "\"{}\" is not a unique index on columns in their default order",
                       index->name);
@@ -86,9 +90,7 @@ void add_key_constraint(DdlContext& ddl, const Relation& table, const Constraint
   if (clause.is_deferrable) {
     throw_unsupported("a deferrable primary key or unique constraint");
   }
-  if (syntax.n_including > 0) {
-    throw_unsupported("INCLUDE");
-  }
+
   require_default_storage(syntax.indexspace, "", "");
   for (const Node* option : QUORATE_NODES(syntax, options)) {
     require_ignorable_option(*option->def_elem);
@@ -100,6 +102,9 @@ void add_key_constraint(DdlContext& ddl, const Relation& table, const Constraint
   Constraint constraint{.oid = ddl.editor.allocate_oid(),
                         .kind = is_primary ? ConstraintKind::primary_key : ConstraintKind::unique};
   if (*syntax.indexname != '\0') {
+    if (table.partitioning) {
+      throw_unsupported("ADD CONSTRAINT ... USING INDEX on a partitioned table");
+    }
     adopt_index(ddl, table, syntax, std::move(constraint));
     return;
   }
@@ -107,15 +112,65 @@ void add_key_constraint(DdlContext& ddl, const Relation& table, const Constraint
   if (*syntax.conname != '\0') {
     ddl.require_unused_class_name(table.schema_oid, syntax.conname);
   }
-  constraint.name = is_primary
-                        ? choose_constraint_name(ddl, table, syntax, {}, "pkey")
-                        : choose_constraint_name(ddl, table, syntax, clause.column_names, "key");
+  const std::vector<std::string> included_names = get_strings(QUORATE_NODES(syntax, including));
+  std::vector<std::string> names = clause.column_names;
+  names.insert(names.end(), included_names.begin(), included_names.end());
+  constraint.name = is_primary ? choose_constraint_name(ddl, table, syntax, {}, "pkey")
+                               : choose_constraint_name(ddl, table, syntax, names, "key");
   Index index{.name = constraint.name,
               .is_unique = true,
               .has_distinct_nulls = syntax.nulls_not_distinct == 0};
   for (const ColumnIndex column : constraint.columns) {
     index.keys.push_back(make_column_key(table, column, ddl.context));
   }
+  add_included_columns(ddl, table, index, included_names);
+  add_index(ddl, table.oid, std::move(index), std::move(constraint));
+}
+
+void add_exclusion_constraint(DdlContext& ddl, const Relation& table,
+                              const PgQuery__Constraint& syntax) {
+  require_cluster_version(ddl, ClusterVersion::v6, "an exclusion constraint");
+  if (syntax.deferrable != 0 || table.partitioning) {
+    throw_unsupported("an exclusion constraint that is deferrable or on a partitioned table");
+  }
+  Index index{.predicate = make_index_predicate(ddl, table, syntax.where_clause),
+              .is_declared_as_gist = std::string_view(syntax.access_method) == "gist"};
+  require_default_storage(syntax.indexspace, index.is_declared_as_gist ? "" : syntax.access_method,
+                          "btree");
+  for (const Node* option : QUORATE_NODES(syntax, options)) {
+    require_ignorable_option(*option->def_elem);
+  }
+  const NodeList pairs = QUORATE_NODES(syntax, exclusions);
+  Constraint constraint{.oid = ddl.editor.allocate_oid(), .kind = ConstraintKind::exclusion};
+  index.exclusion_elements.resize(pairs.size());
+  for (const bool selects_equalities : {true, false}) {
+    for (std::size_t position = 0; position < pairs.size(); ++position) {
+      const NodeList pair = get_list_items(*pairs[position]);
+      const std::string name(get_string(*get_list_items(*pair[1]).back()));
+      if (name != "=" &&
+          (!index.is_declared_as_gist || (name != "<>" && name != "&&" && name != "-|-"))) {
+        throw_sql_error(
+            SqlState::wrong_object_type,
+            "operator {} cannot be used in an exclusion constraint with this index method", name);
+      }
+      if ((name == "=") == selects_equalities) {
+        index.exclusion_elements[position] = {static_cast<std::uint32_t>(index.keys.size()), name};
+        index.keys.push_back(make_index_key(ddl, table, *pair[0]->index_elem));
+        if (index.keys.back().order != KeyOrder{}) {
+          throw_unsupported("an order in an exclusion constraint");
+        }
+      }
+    }
+  }
+  for (const IndexKey& key : index.list_declared_keys()) {
+    if (key.column) {
+      constraint.columns.push_back(*key.column);
+    }
+  }
+  add_included_columns(ddl, table, index, get_strings(QUORATE_NODES(syntax, including)));
+  index.name = constraint.name =
+      choose_constraint_name(ddl, table, syntax, table.list_key_names(index), "excl");
+  ddl.require_unused_class_name(table.schema_oid, index.name);
   add_index(ddl, table.oid, std::move(index), std::move(constraint));
 }
 
@@ -179,7 +234,8 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
       ddl.catalog.resolve_relation(get_name(*syntax.pktable), ddl.context.search_path);
   require_relation_kind(parent, RelationKind::table);
   require_privilege(ddl.catalog, ddl.context.role_oid, parent, Privilege::references);
-  if (parent.expiry) {
+  if (std::ranges::any_of(list_partition_tree(ddl.catalog, parent),
+                          [](const Relation* member) { return member->expiry.has_value(); })) {
     throw_unsupported("a foreign key to a table with row expiry");
   }
   require_referable_persistence(ddl.catalog, table, parent);
@@ -221,12 +277,11 @@ void add_foreign_key(DdlContext& ddl, const Relation& table, const ConstraintCla
                       "invalid action for foreign key constraint containing generated column");
     }
   }
-  // Rewriting the parent's descriptor aborts its writers that do not know the constraint yet.
-  ddl.editor.edit_relation(parent.oid, [&](Relation& edited) {
-    if (std::ranges::count(edited.referencing_table_oids, table.oid) == 0) {
-      edited.referencing_table_oids.push_back(table.oid);
-    }
-  });
+  if (!is_complete_index(ddl.catalog, parent, *parent.find_index(constraint.index_oid))) {
+    throw_sql_error(SqlState::invalid_foreign_key,
+                    "a partition of table \"{}\" lacks the referenced index", parent.name);
+  }
+  add_referencing_table(ddl, parent.oid, table.oid);
   add_checked_constraint(ddl, table.oid, std::move(constraint),
                          syntax.skip_validation != 0 || clause.holds_for_existing_rows);
   if (clause.holds_for_existing_rows) {
@@ -261,6 +316,15 @@ ConstraintClause make_table_constraint_clause(const PgQuery__Constraint& syntax)
                                                             : QUORATE_NODES(syntax, keys)),
           .is_deferrable = syntax.deferrable != 0,
           .is_initially_deferred = syntax.initdeferred != 0};
+}
+
+void add_referencing_table(DdlContext& ddl, Oid parent_oid, Oid child_oid) {
+  // Rewriting the parent's descriptor aborts its writers that do not know the constraint yet.
+  ddl.editor.edit_relation(parent_oid, [&](Relation& edited) {
+    if (std::ranges::count(edited.referencing_table_oids, child_oid) == 0) {
+      edited.referencing_table_oids.push_back(child_oid);
+    }
+  });
 }
 
 void require_unused_constraint_name(const Relation& table, std::string_view name) {
@@ -323,7 +387,7 @@ void add_constraint(DdlContext& ddl, Oid table_oid, const ConstraintClause& clau
     case PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN:
       return add_foreign_key(ddl, table, clause);
     default:
-      throw_unsupported("an exclusion constraint");
+      return add_exclusion_constraint(ddl, table, *clause.syntax);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "sql/executor/execution.h"
 #include "sql/planner/plan_body.h"
 #include "sql/planner/standalone_expression.h"
+#include "sql/table/access_counters.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
 #include "sql/table/write_plan.h"
@@ -100,7 +101,11 @@ class CopyLoader {
       throw;
     }
     if (continues_in_bulk) {
-      row_count += load_remaining_rows();
+      // BulkLoader checks the references of the rows so far again.
+      modifications = {};
+      const std::uint64_t loaded_count = load_remaining_rows();
+      count_access(context_.catalog, plan_->table->oid, AccessCounter::inserted_rows, loaded_count);
+      row_count += loaded_count;
     }
     pipeline.end_operations();
     modifications.finish_statement(context_);
@@ -137,9 +142,22 @@ class CopyLoader {
   }
 
   std::optional<std::string_view> read_input() {
+    const TextEncoding* encoding = options_.get_stream_encoding(context_.evaluation->settings);
+    // The reader has now reached that byte, so the error names its line.
+    if (invalid_byte_) {
+      throw encoding->make_decoding_error(*invalid_byte_);
+    }
     const std::optional<std::string_view> bytes = client_.read_copy_data();
     progress_.add_bytes(bytes.value_or("").size());
-    return bytes;
+    if (encoding == nullptr || !bytes) {
+      return bytes;
+    }
+    decoded_input_.clear();
+    if (const std::string_view rest = encoding->decode_prefix(decoded_input_, *bytes);
+        !rest.empty()) {
+      invalid_byte_ = rest[0];
+    }
+    return decoded_input_;
   }
 
   bool read_record() {
@@ -170,6 +188,8 @@ class CopyLoader {
   const CopyRowParser parser_;
   Progress progress_{
       describe_operation(context_, "COPY FROM", "loading rows", *plan_->table, {{}, {}})};
+  std::string decoded_input_;
+  std::optional<char> invalid_byte_;
   CopyReader reader_;
   BinaryCopyReader binary_reader_;
 };
@@ -239,6 +259,9 @@ std::uint64_t copy_query_out(const Node& query, std::string_view source_text,
       }
     }
     line.push_back('\n');
+    if (const TextEncoding* encoding = options.get_stream_encoding(context.evaluation->settings)) {
+      encoding->encode_suffix(line, 0);
+    }
     client.write_copy_data(line);
   };
   client.begin_copy_out(names.size(), false);
@@ -314,7 +337,8 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
   if (is_input && table.kind == RelationKind::view && !table.triggers.empty()) {
     throw_unsupported("COPY into a view");
   }
-  if (table.kind != RelationKind::table &&
+  if ((table.kind != RelationKind::table || table.is_materialized_view() ||
+       (table.partitioning && !is_input)) &&
       (is_input || table.kind != RelationKind::virtual_table)) {
     throw_sql_error(SqlState::wrong_object_type, "cannot copy {} {} \"{}\"",
                     is_input ? "to" : "from", table.get_kind_name(), table.name);
@@ -327,6 +351,12 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     return copy_query_out(*parse_statements(query).at(0).node, {}, options, context, client);
   }
   require_privilege(catalog, context.role_oid, table, Privilege::insert);
+  if (is_row_security_active(catalog, context.role_oid, table)) {
+    throw SqlError(context.allows_row_security ? SqlState::feature_not_supported
+                                               : SqlState::insufficient_privilege,
+                   "COPY FROM not supported with row-level security")
+        .with_hint("Use INSERT statements instead.");
+  }
   require_assumed_role(context);
   if (context.is_read_only) {
     throw_sql_error(SqlState::read_only_sql_transaction,

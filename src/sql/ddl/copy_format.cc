@@ -21,11 +21,12 @@ bool is_line_break(char byte) {
 // The offset of the first of `bytes` in `text` from `offset` on, or the size of `text`. Unlike
 // find_first_of(), it tests many bytes per instruction.
 std::size_t find_any_byte(std::string_view text, std::size_t offset, auto... bytes) {
+  static_assert(std::endian::native == std::endian::little);
   using Block = char __attribute__((vector_size(16)));
   for (Block block; offset + sizeof(Block) <= text.size(); offset += sizeof(Block)) {
     std::memcpy(&block, &text[offset], sizeof(Block));
-    if (std::bit_cast<__uint128_t>(((block == bytes) | ...)) != 0) {
-      break;
+    if (const auto matches = std::bit_cast<__uint128_t>(((block == bytes) | ...)); matches != 0) {
+      return offset + static_cast<std::size_t>(__builtin_ctzg(matches)) / 8;
     }
   }
   while (offset < text.size() && ((text[offset] != bytes) && ...)) {

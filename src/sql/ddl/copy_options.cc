@@ -100,10 +100,7 @@ CopyOptions parse_copy_options(const PgQuery__CopyStmt& statement) {
     } else if (name == "force_null") {
       options.force_null = option.arg;
     } else if (name == "encoding") {
-      const std::string encoding = absl::AsciiStrToLower(text);
-      if (encoding != "utf8" && encoding != "utf-8" && encoding != "unicode") {
-        throw_unsupported(fmt::format("COPY encoding \"{}\"", text));
-      }
+      options.encoding = resolve_conversion(text);
     } else if (name == "freeze") {
       options.is_frozen = get_option_boolean(option);
     } else if (name != "format") {

@@ -6,6 +6,8 @@
 
 #include "sql/ddl/copy_format.h"
 #include "sql/parser/nodes.h"
+#include "sql/types/evaluation_context.h"
+#include "sql/types/text_encoding.h"
 
 namespace quorate::sql {
 
@@ -20,6 +22,13 @@ struct CopyOptions {
   const Node* force_quote = nullptr;
   const Node* force_not_null = nullptr;
   const Node* force_null = nullptr;
+  // ENCODING. Null for UTF-8.
+  std::optional<const TextEncoding*> encoding;
+
+  // That of the whole stream. In the binary format, each value has the session's instead.
+  [[nodiscard]] const TextEncoding* get_stream_encoding(const ValueSettings& settings) const {
+    return is_binary ? nullptr : encoding.value_or(settings.client_encoding);
+  }
 };
 
 // The result points into `statement`. Throws SqlError.

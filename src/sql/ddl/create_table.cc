@@ -4,6 +4,7 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
+#include "sql/ddl/partitioning.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/executor/execution.h"
@@ -27,9 +28,14 @@ class TableCreator {
  public:
   TableCreator(DdlContext& ddl, Relation table) : ddl_(ddl), table_(std::move(table)) {}
 
-  void create_from_elements(NodeList elements) {
+  // Both pointers may be null. A partition of `parent` has no columns of its own.
+  void create_from_elements(NodeList elements, const Relation* parent = nullptr,
+                            const PgQuery__PartitionSpec* partition_key = nullptr) {
+    if (parent != nullptr) {
+      inherit_columns(ddl_, *parent, table_);
+    }
     for (const Node* element : elements) {
-      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF) {
+      if (element->node_case == PG_QUERY__NODE__NODE_COLUMN_DEF && parent == nullptr) {
         append_column(table_, {.name = element->column_def->colname,
                                .type = resolve_column_type(*element->column_def, ddl_.context)});
       } else if (element->node_case == PG_QUERY__NODE__NODE_TABLE_LIKE_CLAUSE) {
@@ -42,6 +48,12 @@ class TableCreator {
     }
     ddl_.editor.put_descriptor(table_);
     clauses_ = define_columns(ddl_, table_.oid, elements);
+    if (partition_key != nullptr) {
+      set_partition_key(ddl_, table_.oid, *partition_key);
+    }
+    if (const Constraint* key = parent != nullptr ? parent->find_primary_key() : nullptr) {
+      inherit_index(ddl_, *parent, *parent->find_index(key->index_oid), table_.oid);
+    }
     remove_redundant_unique_clauses();
     add_constraints(PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY);
     copy_indexes(true);
@@ -94,6 +106,7 @@ class TableCreator {
     }
     map_expression(source, constraint.check_expression, types::boolean);
     constraint.comment.clear();
+    constraint.parent_oid = 0;
     return constraint;
   }
 
@@ -110,6 +123,8 @@ class TableCreator {
       const ConstraintClause& clause = clauses_[index];
       const auto is_equivalent = [&](const ConstraintClause& other) {
         return other.column_names == clause.column_names &&
+               get_strings(QUORATE_NODES(*other.syntax, including)) ==
+                   get_strings(QUORATE_NODES(*clause.syntax, including)) &&
                other.syntax->nulls_not_distinct == clause.syntax->nulls_not_distinct &&
                (other.syntax->contype == PG_QUERY__CONSTR_TYPE__CONSTR_PRIMARY ||
                 (other.syntax->contype == clause.syntax->contype && &other < &clause));
@@ -170,8 +185,15 @@ class TableCreator {
           map_expression(*source, key.expression, std::nullopt);
           key.column = key.column ? std::optional(map_column(*source, *key.column)) : std::nullopt;
         }
+        for (ColumnIndex& column : index.included_columns) {
+          column = map_column(*source, column);
+        }
+        index.parent_oid = 0;
         index.name = is_primary ? ddl_.choose_name(table_, {}, "pkey")
-                                : ddl_.choose_name(table_, names, original ? "key" : "idx");
+                                : ddl_.choose_name(table_, names,
+                                                   !index.exclusion_elements.empty() ? "excl"
+                                                   : original                        ? "key"
+                                                                                     : "idx");
         if ((options & like_comments) == 0) {
           index.comment.clear();
         }
@@ -243,10 +265,7 @@ void set_commit_action(const Catalog& catalog, Relation& table, PgQuery__OnCommi
 }  // namespace
 
 void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
-  if (statement.partspec != nullptr || statement.partbound != nullptr) {
-    throw_unsupported("table partitioning");
-  }
-  if (statement.n_inh_relations > 0) {
+  if (statement.n_inh_relations > 0 && statement.partbound == nullptr) {
     throw_unsupported("table inheritance");
   }
   if (statement.of_typename != nullptr) {
@@ -257,7 +276,14 @@ void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement) {
       ddl.make_relation(*statement.relation, RelationKind::table, statement.if_not_exists != 0);
   if (table) {
     set_commit_action(ddl.catalog, *table, statement.oncommit);
-    TableCreator(ddl, *table).create_from_elements(QUORATE_NODES(statement, table_elts));
+    const Relation* parent = statement.partbound != nullptr
+                                 ? &ddl.resolve_owned_table(*statement.inh_relations[0]->range_var)
+                                 : nullptr;
+    TableCreator(ddl, *table)
+        .create_from_elements(QUORATE_NODES(statement, table_elts), parent, statement.partspec);
+    if (parent != nullptr) {
+      attach_partition(ddl, parent->oid, table->oid, *statement.partbound);
+    }
     set_table_options(ddl, table->oid, QUORATE_NODES(statement, options));
   }
 }
@@ -293,13 +319,18 @@ std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__Int
   if (into.skip_data != 0) {
     return std::nullopt;
   }
-  const Relation& created = ddl.catalog.get_relation(table->oid);
+  return fill_table(ddl, ddl.catalog.get_relation(table->oid), plan, options.parameters);
+}
+
+std::uint64_t fill_table(DdlContext& ddl, const Relation& created,
+                         const std::shared_ptr<const Plan>& plan,
+                         std::span<const Value> parameters) {
   const std::shared_ptr<const WritePlan> write_plan =
       create_write_plan(created, ModificationCause::table_creation, ddl.context);
   StatementModifications modifications;
   ModificationPipeline pipeline(*write_plan, modifications, ddl.context);
   const QueryFrame frame(*ddl.context.transaction);
-  Execution execution(plan, options.parameters, ddl.context);
+  Execution execution(plan, parameters, ddl.context);
   Row row(created.columns.size());
   while (execution.next()) {
     std::ranges::copy(execution.get_row(), row.begin());

@@ -6,13 +6,16 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
+#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
+#include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,8 +23,11 @@ namespace {
 constexpr std::size_t max_name_size = 63;
 
 void require_current_database(std::string_view name) {
-  if (!name.empty() && name != database_name) {
-    throw_unsupported("a reference to another database");
+  if (!name.empty()) {
+    EvaluationScope::find_context()
+        ->get_service<SchemaSession>()
+        .get_context()
+        .catalog->require_current_database(name);
   }
 }
 
@@ -43,8 +49,13 @@ std::string join_name(std::string_view first, std::string_view second, std::stri
                      second.empty() ? "" : "_", truncate_at_character(second, second_size), suffix);
 }
 
-bool is_system_schema(Oid schema_oid) {
-  return schema_oid < first_user_oid && schema_oid != public_schema_oid;
+// A single statement can run again, which is cheaper than reserving identifiers unless it loses.
+bool expects_other_changes(const StatementContext& context) {
+  const Catalog catalog(context.catalog->select_database(0), nullptr);
+  return context.transaction->get_locks().get_implicit_locks().find_history() != nullptr ||
+         std::ranges::any_of(catalog.get_schemas(), [](const auto& entry) {
+           return is_temporary_schema_name(entry.second->name);
+         });
 }
 
 }  // namespace
@@ -116,7 +127,7 @@ ColumnIndex resolve_column(const Relation& relation, std::string_view name) {
 }
 
 void require_relation_kind(const Relation& relation, RelationKind kind) {
-  if (relation.kind != kind) {
+  if (relation.kind != kind || relation.is_materialized_view()) {
     throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a {}", relation.name,
                     Relation{.kind = kind}.get_kind_name());
   }
@@ -125,7 +136,7 @@ void require_relation_kind(const Relation& relation, RelationKind kind) {
 DdlContext::DdlContext(StatementContext& statement_context, UtilityClient& client,
                        std::string_view statement_source_text, bool is_only_statement)
     : context(statement_context),
-      editor(statement_context),
+      editor(statement_context, !is_only_statement || expects_other_changes(statement_context)),
       catalog(editor.get_catalog()),
       source_text(statement_source_text),
       allows_online_change(is_only_statement && !context.transaction->has_writes()),
@@ -186,9 +197,27 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
   if (schema_name == temporary_schema_alias ||
       schema_name == expand_schema_alias(temporary_schema_alias, context.search_path)) {
     require_cluster_version_4(*this, "a temporary object");
+    require_privilege(catalog, context.role_oid, catalog.get_database(), Privilege::temporary);
     const std::string name = client_.reserve_temporary_schema();
     if (catalog.find_schema(name) == nullptr) {
+<<<<<<< HEAD
       editor.put_descriptor(make_temporary_schema(editor.allocate_oid(), name));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      // The session uses it under any role.
+      editor.put_descriptor(Schema{
+          .oid = editor.allocate_oid(),
+          .name = name,
+          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
+                                               static_cast<std::uint16_t>(Privilege::create)}}}});
+=======
+      // The session uses it under any role.
+      editor.put_descriptor(Schema{
+          .oid = editor.allocate_oid(),
+          .name = name,
+          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
+                                               static_cast<std::uint16_t>(Privilege::create)}}},
+          .database_oid = catalog.get_database().oid});
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
     return catalog.resolve_schema(name);
   }
@@ -292,8 +321,13 @@ void DdlContext::require_owner(const Relation& relation) const {
 
 Oid DdlContext::resolve_role(const PgQuery__RoleSpec& role, bool allows_public) const {
   switch (role.roletype) {
-    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING:
-      return catalog.resolve_role(role.rolename).oid;
+    case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_CSTRING: {
+      const Oid oid = catalog.resolve_role(role.rolename).oid;
+      if (is_predefined_role(oid)) {
+        require_cluster_version(*this, ClusterVersion::v6, "a predefined role");
+      }
+      return oid;
+    }
     case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_PUBLIC:
       return allows_public ? public_role_oid : catalog.resolve_role("public").oid;
     case PG_QUERY__ROLE_SPEC_TYPE__ROLESPEC_SESSION_USER:

@@ -30,7 +30,7 @@ void require_distinct_options(NodeList options);
 
 // Throws 42703.
 [[nodiscard]] ColumnIndex resolve_column(const Relation& relation, std::string_view name);
-// Throws 42809.
+// Throws 42809, also for a materialized view.
 void require_relation_kind(const Relation& relation, RelationKind kind);
 
 // The state of one statement that changes the catalog. A descriptor that it returns stays valid,
@@ -48,6 +48,8 @@ class DdlContext {
   std::string_view source_text;
   // Whether a scan of existing rows may run after the commit.
   bool allows_online_change;
+  // That of the statement's last drop, which partitions repeat.
+  PgQuery__DropBehavior drop_behavior = PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT;
 
   [[nodiscard]] UtilityClient& get_client() { return client_; }
   // Call it for each object or action of a statement: every edit retains a descriptor.

@@ -144,10 +144,7 @@ void create_domain(DdlContext& ddl, const PgQuery__CreateDomainStmt& statement) 
     throw_sql_error(SqlState::datatype_mismatch, "\"{}\" is not a valid base type for a domain",
                     format_type(domain.base_type));
   }
-  if (statement.coll_clause != nullptr) {
-    validate_collation(QUORATE_NODES(*statement.coll_clause, collname), domain.base_type,
-                       ddl.context);
-  }
+  domain.base_type = apply_collation(statement.coll_clause, domain.base_type, ddl.context);
   if (const Domain* base = ddl.catalog.find_domain(domain.base_type.domain_oid)) {
     domain.default_expression = base->default_expression;
   }

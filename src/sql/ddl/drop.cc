@@ -6,11 +6,17 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/existing_rows.h"
+<<<<<<< HEAD
 #include "sql/ddl/row_type_dependents.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/ddl/partitioning.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -103,7 +109,12 @@ void ObjectDropper::require_cascade(std::string_view dropped, std::string_view d
 }
 
 void ObjectDropper::drop_relations(const std::set<Oid>& relation_oids) {
-  target_oids_.insert(relation_oids.begin(), relation_oids.end());
+  for (const Oid oid : relation_oids) {
+    if (const Relation* relation = ddl_.catalog.find_relation(oid)) {
+      std::ranges::transform(list_partition_tree(ddl_.catalog, *relation),
+                             std::inserter(target_oids_, target_oids_.end()), &Relation::oid);
+    }
+  }
   for (const Oid oid : relation_oids) {
     drop_relation(oid);
   }
@@ -142,6 +153,11 @@ void ObjectDropper::drop_relation(Oid relation_oid) {
         oids.push_back(site.relation_oid);
       }
     }
+    if (relation->partitioning) {
+      for (const PartitionScheme::Partition& partition : relation->partitioning->partitions) {
+        target_oids_.insert(oids.emplace_back(partition.oid));
+      }
+    }
     std::ranges::copy(get_owned_sequence_oids(relation->oid), std::back_inserter(oids));
     remove_relation(relation->oid);
   }
@@ -162,7 +178,13 @@ void ObjectDropper::remove_relation(Oid relation_oid) {
     ddl_.editor.edit_relation(relation_oid,
                               [](Relation& edited) { edited.column_rewrite.reset(); });
   }
-  drop_incoming_foreign_keys(relation_oid, 0, description);
+  for (const Relation* ancestor : list_ancestors(ddl_.catalog, *relation)) {
+    drop_incoming_foreign_keys(ancestor->oid, 0, description);
+  }
+  if (ddl_.catalog.find_relation(relation->parent_oid) != nullptr) {
+    ddl_.editor.edit_relation(relation->parent_oid,
+                              [&](Relation& parent) { erase_partition(parent, relation_oid); });
+  }
   for (const Constraint& constraint : ddl_.catalog.get_relation(relation_oid).constraints) {
     if (constraint.kind == ConstraintKind::foreign_key) {
       erase_constraint(ddl_.editor, relation_oid, constraint.oid);
@@ -214,8 +236,16 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
     case DefinitionSite::Kind::column_type:
       if (!relation->columns[column].is_dropped) {
         require_cascade(description, describe_column(*relation, column));
-        relation->kind == RelationKind::view ? drop_relation(relation_oid)
-                                             : remove_column(relation_oid, column);
+        !relation->view_query.empty() || is_partition_key_column(ddl_, *relation, column)
+            ? drop_relation(relation_oid)
+            : remove_column(relation_oid, column);
+      }
+      return;
+    case DefinitionSite::Kind::publication:
+      if (relation->feed.members.contains(site.element)) {
+        require_cascade(description, "publication of " + describe_relation(*relation));
+        ddl_.editor.edit_relation(
+            relation_oid, [&](Relation& edited) { edited.feed.members.erase(site.element); });
       }
       return;
     case DefinitionSite::Kind::trigger:
@@ -228,6 +258,17 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
         });
       }
       return;
+    case DefinitionSite::Kind::policy:
+      if (const auto policy = std::ranges::find(relation->policies, site.element, &Policy::oid);
+          policy != relation->policies.end()) {
+        require_cascade(description,
+                        fmt::format("policy {} on {}", policy->name, describe_relation(*relation)));
+        ddl_.editor.edit_relation(relation_oid, [&](Relation& edited) {
+          edited.policies.erase(edited.policies.begin() + (policy - relation->policies.begin()));
+        });
+      }
+      return;
+    case DefinitionSite::Kind::partition_key:
     case DefinitionSite::Kind::view:
       require_cascade(description, describe_relation(*relation));
       return drop_relation(relation_oid);
@@ -256,7 +297,12 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
     require_cascade(description, describe_column(*relation, column));
     remove_column(relation_oid, column);
   } else if (!relation->columns[column].default_expression.empty()) {
-    require_cascade(description, "default value for " + describe_column(*relation, column));
+    // A partition is about to lose the column that its root has lost.
+    if (list_ancestors(ddl_.catalog, *relation)
+            .back()
+            ->find_column(relation->columns[column].name)) {
+      require_cascade(description, "default value for " + describe_column(*relation, column));
+    }
     ddl_.editor.edit_relation(
         relation_oid, [&](Relation& edited) { edited.columns[column].default_expression = {}; });
   }
@@ -331,6 +377,7 @@ void ObjectDropper::drop_column(Oid table_oid, ColumnIndex column) {
 void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   ddl_.check_limits();
   const Relation& table = ddl_.catalog.get_relation(table_oid);
+  reject_partition_key_column(ddl_, table, column);
   const std::string description = describe_column(table, column);
   if (table.expiry && table.expiry->column == column) {
     throw_required_by(description, "option ttl_column of table " + table.name);
@@ -356,7 +403,14 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   }
   for (const Index& index : table.indexes) {
     if (ddl_.catalog.find_table_of_index(index.oid) != nullptr &&
+<<<<<<< HEAD
         (element_oids.contains(index.oid) ||
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+        (index_oids.contains(index.oid) ||
+=======
+        (index_oids.contains(index.oid) ||
+         std::ranges::count(index.included_columns, column) != 0 ||
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
          std::ranges::count(index.keys, column, &IndexKey::column) != 0)) {
       drop_index(table_oid, index.oid);
     }
@@ -447,6 +501,7 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
   for (const Node* object : QUORATE_NODES(statement, objects)) {
     switch (statement.remove_type) {
       case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+      case PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW:
       case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
       case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
         relation_oids.insert(resolve_dropped_class(ddl, statement, *object));
@@ -455,6 +510,9 @@ void drop_objects(DdlContext& ddl, const PgQuery__DropStmt& statement) {
         if (const Oid index_oid = resolve_dropped_class(ddl, statement, *object)) {
           other_oids.push_back(index_oid);
         }
+        break;
+      case PG_QUERY__OBJECT_TYPE__OBJECT_POLICY:
+        drop_policy(ddl, get_list_items(*object), if_exists);
         break;
       case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
         drop_trigger(ddl, get_list_items(*object), if_exists);

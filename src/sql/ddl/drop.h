@@ -21,7 +21,9 @@ void erase_constraint(CatalogEditor& editor, Oid table_oid, Oid constraint_oid);
 class ObjectDropper {
  public:
   ObjectDropper(DdlContext& ddl, PgQuery__DropBehavior behavior)
-      : ddl_(ddl), is_cascade_(is_cascade(behavior)) {}
+      : ddl_(ddl), is_cascade_(is_cascade(behavior)) {
+    ddl.drop_behavior = behavior;
+  }
 
   // The relations may depend on each other.
   void drop_relations(const std::set<Oid>& relation_oids);

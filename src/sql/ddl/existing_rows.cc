@@ -10,6 +10,8 @@
 #include "sql/expression/expression.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/index_text_rules.h"
+#include "sql/table/owner_scope.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
@@ -95,26 +97,53 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
           require_existing_values(context, table, primary_key->columns, row);
         }
         const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
-        const EntryKind kind =
-            encoder.encode_key(entry_key, row, clustered_key, *context.evaluation);
-        if (kind == EntryKind::absent) {
-          return;
-        }
-        const bool exists = (kind == EntryKind::unique || step.skips_existing_entries) &&
-                            context.transaction->get(entry_key, entry_value,
-                                                     {ReadIntent::uncertified, Visibility::latest});
-        if (!exists) {
-          context.transaction->put(entry_key, get_entry_value(kind, clustered_key),
-                                   cursor.get_expiry());
-        } else if (entry_value != get_entry_value(kind, clustered_key)) {
-          throw_duplicated_key(context, table, index, row);
-        }
+        encoder.visit_entries(
+            entry_key, row, clustered_key, *context.evaluation, [&](EntryKind kind) {
+              if (step.sorted_puts != nullptr) {
+                step.sorted_puts->add_put(entry_key, get_entry_value(kind, clustered_key),
+                                          cursor.get_expiry(), kind == EntryKind::unique ? 1 : 0);
+                return;
+              }
+              const bool exists =
+                  (kind == EntryKind::unique || step.skips_existing_entries) &&
+                  context.transaction->get(entry_key, entry_value,
+                                           {ReadIntent::uncertified, Visibility::latest});
+              if (!exists) {
+                context.transaction->put(entry_key, get_entry_value(kind, clustered_key),
+                                         cursor.get_expiry());
+              } else if (entry_value != get_entry_value(kind, clustered_key)) {
+                throw_duplicated_key(context, table, index, row);
+              }
+            });
       });
 }
 
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
                                                 const ScanStep& step) {
+<<<<<<< HEAD
   const MaintenanceScope maintenance(context, table.access.owner);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  std::optional<OwnerScope> owner;
+  // The expression of an ALTER TABLE runs as that statement's role.
+  if (const auto& rewrite = table.column_rewrite;
+      !rewrite ||
+      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
+          ResolvedKind::column) {
+    owner.emplace(context, table);
+  }
+=======
+  std::optional<OwnerScope> owner;
+  // The expression of an ALTER TABLE runs as that statement's role.
+  if (const auto& rewrite = table.column_rewrite;
+      !rewrite ||
+      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
+          ResolvedKind::column) {
+    owner.emplace(context, table);
+  }
+  // An online step has no CatalogEditor, but its index expressions must run as in one.
+  const ScopedAssignment edit_id(context.catalog_edit_id,
+                                 std::max<std::uint64_t>(context.catalog_edit_id, 1));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   const RowMirror mirror(table, context);
   const Constraint* pending_key =
       table.has_pending_primary_key() ? table.find_primary_key() : nullptr;
@@ -127,6 +156,13 @@ std::optional<std::string> copy_to_next_storage(StatementContext& context, const
           if (std::exchange(is_first_row, false)) {
             mirror.find_unused_key_range(row, *context.transaction);
           }
+        }
+        if (step.sorted_puts != nullptr) {
+          mirror.encode_copy(
+              row, cursor.get_expiry(), context, [&](const Mutation& put, bool is_row) {
+                step.sorted_puts->add_put(put.key, put.value, put.expiry, is_row ? 1 : 0);
+              });
+          return;
         }
         if ((step.skips_existing_entries || mirror.is_volatile()) &&
             mirror.contains_row(row, *context.transaction)) {
@@ -168,8 +204,9 @@ bool can_validate_on_workers(StatementContext& context, const Relation& table,
                              const Constraint& constraint) {
   if (constraint.kind == ConstraintKind::foreign_key) {
     const ForeignKey foreign_key(*context.catalog, table, constraint);
-    return !context.transaction->has_written_in(
-        get_index_keys(*foreign_key.parent_index).get_range());
+    return !foreign_key.parent->partitioning &&
+           !context.transaction->has_written_in(
+               get_index_keys(*foreign_key.parent_index).get_range());
   }
   if (constraint.kind == ConstraintKind::not_null) {
     return true;
@@ -330,6 +367,12 @@ void mark_complete(Relation& table, Oid pending_oid) {
   });
 }
 
+void visit_existing_rows(StatementContext& context, const Relation& table,
+                         absl::FunctionRef<void(const Row&)> visitor) {
+  scan_rows(context, table, list_all_columns(table), {},
+            [&](Row& row, const Cursor&) { visitor(row); });
+}
+
 std::size_t measure_table(StatementContext& context, const Relation& table, std::size_t limit) {
   Cursor cursor = context.transaction->scan_prefix(
       make_storage_prefix(table.get_clustered_index().storage_id), ScanDirection::forward,
@@ -359,6 +402,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   for (Index& index : new_table.indexes) {
     index.storage_id = editor.allocate_storage_id();
     index.next_storage_id = {};
+    assign_text_rules(new_table, index, context);
   }
   for (Column& column : new_table.columns) {
     column.missing_value.reset();

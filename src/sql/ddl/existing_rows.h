@@ -13,6 +13,7 @@
 #include "runtime/progress.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/table/row_codec.h"
+#include "transaction/workspace/row_segment.h"
 
 namespace quorate::sql {
 
@@ -26,6 +27,9 @@ struct ScanStep {
   bool skips_existing_entries = false;
   // Optional.
   Progress* progress = nullptr;
+  // If set, it receives the puts instead of the transaction, and the caller checks their
+  // uniqueness.
+  RowSegmentBuilder* sorted_puts = nullptr;
 };
 
 [[nodiscard]] OperationDescription describe_change(const StatementContext& context,
@@ -41,6 +45,10 @@ struct ScanStep {
                                                                const Relation& table,
                                                                Oid pending_oid, ScanStep step);
 void mark_complete(Relation& table, Oid pending_oid);
+
+// Locks the table against writers, and visits its rows with all their columns.
+void visit_existing_rows(StatementContext& context, const Relation& table,
+                         absl::FunctionRef<void(const Row&)> visitor);
 
 // Counts the bytes of the table's rows, up to a little above `limit`, without certifying them.
 [[nodiscard]] std::size_t measure_table(StatementContext& context, const Relation& table,

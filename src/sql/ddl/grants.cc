@@ -3,11 +3,17 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 
 namespace quorate::sql {
 namespace {
+
+// For ALL ... IN SCHEMA, which must not miss an object that commits first.
+void record_listing(const DdlContext& ddl) {
+  SchemaSession::from_context(ddl.context).get_merger().record_listing();
+}
 
 std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
                                std::uint16_t allowed_privileges, std::string_view kind_name) {
@@ -17,9 +23,8 @@ std::uint16_t parse_privileges(const PgQuery__GrantStmt& statement,
       throw_unsupported("a column privilege");
     }
     const std::string_view keyword = node->access_priv->priv_name;
-    const PrivilegeName* name =
-        std::ranges::find(privilege_names, keyword, &PrivilegeName::keyword);
-    if (name == std::end(privilege_names)) {
+    const PrivilegeName* name = find_privilege(keyword);
+    if (name == nullptr) {
       throw_sql_error(SqlState::syntax_error, "unrecognized privilege type \"{}\"", keyword);
     }
     if ((combine_privileges(name->privilege) & allowed_privileges) == 0) {
@@ -83,6 +88,7 @@ std::vector<const Relation*> resolve_relations(DdlContext& ddl,
       continue;
     }
     const Oid schema_oid = ddl.catalog.resolve_schema(get_string(*object)).oid;
+    record_listing(ddl);
     for (const Relation* relation : ddl.list_user_relations()) {
       if (relation->schema_oid == schema_oid && relation->sequence.has_value() == is_sequence) {
         relations.push_back(relation);
@@ -100,6 +106,7 @@ std::vector<Routine> resolve_routines(DdlContext& ddl, const PgQuery__GrantStmt&
       continue;
     }
     const Oid schema_oid = ddl.catalog.resolve_schema(get_string(*object)).oid;
+    record_listing(ddl);
     for (const auto& [oid, routine] : ddl.catalog.get_routines()) {
       ddl.check_limits();
       if (routine->schema_oid == schema_oid && has_kind(*routine, statement.objtype)) {
@@ -142,9 +149,10 @@ void change_default_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statem
   if (!is_member_of_role(ddl.catalog, ddl.context.role_oid, role_oid)) {
     throw_sql_error(SqlState::insufficient_privilege, "must be member of role \"{}\"", role.name);
   }
+  const Oid scope_oid = schema_oid != 0 ? schema_oid : get_database_key(ddl.context.database_oid);
   std::vector<DefaultPrivileges>& entries = role.default_privileges;
   auto entry = std::ranges::find_if(entries, [&](const DefaultPrivileges& defaults) {
-    return defaults.schema_oid == schema_oid && defaults.target == target;
+    return defaults.schema_oid == scope_oid && defaults.target == target;
   });
   if (target == GrantTarget::routine) {
     require_cluster_version_4(ddl, "a default privilege on functions");
@@ -152,7 +160,7 @@ void change_default_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statem
   const AccessControl initial_access{
       role_oid, schema_oid == 0 ? list_initial_grants(target) : std::vector<Grant>()};
   if (entry == entries.end()) {
-    entry = entries.insert(entry, {ddl.editor.allocate_oid(), schema_oid, target, initial_access});
+    entry = entries.insert(entry, {ddl.editor.allocate_oid(), scope_oid, target, initial_access});
   }
   const std::string kind_name = absl::AsciiStrToLower(get_object_type_name(statement.objtype));
   apply_grants(ddl, statement, entry->access,
@@ -245,13 +253,20 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       }
       return;
     case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
-      // Every role that can log in already has CONNECT.
-      if (statement.is_grant != 0 && statement.n_privileges == 1 && statement.n_objects == 1 &&
-          std::string_view(statement.privileges[0]->access_priv->priv_name) == "connect" &&
-          get_string(*statement.objects[0]) == database_name) {
-        return;
+      for (const Node* object : QUORATE_NODES(statement, objects)) {
+        const std::uint16_t privileges =
+            parse_privileges(statement, all_database_privileges, "database");
+        // Below version 4, PUBLIC cannot have lost CONNECT.
+        if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v4 &&
+            statement.is_grant != 0 && privileges == combine_privileges(Privilege::connect) &&
+            ddl.catalog.resolve_database(get_string(*object)).oid == default_database_oid) {
+          continue;
+        }
+        Database database = resolve_owned_database(ddl, get_string(*object));
+        apply_grants(ddl, statement, database.access, privileges);
+        ddl.editor.put_descriptor(std::move(database));
       }
-      [[fallthrough]];
+      return;
     default:
       throw_unsupported("a privilege on a " + get_object_type_name(statement.objtype));
   }

@@ -3,10 +3,14 @@
 #include <algorithm>
 #include <utility>
 
+#include <absl/hash/hash.h>
+
 #include "common/random.h"
 #include "runtime/thread_allocations.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/table/index_zones.h"
 #include "sql/table/table_lock.h"
+#include "transaction/catalog_merge.h"
 #include "transaction/limits.h"
 #include "transaction/row_deadlines.h"
 
@@ -42,6 +46,11 @@ void require_condition(bool is_met, std::string_view reason) {
         .with_detail(fmt::format("COPY can write more only {}.", reason))
         .with_hint("Split the input, and commit after each part.");
   }
+}
+
+Cursor scan_own_rows(const StatementContext& context, std::string_view prefix) {
+  return context.transaction->scan_prefix(prefix, ScanDirection::forward,
+                                          {ReadIntent::uncertified, Visibility::latest});
 }
 
 void refresh_snapshot(Transaction& transaction) {
@@ -82,7 +91,8 @@ LoadStorage::LoadStorage(const Relation& table, StatementContext& context)
         make_storage_prefix(old_storage_id), make_storage_prefix(first_storage_id_ + offset++));
   }
   insert_options_.check_interrupts = [this] { lane_.tasks.check_cancellation(); };
-  start_batch(read_written_rows());
+  written_rows_hash_ = hash_written_rows();
+  start_batch(sort_batch(read_written_rows()));
 }
 
 void LoadStorage::require_empty_table() const {
@@ -96,8 +106,9 @@ void LoadStorage::reserve_storage() {
   Transaction& transaction = *context_.transaction;
   const std::string header_key = make_descriptor_key(catalog_header_oid);
   // Its commit may then overwrite the header, and no rollback may restore one without the
-  // reservation.
-  const bool has_used_header = transaction.has_used_range({header_key, header_key + '\0'});
+  // reservation. A merge keeps the reservation either way.
+  const bool has_used_header = !CatalogMerge(transaction).is_enabled() &&
+                               transaction.has_used_range({header_key, header_key + '\0'});
   require_condition(!has_used_header || !context_.has_savepoints,
                     "in a transaction that has no savepoint or has run no schema change");
   while (true) {
@@ -141,10 +152,8 @@ std::vector<RowSegment> LoadStorage::read_written_rows() const {
   Transaction& transaction = *context_.transaction;
   RowSegmentBuilder builder;
   for (const StorageId storage_id : old_storage_ids_) {
-    for (Cursor cursor =
-             transaction.scan_prefix(make_storage_prefix(storage_id), ScanDirection::forward,
-                                     {ReadIntent::uncertified, Visibility::latest});
-         cursor.next(); context_.check_interrupts()) {
+    for (Cursor cursor = scan_own_rows(context_, make_storage_prefix(storage_id)); cursor.next();
+         context_.check_interrupts()) {
       builder.add_put(cursor.get_key(), cursor.get_value(), cursor.get_expiry(), 0);
     }
   }
@@ -159,20 +168,59 @@ std::vector<RowSegment> LoadStorage::read_written_rows() const {
   return segments;
 }
 
+std::size_t LoadStorage::hash_written_rows() const {
+  std::size_t hash = 0;
+  for (Cursor cursor =
+           scan_own_rows(context_, make_storage_prefix(table_.get_clustered_index().storage_id));
+       cursor.next(); context_.check_interrupts()) {
+    hash = absl::HashOf(hash, cursor.get_key(), cursor.get_value());
+  }
+  return hash;
+}
+
+// The entries were computed with the rules of the old storage.
+void LoadStorage::copy_zone_rules() const {
+  std::vector<std::pair<std::string, std::string>> rules;
+  for (std::size_t offset = 0; offset < old_storage_ids_.size(); ++offset) {
+    const std::string prefix = make_index_zone_prefix(old_storage_ids_[offset]);
+    for (Cursor cursor = scan_own_rows(context_, prefix); cursor.next();) {
+      rules.emplace_back(make_index_zone_prefix(first_storage_id_ + offset)
+                             .append(cursor.get_key().substr(prefix.size())),
+                         cursor.get_value());
+    }
+  }
+  for (const auto& [key, definition] : rules) {
+    context_.transaction->put(key, definition);
+  }
+}
+
+std::vector<RowSegment> LoadStorage::sort_batch(const std::vector<RowSegment>& segments) const {
+  return BulkInserter(*context_.transaction)
+      .sort_rows(segments,
+                 {insert_options_.prefix_replacements, context_.evaluation->check_interrupts});
+}
+
 void LoadStorage::start_batch(std::vector<RowSegment> segments) {
+<<<<<<< HEAD
   // Without the table's lock the load cannot commit, however many batches follow.
   context_.transaction->get_locks().throw_if_lock_lost();
   lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) {
+=======
+  lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) mutable {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     // Other threads free what a commit allocates, so it must not add up as the session's.
     const std::int64_t initial_size = get_fiber_allocated_size();
-    commit_batch(segments);
+    commit_batch(std::move(segments));
     add_thread_allocated_size(initial_size - get_fiber_allocated_size());
   });
 }
 
-void LoadStorage::commit_batch(const std::vector<RowSegment>& segments) try {
+void LoadStorage::commit_batch(std::vector<RowSegment> segments) try {
   Transaction batch = transaction_manager_.begin({.starts_with_write = true, .client = &lane_});
   require_reservation(batch, first_storage_id_);
+<<<<<<< HEAD
   for (const RowSegment& segment : segments) {
     for (std::size_t index = 0; table_.expiry && index < segment.get_count(); ++index) {
       if (const WallTime expiry = segment.get_put(index).expiry; expiry != expired_put_expiry) {
@@ -181,6 +229,11 @@ void LoadStorage::commit_batch(const std::vector<RowSegment>& segments) try {
     }
   }
   duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
+=======
+  duplicate_ = BulkInserter(batch).insert_sorted_rows(std::move(segments), insert_options_);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (!duplicate_) {
     batch.commit();
   }
@@ -202,6 +255,9 @@ StorageId LoadStorage::get_new_storage_id(const Index& index) const {
 
 void LoadStorage::attach_to_table() {
   Transaction& transaction = *context_.transaction;
+  require_condition(hash_written_rows() == written_rows_hash_,
+                    "if no function writes to the table meanwhile");
+  copy_zone_rules();
   // Otherwise any schema change between this one and the commit would undo the whole load.
   const std::string header_key = make_descriptor_key(catalog_header_oid);
   transaction.get_locks().lock_range({header_key, header_key + '\0'}, header_key,
@@ -215,10 +271,9 @@ void LoadStorage::attach_to_table() {
       /*requires_live_rows=*/table_.expiry && !table_.expiry->column);
   SchemaSession::from_context(context_).refresh_catalog();
   transaction.record_effect(Effect::schema_change);
-  CatalogEditor editor(context_);
+  CatalogEditor editor(context_, /*prefers_merge=*/CatalogMerge(transaction).is_enabled());
   // A header that this transaction wrote earlier lacks the reservation.
-  while (editor.allocate_storage_id() < first_storage_id_ + old_storage_ids_.size()) {
-  }
+  editor.raise_allocators({.next_storage_id = first_storage_id_ + old_storage_ids_.size()});
   editor.edit_relation(table_.oid, [&](Relation& edited) {
     for (Index& index : edited.indexes) {
       index.storage_id = get_new_storage_id(index);

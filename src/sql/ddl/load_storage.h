@@ -25,7 +25,9 @@ class LoadStorage {
   // object.
   LoadStorage(const Relation& table, StatementContext& context);
 
-  // `segments` have the keys of the table's current storage. Precondition: no batch is running.
+  // `segments` have the keys of the table's current storage.
+  [[nodiscard]] std::vector<RowSegment> sort_batch(const std::vector<RowSegment>& segments) const;
+  // `segments` are a result of sort_batch(). Precondition: no batch is running.
   void start_batch(std::vector<RowSegment> segments);
   // Returns at once if none is running. After a duplicate, the batch is not stored.
   [[nodiscard]] std::optional<DuplicateKey> wait_for_batch();
@@ -47,7 +49,9 @@ class LoadStorage {
   void reserve_storage();
   [[nodiscard]] StorageId get_new_storage_id(const Index& index) const;
   [[nodiscard]] std::vector<RowSegment> read_written_rows() const;
-  void commit_batch(const std::vector<RowSegment>& segments);
+  [[nodiscard]] std::size_t hash_written_rows() const;
+  void copy_zone_rules() const;
+  void commit_batch(std::vector<RowSegment> segments);
 
   const Relation& table_;
   StatementContext& context_;
@@ -55,6 +59,8 @@ class LoadStorage {
   // The table's storage identifiers in ascending order, whose replacements are consecutive.
   std::vector<StorageId> old_storage_ids_;
   StorageId first_storage_id_;
+  // Of the rows that the constructor has copied.
+  std::size_t written_rows_hash_ = 0;
   BulkInsertOptions insert_options_;
   std::optional<DuplicateKey> duplicate_;
   // Of the rows of all batches.

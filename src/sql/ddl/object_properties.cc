@@ -8,26 +8,12 @@
 namespace quorate::sql {
 namespace {
 
-Oid resolve_new_owner(const DdlContext& ddl, const PgQuery__RoleSpec& role) {
-  const Oid oid = ddl.resolve_role(role);
-  if (!is_member_of_role(ddl.catalog, ddl.context.role_oid, oid)) {
-    throw_sql_error(SqlState::insufficient_privilege, "must be member of role \"{}\"",
-                    ddl.catalog.resolve_role(oid).name);
-  }
-  return oid;
-}
-
 // Otherwise the new owner would get an object that it could not have created.
 void require_owner_creation(const DdlContext& ddl, Oid owner_oid, Oid schema_oid) {
   if (!is_superuser(ddl.catalog, ddl.context.role_oid)) {
     require_privilege(ddl.catalog, owner_oid, ddl.catalog.get_schema(schema_oid),
                       Privilege::create);
   }
-}
-
-void set_owner(AccessControl& access, Oid owner_oid) {
-  access.owner = owner_oid;
-  std::erase_if(access.grants, [&](const Grant& grant) { return grant.grantee == owner_oid; });
 }
 
 void comment_on_member(DdlContext& ddl, const PgQuery__CommentStmt& statement) {
@@ -68,11 +54,23 @@ void comment_on_index(DdlContext& ddl, const PgQuery__CommentStmt& statement) {
 
 }  // namespace
 
-void require_schema_creation(const DdlContext& ddl, std::string_view name) {
-  if (!is_superuser(ddl.catalog, ddl.context.role_oid)) {
-    throw_sql_error(SqlState::insufficient_privilege, "permission denied for database {}",
-                    database_name);
+Oid resolve_new_owner(const DdlContext& ddl, const PgQuery__RoleSpec& role) {
+  const Oid oid = ddl.resolve_role(role);
+  if (!is_member_of_role(ddl.catalog, ddl.context.role_oid, oid)) {
+    throw_sql_error(SqlState::insufficient_privilege, "must be member of role \"{}\"",
+                    ddl.catalog.resolve_role(oid).name);
   }
+  return oid;
+}
+
+void set_owner(AccessControl& access, Oid owner_oid) {
+  access.owner = owner_oid;
+  std::erase_if(access.grants, [&](const Grant& grant) { return grant.grantee == owner_oid; });
+}
+
+void require_schema_creation(const DdlContext& ddl, std::string_view name) {
+  require_privilege(ddl.catalog, ddl.context.role_oid, ddl.catalog.get_database(),
+                    Privilege::create);
   if (name.starts_with("pg_")) {
     throw SqlError(SqlState::reserved_name, fmt::format("unacceptable schema name \"{}\"", name))
         .with_detail("The prefix \"pg_\" is reserved for system schemas.");
@@ -96,7 +94,8 @@ void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement) 
   ddl.editor.put_descriptor(
       Schema{.oid = ddl.editor.allocate_oid(),
              .name = name,
-             .access = make_default_access(ddl.catalog, owner_oid, 0, GrantTarget::schema)});
+             .access = make_default_access(ddl.catalog, owner_oid, 0, GrantTarget::schema),
+             .database_oid = ddl.catalog.get_database().oid});
 }
 
 void set_unlogged(DdlContext& ddl, const Relation& table, bool is_unlogged) {
@@ -149,6 +148,8 @@ void change_object_owner(DdlContext& ddl, const PgQuery__AlterOwnerStmt& stateme
   };
   if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
     store_with_new_owner(ddl.resolve_owned_schema(get_string(*statement.object)));
+  } else if (statement.object_type == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) {
+    change_database_owner(ddl, get_string(*statement.object), *statement.newowner);
   } else if (is_schema_object_type(statement.object_type)) {
     std::visit(
         [&](const auto& descriptor) {
@@ -171,6 +172,7 @@ void set_comment(DdlContext& ddl, const PgQuery__CommentStmt& statement) {
   };
   switch (statement.objtype) {
     case PG_QUERY__OBJECT_TYPE__OBJECT_TABLE:
+    case PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW:
     case PG_QUERY__OBJECT_TYPE__OBJECT_VIEW:
     case PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE:
       return store_with_comment(
@@ -182,6 +184,10 @@ void set_comment(DdlContext& ddl, const PgQuery__CommentStmt& statement) {
       return comment_on_index(ddl, statement);
     case PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA:
       return store_with_comment(ddl.resolve_owned_schema(get_string(*statement.object)));
+    case PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE:
+      return store_with_comment(resolve_owned_database(ddl, get_string(*statement.object)));
+    case PG_QUERY__OBJECT_TYPE__OBJECT_POLICY:
+      return comment_on_policy(ddl, statement);
     case PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER:
       return comment_on_trigger(ddl, statement);
     case PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT:

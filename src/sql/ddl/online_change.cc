@@ -13,12 +13,22 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/scan_partitions.h"
+<<<<<<< HEAD
 #include "sql/ddl/schema_objects.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/ddl/sorted_step.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/ddl/step_client.h"
 #include "sql/expression/expression.h"
+#include "sql/expression/stored_expression.h"
 #include "sql/table/table_lock.h"
+#include "sql/table/table_parts.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
+#include "transaction/bulk_insert.h"
+#include "transaction/catalog_merge.h"
 #include "transaction/parallel_ranges.h"
 #include "transaction/transaction_manager.h"
 
@@ -28,6 +38,9 @@ namespace {
 // A step's write-set is applied as a unit, so its size bounds the delay of other commits.
 constexpr std::size_t max_build_step_row_count = 4096;
 constexpr std::size_t max_validation_step_row_count = 65536;
+// Fewer bytes of rows do not repay a sorted step.
+constexpr std::uint64_t min_sorted_input_size = std::uint64_t{8} << 20U;
+constexpr std::uint64_t first_sorted_input_size = std::uint64_t{64} << 10U;
 // A table up to this size is reclustered within the transaction that adds its primary key.
 constexpr std::size_t max_rewritten_table_size = std::size_t{64} << 20U;
 // A failed change restricts writers until its removal, so that waits only this long for them.
@@ -152,6 +165,18 @@ std::int64_t get_allocated_size() {
   return get_current_fiber() != nullptr ? get_fiber_allocated_size() : get_thread_allocated_size();
 }
 
+// Workers have accounts of their own, and other threads free what their commits allocate.
+class AllocationReset {
+ public:
+  AllocationReset() = default;
+  AllocationReset(const AllocationReset&) = delete;
+  AllocationReset& operator=(const AllocationReset&) = delete;
+  ~AllocationReset() { add_thread_allocated_size(initial_size_ - get_allocated_size()); }
+
+ private:
+  std::int64_t initial_size_ = get_allocated_size();
+};
+
 class OnlineChange {
  public:
   OnlineChange(StatementContext& context, Oid table_oid, Oid pending_oid,
@@ -174,12 +199,18 @@ class OnlineChange {
         std::vector<std::size_t> indexes;
         if (try_step([&](const Relation& table) { indexes = advance_change(table); }) &&
             !indexes.empty()) {
+          run_sorted_steps();
           run_workers(indexes);
         }
       }
     } catch (const std::exception& error) {
       if (is_node_failure(error, client_)) {
         throw;
+      }
+      // Not a rewrite, which a client that repeats its statement would apply twice.
+      if (is_index_build_ && supervisor.is_node_draining && client_ != nullptr &&
+          client_->is_abandoned()) {
+        throw CommitOutcomeUnknownError("the node is draining, and the index build continues");
       }
       remove_change();
       if (state_ != State::complete && state_ != State::unknown) {
@@ -293,9 +324,15 @@ class OnlineChange {
   // Runs `body` and commits, if the change is still pending. Returns false after a conflict.
   bool try_transaction(absl::FunctionRef<void(const Relation&)> body) {
     StepClient step_client(client_, context_.evaluation->check_interrupts, lock_timeout_);
-    // A step must lose to the removal of an entry that it has not yet written.
+    // A step must lose to the removal of an entry that it has not yet written. A sorted one
+    // certifies the rows instead.
     Transaction transaction = session_.get_service().get_transaction_manager().begin(
-        {.allows_revalidation = false, .client = &step_client});
+        {.allows_revalidation = is_step_sorted_, .client = &step_client});
+    // Such a step cannot merge, so a stream of other schema changes would starve the last one.
+    if (std::exchange(has_lost_header_, false)) {
+      CatalogMerge(transaction).lock_header(min_header_lock_lifetime);
+      std::ignore = transaction.refresh_snapshot();
+    }
     Transaction* const outer_transaction = std::exchange(context_.transaction, &transaction);
     const absl::Cleanup restore_context = [&] { context_.transaction = outer_transaction; };
     session_.refresh_catalog();
@@ -304,15 +341,17 @@ class OnlineChange {
     if (state_ != State::pending) {
       return true;
     }
+    is_index_build_ = table->find_index(pending_oid_) != nullptr;
     if (const Constraint* constraint = table->find_constraint(pending_oid_);
         constraint != nullptr && constraint->kind == ConstraintKind::not_null) {
       not_null_column_ = constraint->columns[0];
     }
     try {
       body(*table);
-      transaction.commit();
+      transaction.commit({.may_lock_keys = false});
       return true;
-    } catch (const ConflictError&) {
+    } catch (const ConflictError& conflict) {
+      has_lost_header_ = is_catalog_summary_key(conflict.key);
       return false;
     }
   }
@@ -387,6 +426,67 @@ class OnlineChange {
     progress_->add_bytes(done_size);
   }
 
+  // Returns at the end of the table, or after the first step that meets another writer.
+  void run_sorted_steps() try {
+    const ScopedAssignment sorted(is_step_sorted_, true);
+    std::uint64_t input_size = first_sorted_input_size;
+    const auto run_step = [&](const Relation& table) {
+      input_size = scan_sorted_rows(table, input_size);
+    };
+    for (bool is_committed = true; is_committed && input_size > 0 && state_ == State::pending;) {
+      const AllocationReset allocations;
+      is_committed = try_step(run_step);
+    }
+  } catch (const SqlError& error) {
+    // Smaller steps may fit.
+    if (error.sqlstate != SqlState::out_of_memory) {
+      throw;
+    }
+  }
+
+  // Returns the input_size for the next sorted step, or zero if there should be none.
+  std::uint64_t scan_sorted_rows(const Relation& table, std::uint64_t input_size) {
+    constexpr std::uint64_t max_growth_factor = 8;
+    constexpr std::uint64_t max_input_size = std::uint64_t{1} << 30U;
+    Transaction& transaction = *context_.transaction;
+    if (table.find_constraint(pending_oid_) != nullptr) {
+      return 0;
+    }
+    std::vector<ScanPartition> partitions =
+        load_scan_partitions(context_, table, pending_oid_, /*is_divisible=*/true);
+    const auto first = std::ranges::find_if_not(partitions, &ScanPartition::is_finished);
+    if (first == partitions.end()) {
+      return 0;
+    }
+    auto last = first;
+    while (last + 1 != partitions.end() && last[1].next_key == last->end_key) {
+      ++last;
+    }
+    RangeSplitter splitter = make_range_splitter(context_, {first->next_key, last->end_key});
+    if (splitter.get_remaining_size() < min_sorted_input_size) {
+      return 0;
+    }
+    // A small first step stores progress, or meets a writer, before much work depends on it.
+    const RangeSplitter::Part part = splitter.take_part(input_size);
+    const std::size_t batch_size = BulkInserter(transaction).get_batch_size();
+    const std::size_t max_output_size = 4 * batch_size;
+    const std::optional<std::size_t> output_size = try_sorted_step(
+        context_, table, pending_oid_, part.get_range(), max_output_size, *progress_);
+    if (!output_size) {
+      return 0;
+    }
+    // These rows are stored more densely than those before them.
+    if (*output_size > max_output_size) {
+      return input_size > first_sorted_input_size ? input_size / max_growth_factor : 0;
+    }
+    for (auto partition = first; partition <= last && partition->next_key < part.end; ++partition) {
+      partition->next_key = std::min(part.end, partition->end_key);
+      write_scan_partition(transaction, pending_oid_, partition - partitions.begin(), *partition);
+    }
+    return std::min({input_size * batch_size / (*output_size + 1), input_size * max_growth_factor,
+                     max_input_size});
+  }
+
   void run_workers(std::span<const std::size_t> indexes) {
     SchemaService& service = session_.get_service();
     const EvaluationContext evaluation = *context_.evaluation;
@@ -402,10 +502,7 @@ class OnlineChange {
       change.progress_ = progress_;
       change.scan_partition(indexes[task_index]);
     };
-    // The workers have accounts of their own, and other threads free what their commits allocate.
-    const absl::Cleanup forget_allocations = [initial_size = get_allocated_size()] {
-      add_thread_allocated_size(initial_size - get_allocated_size());
-    };
+    const AllocationReset allocations;
     try {
       // A slow expression yields rarely, so half of the threads stay free for other work.
       run_background_tasks(indexes.size(), lane_count_, run_worker, evaluation.check_interrupts,
@@ -459,6 +556,9 @@ class OnlineChange {
   std::shared_ptr<Progress> progress_;
   std::size_t step_row_count_ = max_build_step_row_count / 4;
   bool has_conflicted_ = false;
+  bool has_lost_header_ = false;
+  bool is_index_build_ = false;
+  bool is_step_sorted_ = false;
   // A completed NOT NULL constraint leaves only its column's flag.
   std::optional<ColumnIndex> not_null_column_;
 };
@@ -490,6 +590,14 @@ bool may_print_iso_interval(const ResolvedExpression& expression, const Statemen
          contains_node(expression, [](const ResolvedExpression& node, std::size_t) {
            return node.type.is(types::interval) || node.type.is(get_array_type(types::interval));
          });
+}
+
+// Nor does it record DateStyle or the settings of text search.
+bool may_read_unrecorded_setting(const ResolvedExpression& expression, const Relation& table,
+                                 StatementContext& context) {
+  return context.evaluation->settings.needs_version_4() &&
+         lower_standalone_expression(expression, &table, context).volatility !=
+             Volatility::immutable;
 }
 
 // Whether the mirror can maintain and check everything that involves the column.
@@ -530,8 +638,15 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
                                const Column& column, const ResolvedExpression& expression) {
   if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
       !can_mirror_column(ddl.context, table, position) || !is_self_contained(expression) ||
+<<<<<<< HEAD
       may_print_iso_interval(expression, ddl.context) ||
       !list_row_type_indexes(ddl.editor, table).empty()) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      may_print_iso_interval(expression, ddl.context)) {
+=======
+      may_read_unrecorded_setting(expression, table, ddl.context) ||
+      may_print_iso_interval(expression, ddl.context)) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return false;
   }
   start_column_rewrite(ddl, table, position, column, expression);

@@ -11,6 +11,7 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/load_storage.h"
 #include "sql/ddl/online_change.h"
+#include "transaction/catalog_merge.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
 #include "transaction/transaction_client.h"
@@ -60,22 +61,21 @@ SequenceNumber commit_provisional_index(DdlContext& ddl, const Relation& table, 
       {.client = ddl.context.transaction->get_client(),
        .session_locks = &ddl.context.transaction->get_locks().get_session()});
   const Relation* committed = separate.context.catalog->find_relation(table.oid);
-  const std::string header_key = make_descriptor_key(catalog_header_oid);
+  // The block's commit will overwrite this key, and with a merge no other.
+  const bool is_merging = CatalogMerge(*ddl.context.transaction).is_enabled();
+  const std::string key = make_descriptor_key(is_merging ? table.oid : catalog_header_oid);
   const auto encode_row_format = [](const Relation& relation) {
     return encode(relation.columns, relation.expiry, relation.get_clustered_index());
   };
   if (committed == nullptr || encode_row_format(*committed) != encode_row_format(table) ||
-      separate.transaction.read_commit_sequence_number(header_key) !=
-          ddl.context.transaction->read_commit_sequence_number(header_key) ||
+      separate.transaction.read_commit_sequence_number(key) !=
+          ddl.context.transaction->read_commit_sequence_number(key) ||
       !try_lock_index(*ddl.context.transaction, index.oid)) {
     return {};
   }
-  CatalogEditor editor(separate.context);
+  CatalogEditor editor(separate.context, is_merging);
   // The block's identifiers stay reserved even if it rolls back.
-  while (editor.allocate_oid() < index.oid) {
-  }
-  while (editor.allocate_storage_id() < index.storage_id) {
-  }
+  editor.raise_allocators({.next_oid = index.oid + 2, .next_storage_id = index.storage_id + 1});
   index.name = Index::make_provisional_name(index.oid);
   index.is_ready = false;
   editor.edit_relation(table.oid, [&](Relation& edited) { edited.indexes.push_back(index); });
@@ -159,7 +159,7 @@ void drop_abandoned_index(SchemaService& service, Oid table_oid, Oid index_oid) 
         !try_lock_index(separate.transaction, index_oid)) {
       return;
     }
-    CatalogEditor editor(separate.context);
+    CatalogEditor editor(separate.context, /*prefers_merge=*/true);
     editor.edit_relation(table_oid, [&](Relation& edited) { erase_index(edited, index_oid); });
     editor.finish();
     try {

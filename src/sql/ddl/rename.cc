@@ -54,6 +54,40 @@ void rename_constraint(DdlContext& ddl, const Relation& table, std::string_view 
   });
 }
 
+void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string& name) {
+  Schema schema = ddl.resolve_owned_schema(old_name);
+  require_schema_creation(ddl, name);
+  if (ddl.catalog.find_schema(name) != nullptr) {
+    throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
+  }
+  require_renameable_object(ddl, 0, old_name);
+  require_permanent_schemas(ddl.catalog, {schema.oid});
+  schema.name = name;
+  ddl.editor.put_descriptor(std::move(schema));
+}
+
+bool is_relation_type(PgQuery__ObjectType type) {
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
+}
+
+// ALTER TABLE and ALTER INDEX accept a relation of any kind.
+void require_named_kind(const Relation& relation, PgQuery__ObjectType type) {
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) {
+    require_relation_kind(relation, RelationKind::view);
+  } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
+    require_relation_kind(relation, RelationKind::sequence);
+  } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW && !relation.is_materialized_view()) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is not a materialized view",
+                    relation.name);
+  }
+}
+
+}  // namespace
+
 void rename_column(DdlContext& ddl, const Relation& relation, std::string_view old_name,
                    const std::string& name) {
   if (relation.sequence) {
@@ -81,40 +115,13 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
   });
 }
 
-void rename_schema(DdlContext& ddl, std::string_view old_name, const std::string& name) {
-  Schema schema = ddl.resolve_owned_schema(old_name);
-  require_schema_creation(ddl, name);
-  if (ddl.catalog.find_schema(name) != nullptr) {
-    throw_sql_error(SqlState::duplicate_schema, "schema \"{}\" already exists", name);
-  }
-  require_renameable_object(ddl, 0, old_name);
-  require_permanent_schemas(ddl.catalog, {schema.oid});
-  schema.name = name;
-  ddl.editor.put_descriptor(std::move(schema));
-}
-
-bool is_relation_type(PgQuery__ObjectType type) {
-  return type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE ||
-         type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW ||
-         type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE ||
-         type == PG_QUERY__OBJECT_TYPE__OBJECT_INDEX;
-}
-
-// ALTER TABLE and ALTER INDEX accept a relation of any kind.
-void require_named_kind(const Relation& relation, PgQuery__ObjectType type) {
-  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_VIEW) {
-    require_relation_kind(relation, RelationKind::view);
-  } else if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE) {
-    require_relation_kind(relation, RelationKind::sequence);
-  }
-}
-
-}  // namespace
-
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   const PgQuery__ObjectType type = statement.rename_type;
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_ROLE) {
     return rename_role(ddl, statement.subname, statement.newname);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_DATABASE) {
+    return rename_database(ddl, statement.subname, statement.newname);
   }
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_SCHEMA) {
     return rename_schema(ddl, statement.subname, statement.newname);
@@ -122,6 +129,9 @@ void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement) {
   if (is_schema_object_type(type)) {
     return relocate_object(ddl, *find_owned_object(ddl, type, *statement.object), {},
                            statement.newname);
+  }
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_POLICY) {
+    return rename_policy(ddl, statement);
   }
   if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TRIGGER) {
     return rename_trigger(ddl, statement);

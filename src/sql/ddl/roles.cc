@@ -2,8 +2,10 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/scram_verifier.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/types/value_io.h"
 
@@ -22,10 +24,12 @@ void require_role_administration(const DdlContext& ddl, const Role& target,
   }
   const bool reaches_superuser =
       std::ranges::any_of(ddl.catalog.get_roles(), [&](const auto& entry) {
-        return entry.second->is_superuser && is_granted_role(ddl.catalog, target.oid, entry.first);
+        return (entry.second->is_superuser || entry.second->can_replicate) &&
+               is_granted_role(ddl.catalog, target.oid, entry.first);
       });
   if (target.is_superuser || reaches_superuser) {
-    throw_sql_error(SqlState::insufficient_privilege, "must be superuser to {} superusers", action);
+    throw_sql_error(SqlState::insufficient_privilege,
+                    "must be superuser to {} superusers or replication roles", action);
   }
 }
 
@@ -43,6 +47,9 @@ void set_membership(DdlContext& ddl, Oid role_oid, Oid member_oid, bool is_grant
   const Role& role = *ddl.catalog.find_role(role_oid);
   require_role_administration(ddl, role, "grant");
   Role member = *ddl.catalog.find_role(member_oid);
+  if (is_predefined_role(role_oid)) {
+    require_cluster_version(ddl, ClusterVersion::v6, "a predefined role");
+  }
   if (is_granted && is_granted_role(ddl.catalog, role_oid, member_oid)) {
     throw_sql_error(SqlState::invalid_grant_operation, R"(role "{}" is a member of role "{}")",
                     role.name, member.name);
@@ -65,18 +72,75 @@ std::string derive_verifier(const std::string& password) {
     return {};
   }
   return is_scram_verifier(password) ? password : make_scram_verifier(password);
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return password.empty() || password.starts_with(scram_verifier_prefix)
+             ? password
+             : make_scram_verifier(password);
+=======
+}
+
+void set_second_password(DdlContext& ddl, Role role, const PgQuery__AlterRoleSetStmt& statement) {
+  require_cluster_version(ddl, ClusterVersion::v6, "a second password");
+  const PgQuery__VariableSetStmt& command = *statement.setstmt;
+  if (*statement.database != '\0' || command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
+    throw_unsupported("a second password with IN DATABASE or FROM CURRENT");
+  }
+  role.second_scram_verifier.clear();
+  if (command.n_args > 0) {
+    const PgQuery__AConst& value = *command.args[0]->a_const;
+    if (command.n_args > 1 || command.args[0]->node_case != PG_QUERY__NODE__NODE_A_CONST ||
+        value.val_case != PG_QUERY__A__CONST__VAL_SVAL || *value.sval->sval == '\0' ||
+        std::string_view(value.sval->sval).starts_with(scram_verifier_prefix)) {
+      throw SqlError(
+          SqlState::invalid_parameter_value,
+          "quorate.second_password takes one string that is neither empty nor a verifier");
+    }
+    role.second_scram_verifier =
+        make_verifier_with_same_salt(value.sval->sval, role.scram_verifier).value_or("");
+    if (role.second_scram_verifier.empty()) {
+      throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                      "role \"{}\" has no first password of at most 100000 iterations", role.name);
+    }
+  }
+  ddl.editor.put_descriptor(std::move(role));
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void apply_attribute(DdlContext& ddl, Role& role, const PgQuery__DefElem& option) {
   const std::string_view name = option.defname;
   if (name == "password") {
-    role.scram_verifier = derive_verifier(get_option_text(option));
+    // Logins that are proving the second password continue if it becomes the only one.
+    const std::string password = get_option_text(option);
+    const std::string second_verifier = std::exchange(role.second_scram_verifier, {});
+    role.scram_verifier = make_verifier_with_same_salt(password, second_verifier) == second_verifier
+                              ? second_verifier
+                              : derive_verifier(password);
   } else if (name == "superuser") {
     role.is_superuser = get_option_boolean(option);
   } else if (name == "canlogin") {
     role.can_login = get_option_boolean(option);
   } else if (name == "createrole") {
     role.can_create_roles = get_option_boolean(option);
+  } else if (name == "createdb") {
+    role.can_create_databases = get_option_boolean(option);
+  } else if (name == "bypassrls") {
+    if (role.bypasses_row_security != get_option_boolean(option) &&
+        !is_superuser(ddl.catalog, ddl.context.role_oid)) {
+      throw SqlError(SqlState::insufficient_privilege,
+                     "must be superuser to change bypassrls attribute");
+    }
+    role.bypasses_row_security = get_option_boolean(option);
+  } else if (name == "isreplication") {
+    if (role.can_replicate != get_option_boolean(option) &&
+        !is_superuser(ddl.catalog, ddl.context.role_oid)) {
+      throw SqlError(SqlState::insufficient_privilege,
+                     "must be superuser to change replication attribute");
+    }
+    role.can_replicate = get_option_boolean(option);
+    if (role.can_replicate) {
+      require_cluster_version(ddl, ClusterVersion::v6, "REPLICATION");
+    }
   } else if (name == "inherit") {
     role.inherits_privileges = get_option_boolean(option);
   } else if (name == "validUntil") {
@@ -110,6 +174,9 @@ void store_role(DdlContext& ddl, Role role, NodeList options, bool adds_members)
   }
   if (role.is_superuser) {
     require_role_administration(ddl, role, "create");
+  }
+  if (role.can_create_databases || role.bypasses_row_security) {
+    require_cluster_version(ddl, ClusterVersion::v6, "CREATEDB or BYPASSRLS");
   }
   const Oid oid = role.oid;
   ddl.editor.put_descriptor(std::move(role));
@@ -148,6 +215,22 @@ void require_no_dependent_objects(const Catalog& catalog, const Role& role) {
   for (const auto& [oid, owner] : catalog.get_roles()) {
     for (const DefaultPrivileges& defaults : owner->default_privileges) {
       check_access(defaults.access, "default privileges of role " + owner->name);
+    }
+  }
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    for (const Policy& policy : table->policies) {
+      for (const Oid grantee : policy.role_oids) {
+        check_access({table->access.owner, {{grantee}}}, "policy " + policy.name);
+      }
+    }
+  }
+  check_descriptors(catalog.get_databases());
+  for (const auto& [oid, database] : catalog.get_databases()) {
+    for (const Publication& publication : database->publications) {
+      check_access(publication.access, publication.name);
+    }
+    for (const Subscription& subscription : database->subscriptions) {
+      check_access(subscription.access, subscription.name);
     }
   }
   check_descriptors(catalog.get_schemas());
@@ -191,8 +274,18 @@ void alter_role_setting(DdlContext& ddl, const PgQuery__AlterRoleSetStmt& statem
   if (role.oid != ddl.context.role_oid) {
     require_role_administration(ddl, role, "alter");
   }
-  if (const std::string_view name = statement.database; !name.empty() && name != database_name) {
-    throw_sql_error(SqlState::invalid_catalog_name, "database \"{}\" does not exist", name);
+  if (absl::AsciiStrToLower(statement.setstmt->name) == "quorate.second_password") {
+    set_second_password(ddl, std::move(role), statement);
+    return;
+  }
+  if (*statement.database != '\0') {
+    const Database& database = ddl.catalog.resolve_database(statement.database);
+    // Below version 4, the role's own settings are those of the only database.
+    if (ddl.context.transaction->get_cluster_version() >= ClusterVersion::v4 ||
+        database.oid != default_database_oid) {
+      require_cluster_version(ddl, ClusterVersion::v6, "changing a database");
+      return edit_database_settings(ddl, database, role.oid, *statement.setstmt);
+    }
   }
   ddl.get_client().edit_role_settings(role.settings, *statement.setstmt);
   if (role.defaults_to_read_committed() &&
@@ -228,10 +321,20 @@ void drop_roles(DdlContext& ddl, const PgQuery__DropRoleStmt& statement) {
       continue;
     }
     require_role_administration(ddl, *role, "drop");
+    if (is_predefined_role(role->oid)) {
+      throw_sql_error(SqlState::dependent_objects_still_exist,
+                      "cannot drop role {} because it is required by the database system",
+                      role->name);
+    }
     if (role->oid == ddl.context.role_oid) {
       throw_sql_error(SqlState::object_in_use, "current user cannot be dropped");
     }
-    require_no_dependent_objects(ddl.catalog, *role);
+    require_no_dependent_objects(ddl.catalog.select_database(0), *role);
+    for (const auto& entry : ddl.catalog.get_databases()) {
+      if (Database database = *entry.second; database.settings_by_role.erase(role->oid) > 0) {
+        ddl.editor.put_descriptor(std::move(database));
+      }
+    }
     const DescriptorMap<Role> roles = ddl.catalog.get_roles();
     for (const auto& [member_oid, member] : roles) {
       if (std::ranges::count(member->parent_role_oids, role->oid) != 0) {

@@ -45,47 +45,6 @@ ParameterMode get_parameter_mode(PgQuery__FunctionParameterMode mode) {
   }
 }
 
-void add_parameter(DdlContext& ddl, Routine& routine, const PgQuery__FunctionParameter& syntax) {
-  require_valid(syntax.arg_type->setof == 0, "a parameter cannot be a set");
-  if (routine.list_arguments().size() > max_parameter_count ||
-      routine.parameters.size() >= max_column_count) {
-    throw_sql_error(SqlState::too_many_arguments, "functions cannot have more than {} arguments",
-                    max_parameter_count);
-  }
-  RoutineParameter parameter{syntax.name, resolve_parameter_type(*syntax.arg_type, ddl.context),
-                             get_parameter_mode(syntax.mode)};
-  const Type type = parameter.type;
-  require_valid(parameter.mode != ParameterMode::variadic || is_array_type(type) ||
-                    type.is(types::anyarray) || type.is(types::anycompatiblearray),
-                "VARIADIC parameter must be an array");
-  if (is_present(syntax.defexpr)) {
-    require_valid(parameter.is_input(), "only input parameters can have default values");
-    const ResolvedPtr value =
-        analyze_definition(ddl, *syntax.defexpr,
-                           {nullptr, is_polymorphic_type(type) ? std::nullopt : std::optional(type),
-                            "DEFAULT expressions"});
-    const bool is_untyped = is_polymorphic_type(type) && value->type.is(types::text) &&
-                            syntax.defexpr->node_case == PG_QUERY__NODE__NODE_A_CONST;
-    parameter.default_type = is_untyped ? types::unknown : value->type;
-    parameter.default_expression = store_expression(
-        is_untyped ? *make_resolved_constant(value->value, types::unknown) : *value, {},
-        ddl.context);
-  }
-  for (const RoutineParameter& earlier : routine.parameters) {
-    if (parameter.is_input() || routine.is_procedure) {
-      require_valid(earlier.mode != ParameterMode::variadic,
-                    "VARIADIC parameter must be the last input parameter");
-      require_valid(earlier.default_expression.empty() || !parameter.default_expression.empty(),
-                    "input parameters after one with a default value must also have defaults");
-    }
-    require_valid(parameter.name.empty() || earlier.name != parameter.name ||
-                      (earlier.is_input() != parameter.is_input() &&
-                       earlier.is_output() != parameter.is_output()),
-                  fmt::format("parameter name \"{}\" used more than once", parameter.name));
-  }
-  routine.parameters.push_back(std::move(parameter));
-}
-
 void set_result_type(DdlContext& ddl, Routine& routine, const PgQuery__TypeName* declared_type) {
   std::optional<Type> implied_type;
   if (const auto output = std::ranges::find_if(routine.parameters, &RoutineParameter::is_output);
@@ -100,42 +59,6 @@ void set_result_type(DdlContext& ddl, Routine& routine, const PgQuery__TypeName*
                             : implied_type.value_or(types::void_type);
   require_valid(!implied_type || implied_type->is(routine.result_type),
                 "function result type must be that of its OUT parameters");
-}
-
-void validate_types(const Routine& routine) {
-  const auto determines_type = [](Type input, Type result) {
-    const std::string_view input_name = get_descriptor(input).name;
-    const std::string_view name = get_descriptor(result).name;
-    return is_polymorphic_type(input) &&
-           input_name.starts_with("anycompatible") == name.starts_with("anycompatible") &&
-           (input_name.ends_with("range") || !name.ends_with("range"));
-  };
-  const auto validate_type = [&](Type type, bool is_result) {
-    if (is_polymorphic_type(type)) {
-      return require_valid(std::ranges::any_of(routine.parameters,
-                                               [&](const RoutineParameter& input) {
-                                                 return input.is_input() &&
-                                                        determines_type(input.type, type);
-                                               }),
-                           "cannot determine result data type");
-    }
-    const bool is_sql = routine.language == RoutineLanguage::sql;
-    if ((get_type_category(type) == TypeCategory::pseudo || type.is(types::unknown)) &&
-        !(type.is(types::record) && (is_result || !is_sql)) &&
-        !(is_result && (type.is(types::void_type) || (type.is(types::trigger) && !is_sql)))) {
-      throw_sql_error(
-          is_sql ? SqlState::invalid_function_definition : SqlState::feature_not_supported,
-          "a function in this language cannot {} type {}", is_result ? "return" : "accept",
-          format_type(type));
-    }
-  };
-  validate_type(routine.result_type, /*is_result=*/true);
-  for (const RoutineParameter& parameter : routine.parameters) {
-    validate_type(parameter.type, !parameter.is_input());
-  }
-  require_valid(!routine.result_type.is(types::trigger) ||
-                    (routine.parameters.empty() && !routine.returns_set),
-                "trigger functions cannot have declared arguments or return a set");
 }
 
 void apply_option(DdlContext& ddl, Routine& routine, const PgQuery__DefElem& option) {
@@ -250,7 +173,7 @@ std::string extract_standard_body(std::string_view statement_text) {
 
 // Stored calls rely on the result type, the parameters' names and the defaults.
 void require_compatible_replacement(const Routine& old_routine, const Routine& routine) {
-  if (old_routine.is_procedure != routine.is_procedure) {
+  if (old_routine.get_kind_name() != routine.get_kind_name()) {
     throw SqlError(SqlState::wrong_object_type, "cannot change routine kind");
   }
   require_valid(
@@ -272,6 +195,104 @@ void require_compatible_replacement(const Routine& old_routine, const Routine& r
 }
 
 }  // namespace
+
+void add_parameter(DdlContext& ddl, Routine& routine, const PgQuery__FunctionParameter& syntax) {
+  require_valid(syntax.arg_type->setof == 0, "a parameter cannot be a set");
+  if (routine.list_arguments().size() > max_parameter_count ||
+      routine.parameters.size() >= max_column_count) {
+    throw_sql_error(SqlState::too_many_arguments, "functions cannot have more than {} arguments",
+                    max_parameter_count);
+  }
+  RoutineParameter parameter{syntax.name, resolve_parameter_type(*syntax.arg_type, ddl.context),
+                             get_parameter_mode(syntax.mode)};
+  const Type type = parameter.type;
+  require_valid(parameter.mode != ParameterMode::variadic || is_array_type(type) ||
+                    type.is(types::anyarray) || type.is(types::anycompatiblearray),
+                "VARIADIC parameter must be an array");
+  if (is_present(syntax.defexpr)) {
+    require_valid(parameter.is_input(), "only input parameters can have default values");
+    const ResolvedPtr value =
+        analyze_definition(ddl, *syntax.defexpr,
+                           {nullptr, is_polymorphic_type(type) ? std::nullopt : std::optional(type),
+                            "DEFAULT expressions"});
+    const bool is_untyped = is_polymorphic_type(type) && value->type.is(types::text) &&
+                            syntax.defexpr->node_case == PG_QUERY__NODE__NODE_A_CONST;
+    parameter.default_type = is_untyped ? types::unknown : value->type;
+    parameter.default_expression = store_expression(
+        is_untyped ? *make_resolved_constant(value->value, types::unknown) : *value, {},
+        ddl.context);
+  }
+  for (const RoutineParameter& earlier : routine.parameters) {
+    if (parameter.is_input() || routine.is_procedure) {
+      require_valid(earlier.mode != ParameterMode::variadic,
+                    "VARIADIC parameter must be the last input parameter");
+      require_valid(earlier.default_expression.empty() || !parameter.default_expression.empty(),
+                    "input parameters after one with a default value must also have defaults");
+    }
+    require_valid(parameter.name.empty() || earlier.name != parameter.name ||
+                      (earlier.is_input() != parameter.is_input() &&
+                       earlier.is_output() != parameter.is_output()),
+                  fmt::format("parameter name \"{}\" used more than once", parameter.name));
+  }
+  routine.parameters.push_back(std::move(parameter));
+}
+
+void validate_types(const Routine& routine) {
+  const auto determines_type = [](Type input, Type result) {
+    const std::string_view input_name = get_descriptor(input).name;
+    const std::string_view name = get_descriptor(result).name;
+    return is_polymorphic_type(input) &&
+           input_name.starts_with("anycompatible") == name.starts_with("anycompatible") &&
+           (input_name.ends_with("range") || !name.ends_with("range"));
+  };
+  const auto validate_type = [&](Type type, bool is_result) {
+    if (is_polymorphic_type(type)) {
+      return require_valid(std::ranges::any_of(routine.parameters,
+                                               [&](const RoutineParameter& input) {
+                                                 return input.is_input() &&
+                                                        determines_type(input.type, type);
+                                               }),
+                           "cannot determine result data type");
+    }
+    const bool is_sql = routine.language == RoutineLanguage::sql;
+    if ((get_type_category(type) == TypeCategory::pseudo || type.is(types::unknown)) &&
+        !(type.is(types::record) && (is_result || !is_sql)) &&
+        !(is_result && (type.is(types::void_type) || (type.is(types::trigger) && !is_sql)))) {
+      throw_sql_error(
+          is_sql ? SqlState::invalid_function_definition : SqlState::feature_not_supported,
+          "a function in this language cannot {} type {}", is_result ? "return" : "accept",
+          format_type(type));
+    }
+  };
+  validate_type(routine.result_type, /*is_result=*/true);
+  for (const RoutineParameter& parameter : routine.parameters) {
+    validate_type(parameter.type, !parameter.is_input());
+  }
+  require_valid(!routine.result_type.is(types::trigger) ||
+                    (routine.parameters.empty() && !routine.returns_set),
+                "trigger functions cannot have declared arguments or return a set");
+}
+
+void assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace) {
+  validate_types(routine);
+  const Schema& schema = ddl.catalog.get_schema(routine.schema_oid);
+  const Routine* old_routine = find_same_signature(ddl, routine, schema, routine.name);
+  routine.oid = old_routine != nullptr ? old_routine->oid : ddl.editor.allocate_oid();
+  routine.create_definition();
+  if (old_routine == nullptr) {
+    routine.access =
+        make_default_access(ddl.catalog, ddl.context.role_oid, schema.oid, GrantTarget::routine);
+  } else if (!may_replace) {
+    throw_sql_error(SqlState::duplicate_function,
+                    "function \"{}\" already exists with same argument types", routine.name);
+  } else {
+    require_ownership(ddl.catalog, ddl.context.role_oid, old_routine->access, "function",
+                      routine.name);
+    require_compatible_replacement(*old_routine, routine);
+    routine.access = old_routine->access;
+    routine.comment = old_routine->comment;
+  }
+}
 
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
                     std::string_view statement_text) {
@@ -297,24 +318,7 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
         "an unquoted body needs language SQL and no polymorphic parameter");
     routine.body = extract_standard_body(statement_text);
   }
-  validate_types(routine);
-
-  const Routine* old_routine = find_same_signature(ddl, routine, schema, routine.name);
-  routine.oid = old_routine != nullptr ? old_routine->oid : ddl.editor.allocate_oid();
-  routine.create_definition();
-  if (old_routine == nullptr) {
-    routine.access =
-        make_default_access(ddl.catalog, ddl.context.role_oid, schema.oid, GrantTarget::routine);
-  } else if (statement.replace == 0) {
-    throw_sql_error(SqlState::duplicate_function,
-                    "function \"{}\" already exists with same argument types", routine.name);
-  } else {
-    require_ownership(ddl.catalog, ddl.context.role_oid, old_routine->access, "function",
-                      routine.name);
-    require_compatible_replacement(*old_routine, routine);
-    routine.access = old_routine->access;
-    routine.comment = old_routine->comment;
-  }
+  assign_routine_identity(ddl, routine, statement.replace != 0);
   // The body may call the routine itself.
   ddl.editor.put_descriptor(routine);
   try {
@@ -367,6 +371,9 @@ void preserve_body_literals(CatalogEditor& editor) {
 
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement) {
   Routine routine = *find_owned_routine(ddl, statement.objtype, *statement.func);
+  if (routine.aggregate) {
+    throw_sql_error(SqlState::wrong_object_type, "\"{}\" is an aggregate function", routine.name);
+  }
   apply_options(ddl, routine, QUORATE_NODES(statement, actions));
   preserve_standard_body(ddl.editor, routine);
   ddl.editor.put_descriptor(std::move(routine));

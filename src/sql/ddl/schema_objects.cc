@@ -28,6 +28,7 @@ bool has_signature(const Routine& routine, const std::vector<Oid>& type_oids, bo
 bool is_routine_type(PgQuery__ObjectType type) {
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_FUNCTION ||
          type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE ||
+         type == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE ||
          type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE;
 }
 
@@ -235,9 +236,15 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
 }
 
 void require_cluster_version_4(const DdlContext& ddl, std::string_view feature) {
-  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v4) {
+  require_cluster_version(ddl, ClusterVersion::v4, feature);
+}
+
+void require_cluster_version(const DdlContext& ddl, ClusterVersion min_version,
+                             std::string_view feature) {
+  if (ddl.context.transaction->get_cluster_version() < min_version) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   fmt::format("{} requires cluster version 4", feature))
+                   fmt::format("{} requires cluster version {}", feature,
+                               static_cast<std::uint32_t>(min_version)))
         .with_hint("Upgrade every node first.");
   }
 }

@@ -11,11 +11,13 @@ namespace quorate::sql {
 // The Relation is a composite type.
 using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
 
-// FUNCTION, PROCEDURE and ROUTINE.
+// FUNCTION, PROCEDURE, AGGREGATE and ROUTINE.
 [[nodiscard]] bool is_routine_type(PgQuery__ObjectType type);
 [[nodiscard]] inline bool has_kind(const Routine& routine, PgQuery__ObjectType type) {
   return type == PG_QUERY__OBJECT_TYPE__OBJECT_ROUTINE ||
-         routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE);
+         (type == PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE
+              ? routine.aggregate.has_value()
+              : routine.is_procedure == (type == PG_QUERY__OBJECT_TYPE__OBJECT_PROCEDURE));
 }
 // Those, TYPE and DOMAIN.
 [[nodiscard]] bool is_schema_object_type(PgQuery__ObjectType type);
@@ -45,7 +47,9 @@ using SchemaObject = std::variant<EnumDescriptor, Domain, Relation, Routine>;
 void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view schema_name,
                      std::string_view name);
 
-// Throws 55000 while a node of the cluster may be unable to decode `feature`.
+// Throws 55000 while the cluster is below `min_version`, which nodes need to decode `feature`.
+void require_cluster_version(const DdlContext& ddl, ClusterVersion min_version,
+                             std::string_view feature);
 void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 
 // Throws 0A000 if a RETURN or BEGIN ATOMIC body, which is stored as text, depends on `name`.

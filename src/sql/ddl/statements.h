@@ -10,12 +10,40 @@
 
 namespace quorate::sql {
 
+struct Plan;
+
+// databases.cc
+void create_database(DdlContext& ddl, const PgQuery__CreatedbStmt& statement);
+void alter_database(DdlContext& ddl, const PgQuery__AlterDatabaseStmt& statement);
+void alter_database_setting(DdlContext& ddl, const PgQuery__AlterDatabaseSetStmt& statement);
+// For one role, or for all if `role_oid` is public_role_oid. The caller checks privileges.
+void edit_database_settings(DdlContext& ddl, Database database, Oid role_oid,
+                            const PgQuery__VariableSetStmt& command);
+void rename_database(DdlContext& ddl, std::string_view old_name, std::string_view new_name);
+void change_database_owner(DdlContext& ddl, std::string_view name, const PgQuery__RoleSpec& owner);
+void drop_database(DdlContext& ddl, const PgQuery__DropdbStmt& statement);
+[[nodiscard]] const Database& resolve_owned_database(const DdlContext& ddl, std::string_view name);
+
 // create_table.cc
 void create_table(DdlContext& ddl, const PgQuery__CreateStmt& statement);
 // Returns the row count, or nullopt if the query was not run.
 std::optional<std::uint64_t> create_table_as(DdlContext& ddl, const PgQuery__IntoClause& into,
                                              const Node& query, bool if_not_exists,
                                              const UtilityOptions& options);
+
+// Inserts the rows of `plan` into a table that has only those columns, and returns their count.
+std::uint64_t fill_table(DdlContext& ddl, const Relation& created,
+                         const std::shared_ptr<const Plan>& plan,
+                         std::span<const Value> parameters);
+
+// materialized_views.cc
+// Returns the row count, or nullopt if the query was not run.
+std::optional<std::uint64_t> create_materialized_view(DdlContext& ddl,
+                                                      const PgQuery__CreateTableAsStmt& statement);
+void refresh_materialized_view(DdlContext& ddl, const PgQuery__RefreshMatViewStmt& statement);
+
+// reindex.cc
+void rebuild_indexes(DdlContext& ddl, const PgQuery__ReindexStmt& statement);
 
 // indexes.cc
 void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement);
@@ -72,7 +100,15 @@ void alter_domain(DdlContext& ddl, const PgQuery__AlterDomainStmt& statement);
 void rename_domain_constraint(DdlContext& ddl, const PgQuery__RenameStmt& statement);
 void comment_on_domain_constraint(DdlContext& ddl, const PgQuery__CommentStmt& statement);
 
+// aggregates.cc
+void create_aggregate(DdlContext& ddl, const PgQuery__DefineStmt& statement);
+
 // routine_statements.cc
+void add_parameter(DdlContext& ddl, Routine& routine, const PgQuery__FunctionParameter& syntax);
+void validate_types(const Routine& routine);
+// Gives a routine with its signature a definition, and a new OID or that of the routine it
+// replaces.
+void assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace);
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
                     std::string_view statement_text);
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement);
@@ -88,11 +124,25 @@ void comment_on_trigger(DdlContext& ddl, const PgQuery__CommentStmt& statement);
 [[nodiscard]] bool try_set_trigger_mode(DdlContext& ddl, const Relation& table,
                                         const PgQuery__AlterTableCmd& command);
 
+// policies.cc
+void create_policy(DdlContext& ddl, const PgQuery__CreatePolicyStmt& statement);
+void alter_policy(DdlContext& ddl, const PgQuery__AlterPolicyStmt& statement);
+void drop_policy(DdlContext& ddl, NodeList name_parts, bool if_exists);
+void rename_policy(DdlContext& ddl, const PgQuery__RenameStmt& statement);
+void comment_on_policy(DdlContext& ddl, const PgQuery__CommentStmt& statement);
+void set_row_security_flag(DdlContext& ddl, const Relation& table, bool Relation::* flag,
+                           bool value);
+
 // rename.cc
+void rename_column(DdlContext& ddl, const Relation& relation, std::string_view old_name,
+                   const std::string& name);
 void rename_object(DdlContext& ddl, const PgQuery__RenameStmt& statement);
 void move_object(DdlContext& ddl, const PgQuery__AlterObjectSchemaStmt& statement);
 
 // object_properties.cc
+// Requires membership in that role.
+[[nodiscard]] Oid resolve_new_owner(const DdlContext& ddl, const PgQuery__RoleSpec& role);
+void set_owner(AccessControl& access, Oid owner_oid);
 void set_unlogged(DdlContext& ddl, const Relation& table, bool is_unlogged);
 void require_schema_creation(const DdlContext& ddl, std::string_view name);
 void create_schema(DdlContext& ddl, const PgQuery__CreateSchemaStmt& statement);

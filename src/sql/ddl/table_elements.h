@@ -48,14 +48,25 @@ void add_constraint(DdlContext& ddl, Oid table_oid, const ConstraintClause& clau
 // Adds a constraint that has its name and definition, and validates it unless `skips_validation`.
 void add_checked_constraint(DdlContext& ddl, Oid table_oid, Constraint constraint,
                             bool skips_validation);
+void add_referencing_table(DdlContext& ddl, Oid parent_oid, Oid child_oid);
 void require_unused_constraint_name(const Relation& table, std::string_view name);
 // Throws unless both sides of the foreign key have the same key encoding.
 void require_compatible_key_types(const Relation& child, const Relation& parent,
                                   const Constraint& constraint, const StatementContext& context);
 
 // indexes.cc
+void require_indexable_key(const Index& index, const IndexKey& key,
+                           const StatementContext& context);
 [[nodiscard]] IndexKey make_column_key(const Relation& table, ColumnIndex column,
                                        const StatementContext& context);
+[[nodiscard]] IndexKey make_index_key(DdlContext& ddl, const Relation& table,
+                                      const PgQuery__IndexElem& element,
+                                      const std::string& token_method = {});
+void add_included_columns(DdlContext& ddl, const Relation& table, Index& index,
+                          std::span<const std::string> names);
+// Empty if `condition` is absent.
+[[nodiscard]] StoredDefinition make_index_predicate(DdlContext& ddl, const Relation& table,
+                                                    const Node* condition);
 // False while a node may be unable to decode ElementAttributes, which must then stay empty.
 [[nodiscard]] bool can_store_element_attributes(const DdlContext& ddl);
 void require_indexable_type(Type type, const StatementContext& context);

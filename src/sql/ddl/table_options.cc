@@ -1,9 +1,11 @@
 #include <algorithm>
 #include <cmath>
 
+#include "sql/catalog/published_tables.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/table_lock.h"
@@ -18,9 +20,11 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
   const auto lifetime = table.options.find("ttl");
   const auto column_name = table.options.find("ttl_column");
   if (lifetime == table.options.end()) {
-    if (column_name != table.options.end()) {
-      throw_sql_error(SqlState::invalid_parameter_value,
-                      R"(option "ttl_column" requires option "ttl")");
+    for (const char* name : {"ttl_column", "skip_expiry"}) {
+      if (table.options.contains(name)) {
+        throw_sql_error(SqlState::invalid_parameter_value, R"(option "{}" requires option "ttl")",
+                        name);
+      }
     }
     table.expiry.reset();
     return;
@@ -43,14 +47,16 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
   }
 }
 
-void apply_options(Relation& table, NodeList options, bool is_reset) {
+void apply_options(const DdlContext& ddl, Relation& table, NodeList options, bool is_reset) {
   for (const Node* node : options) {
     const PgQuery__DefElem& option = *node->def_elem;
     const std::string name = option.defname;
     if (is_reset && is_present(option.arg)) {
       throw_sql_error(SqlState::syntax_error, "RESET must not include values for parameters");
     }
-    if (!is_reset && name != "ttl" && name != "ttl_column") {
+    if (!is_reset && name == "skip_expiry") {
+      require_cluster_version(ddl, ClusterVersion::v6, "the option skip_expiry");
+    } else if (!is_reset && name != "ttl" && name != "ttl_column") {
       require_ignorable_option(option);
     }
     if (is_reset) {
@@ -61,7 +67,9 @@ void apply_options(Relation& table, NodeList options, bool is_reset) {
   }
   if (is_reset && !table.options.contains("ttl")) {
     table.options.erase("ttl_column");
+    table.options.erase("skip_expiry");
   }
+  std::ignore = list_pending_expiry_publications(table);
 }
 
 // A new ttl counts from the start times that the deadlines imply, so it must wait until those are
@@ -154,7 +162,7 @@ void require_default_storage(std::string_view tablespace, std::string_view acces
 void set_table_options(DdlContext& ddl, Oid table_oid, NodeList options) {
   if (!options.empty()) {
     ddl.editor.edit_relation(table_oid, [&](Relation& table) {
-      apply_options(table, options, false);
+      apply_options(ddl, table, options, false);
       derive_expiry(table, *ddl.context.evaluation);
       if (table.expiry) {
         ddl.context.transaction->get_deadlines().defer_expiry();
@@ -167,7 +175,7 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
                          std::span<const PgQuery__AlterTableCmd* const> commands) {
   Relation new_table = table;
   for (const PgQuery__AlterTableCmd* command : commands) {
-    apply_options(new_table, get_list_items(*command->def),
+    apply_options(ddl, new_table, get_list_items(*command->def),
                   command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
   }
   set_ttl_fence(new_table, /*is_fenced=*/false);

@@ -10,8 +10,13 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/step_client.h"
 #include "sql/table/row_codec.h"
+<<<<<<< HEAD
 #include "sql/table/table_lock.h"
 #include "transaction/locks/transaction_locks.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/types/evaluation_scope.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -36,7 +41,6 @@ class SilentClient final : public UtilityClient {
 
 void drop_with_dependents(StatementContext& context, std::span<const Oid> schema_oids,
                           const std::set<Oid>& table_oids = {}) {
-  context.transaction->keep_snapshot();
   SilentClient client;
   DdlContext ddl(context, client, {}, /*is_only_statement=*/false);
   ObjectDropper dropper(ddl, PG_QUERY__DROP_BEHAVIOR__DROP_CASCADE);
@@ -186,6 +190,53 @@ void TemporarySchemaRegistry::drop_abandoned_schemas(
       retry.delay = std::min(retry.delay * 4, max_retry_delay);
       retry.time = SystemClock().get_monotonic_time() + retry.delay;
     }
+  }
+}
+
+bool targets_temporary_relations(const StatementContext& context, const Node& statement) {
+  // For get_name().
+  const EvaluationScope scope(*context.evaluation);
+  const Catalog& catalog = *SchemaSession::from_context(context).get_uncertified_catalog();
+  const auto is_created = [](const PgQuery__RangeVar& range) {
+    return static_cast<Persistence>(*range.relpersistence) == Persistence::temporary ||
+           range.schemaname == temporary_schema_alias;
+  };
+  const auto is_temporary = [&](QualifiedName name) {
+    const Oid oid = catalog.find_class_oid(name, context.search_path);
+    const Relation* table = catalog.find_table_of_index(oid);
+    return oid == 0 || is_temporary_object(catalog, table != nullptr ? table->oid : oid);
+  };
+  switch (statement.node_case) {
+    case PG_QUERY__NODE__NODE_CREATE_STMT:
+      return is_created(*statement.create_stmt->relation);
+    case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT:
+      return is_created(*statement.create_table_as_stmt->into->rel);
+    case PG_QUERY__NODE__NODE_SELECT_STMT:
+      return statement.select_stmt->into_clause != nullptr &&
+             is_created(*statement.select_stmt->into_clause->rel);
+    case PG_QUERY__NODE__NODE_VIEW_STMT:
+      return is_created(*statement.view_stmt->view);
+    case PG_QUERY__NODE__NODE_CREATE_SEQ_STMT:
+      return is_created(*statement.create_seq_stmt->sequence);
+    case PG_QUERY__NODE__NODE_INDEX_STMT:
+      return is_temporary(get_name(*statement.index_stmt->relation));
+    case PG_QUERY__NODE__NODE_ALTER_TABLE_STMT:
+      return is_temporary(get_name(*statement.alter_table_stmt->relation));
+    case PG_QUERY__NODE__NODE_TRUNCATE_STMT:
+      return std::ranges::all_of(
+          QUORATE_NODES(*statement.truncate_stmt, relations),
+          [&](const Node* node) { return is_temporary(get_name(*node->range_var)); });
+    case PG_QUERY__NODE__NODE_DROP_STMT:
+      return std::ranges::count(
+                 std::array{PG_QUERY__OBJECT_TYPE__OBJECT_TABLE, PG_QUERY__OBJECT_TYPE__OBJECT_VIEW,
+                            PG_QUERY__OBJECT_TYPE__OBJECT_INDEX,
+                            PG_QUERY__OBJECT_TYPE__OBJECT_SEQUENCE},
+                 statement.drop_stmt->remove_type) != 0 &&
+             std::ranges::all_of(
+                 QUORATE_NODES(*statement.drop_stmt, objects),
+                 [&](const Node* node) { return is_temporary(get_name(get_list_items(*node))); });
+    default:
+      return false;
   }
 }
 

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "sql/catalog/schema_service.h"
+#include "sql/parser/nodes.h"
 
 namespace quorate::sql {
 
@@ -37,6 +38,11 @@ class TemporarySchemaRegistry {
   // By OID, the abandoned schemas whose removal has failed.
   std::map<Oid, Retry> retries_;
 };
+
+// Whether the schema change `statement` names only temporary relations, or none that exists. No
+// other session uses those, so a READ COMMITTED block keeps its level.
+[[nodiscard]] bool targets_temporary_relations(const StatementContext& context,
+                                               const Node& statement);
 
 [[nodiscard]] bool has_commit_actions(const StatementContext& context);
 // Performs ON COMMIT for the session's tables, as the last statement of its transaction.

@@ -7,6 +7,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
+#include "sql/types/postgresql_objects.h"
 
 namespace quorate::sql {
 namespace {
@@ -85,7 +86,7 @@ StoredDefinition make_condition(DdlContext& ddl, const Relation& relation, const
   return store_expression(*condition, relation, ddl.context);
 }
 
-const Routine& resolve_trigger_function(const DdlContext& ddl, NodeList name_parts) {
+Oid resolve_trigger_function(const DdlContext& ddl, NodeList name_parts) {
   const QualifiedName name = get_name(name_parts);
   for (const Routine* routine : ddl.catalog.list_routines(name, ddl.context.search_path)) {
     if (routine->list_input_type_oids().empty()) {
@@ -96,12 +97,12 @@ const Routine& resolve_trigger_function(const DdlContext& ddl, NodeList name_par
       require_privilege(ddl.catalog, ddl.context.role_oid, *routine);
       require_rule(routine->result_type.is(types::trigger), SqlState::invalid_object_definition,
                    fmt::format("function {} must return type trigger", name.name));
-      return *routine;
+      return routine->oid;
     }
   }
-  if (name.name == "suppress_redundant_updates_trigger" ||
-      name.name.starts_with("tsvector_update_trigger")) {
-    throw_unsupported(fmt::format("function {}", name.name));
+  if (name.name == "suppress_redundant_updates_trigger" || name.name == "tsvector_update_trigger" ||
+      name.name == "tsvector_update_trigger_column") {
+    return postgresql::list_overloads(name.name)[0]->oid;
   }
   throw_sql_error(SqlState::undefined_function, "function {}() does not exist", name.to_string());
 }
@@ -159,7 +160,7 @@ void create_trigger(DdlContext& ddl, const PgQuery__CreateTrigStmt& statement) {
   if (is_present(statement.when_clause)) {
     trigger.condition = make_condition(ddl, relation, trigger, *statement.when_clause);
   }
-  trigger.function_oid = resolve_trigger_function(ddl, QUORATE_NODES(statement, funcname)).oid;
+  trigger.function_oid = resolve_trigger_function(ddl, QUORATE_NODES(statement, funcname));
 
   const auto old_trigger = std::ranges::find(relation.triggers, trigger.name, &Trigger::name);
   if (statement.replace != 0 && old_trigger != relation.triggers.end() &&

@@ -4,6 +4,8 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/statements.h"
+#include "sql/table/change_capture.h"
+#include "sql/table/partitions.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/sequences.h"
 #include "sql/table/table_lock.h"
@@ -58,7 +60,8 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
       get_name(*statement.relations[0]->range_var), context.search_path);
   require_truncatable_table(table, context, client);
   Transaction& transaction = *context.transaction;
-  if (!table.referencing_table_oids.empty() || !table.triggers.empty() ||
+  if (!table.referencing_table_oids.empty() || table.partitioning || table.parent_oid != 0 ||
+      !table.triggers.empty() || ChangeCapture::create(table, context) != nullptr ||
       !is_empty_table(transaction, table, ReadIntent::uncertified)) {
     return false;
   }
@@ -76,16 +79,28 @@ std::vector<Oid> list_truncated_tables(StatementContext& context, UtilityClient&
   std::vector<const Relation*> tables;
   const auto add_table = [&](const Relation& table) {
     require_truncatable_table(table, context, client);
-    if (std::ranges::count(tables, &table) == 0) {
-      tables.push_back(&table);
+    for (const Relation* member : list_partition_tree(*context.catalog, table)) {
+      client.require_unused_relation(*member, "TRUNCATE");
+      if (std::ranges::count(tables, member) == 0) {
+        tables.push_back(member);
+      }
     }
   };
   for (const Node* node : QUORATE_NODES(statement, relations)) {
-    add_table(context.catalog->resolve_relation(get_name(*node->range_var), context.search_path));
+    const Relation& table =
+        context.catalog->resolve_relation(get_name(*node->range_var), context.search_path);
+    if (table.partitioning && node->range_var->inh == 0) {
+      throw SqlError(SqlState::wrong_object_type, "cannot truncate only a partitioned table");
+    }
+    add_table(table);
   }
   for (std::size_t index = 0; index < tables.size(); ++index) {
     const Relation& parent = *tables[index];
-    for (const Oid child_oid : parent.referencing_table_oids) {
+    std::vector<Oid> child_oids;
+    for (const Relation* ancestor : list_ancestors(*context.catalog, parent)) {
+      std::ranges::copy(ancestor->referencing_table_oids, std::back_inserter(child_oids));
+    }
+    for (const Oid child_oid : child_oids) {
       const Relation& child = context.catalog->get_relation(child_oid);
       if (std::ranges::count(tables, &child) != 0) {
         continue;
@@ -116,6 +131,10 @@ void truncate_tables(DdlContext& ddl, const PgQuery__TruncateStmt& statement,
     tables.push_back(&ddl.catalog.get_relation(oid));
     SchemaSession::from_context(ddl.context).run_deferred_checks(oid);
   }
+  capture_truncation({{table_oids.begin(), table_oids.end()},
+                      is_cascade(statement.behavior),
+                      statement.restart_seqs != 0},
+                     ddl.context);
   for (const Relation* table : tables) {
     ddl.editor.edit_relation(table->oid, [&](Relation& edited) {
       for (Index& index : edited.indexes) {

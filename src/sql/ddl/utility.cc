@@ -15,11 +15,23 @@
 #include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/copy.h"
 #include "sql/ddl/definition_changes.h"
+<<<<<<< HEAD
 #include "sql/ddl/schema_objects.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/ddl/feed_statements.h"
+#include "sql/ddl/partitioning.h"
+#include "sql/ddl/publications.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
+<<<<<<< HEAD
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/name_mentions.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/partitions.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/table_lock.h"
 #include "sql/table/triggers.h"
 #include "sql/types/evaluation_scope.h"
@@ -69,6 +81,7 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
     const auto is_granted = [&](Privilege privilege) {
       return has_privilege(*context.catalog, context.role_oid, table.access, privilege);
     };
+<<<<<<< HEAD
     const Privilege privilege = mode == LockMode::access_share       ? Privilege::select
                                 : is_granted(Privilege::delete_rows) ? Privilege::delete_rows
                                 : is_granted(Privilege::truncate)    ? Privilege::truncate
@@ -76,15 +89,51 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
                                     ? Privilege::insert
                                     : Privilege::update;
     require_privilege(*context.catalog, context.role_oid, table, privilege);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    require_privilege(*context.catalog, context.role_oid, table,
+                      mode == LockMode::access_share ? Privilege::select : Privilege::update);
+=======
+    if (mode == LockMode::access_share ||
+        !(is_granted(Privilege::delete_rows) || is_granted(Privilege::truncate) ||
+          (mode == LockMode::row_exclusive && is_granted(Privilege::insert)))) {
+      require_privilege(*context.catalog, context.role_oid, table,
+                        mode == LockMode::access_share ? Privilege::select : Privilege::update);
+    }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     // The snapshot already keeps the table readable, so pg_dump pays no round trip per table.
     if (mode != LockMode::access_share) {
+<<<<<<< HEAD
       if (table.kind == RelationKind::view) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+      if (table.kind == RelationKind::view && !table.is_materialized_view()) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         throw_unsupported("LOCK TABLE of a view in a mode other than ACCESS SHARE");
       }
       require_relation_kind(table, RelationKind::table);
       context.transaction->require_certification();
-      lock_committed_table(context, table, mode,
-                           statement.nowait != 0 ? LockWaitPolicy::no_wait : LockWaitPolicy::wait);
+      for (const Relation* member : node->range_var->inh != 0
+                                        ? list_partition_tree(*context.catalog, table)
+                                        : std::vector{&table}) {
+        lock_committed_table(
+            context, *member, mode,
+            statement.nowait != 0 ? LockWaitPolicy::no_wait : LockWaitPolicy::wait);
+      }
+    }
+  }
+}
+
+// Appends the partitions' copies of the last of `constraints`, which is among table.*elements.
+void append_partition_copies(const Catalog& catalog, const Relation& table, auto elements,
+                             std::vector<Constraint>& constraints) {
+  std::set<Oid> oids = {constraints.back().oid};
+  for (const Relation* member : list_partition_tree(catalog, table)) {
+    for (const auto& copy : member->*elements) {
+      if (oids.contains(copy.parent_oid)) {
+        oids.insert(copy.oid);
+        constraints.push_back(
+            {.oid = copy.oid, .name = copy.name, .is_deferrable = copy.is_deferrable});
+      }
     }
   }
 }
@@ -107,11 +156,13 @@ std::vector<Constraint> resolve_constraints(QualifiedName name, const StatementC
       const std::size_t previous_count = constraints.size();
       if (const Constraint* constraint = table->find_constraint(name.name)) {
         constraints.push_back(*constraint);
+        append_partition_copies(catalog, *table, &Relation::constraints, constraints);
       }
       for (const Trigger& trigger : table->triggers) {
         if (trigger.is_constraint && trigger.name == name.name) {
           constraints.push_back(
               {.oid = trigger.oid, .name = trigger.name, .is_deferrable = trigger.is_deferrable});
+          append_partition_copies(catalog, *table, &Relation::triggers, constraints);
         }
       }
       if (constraints.size() != previous_count) {
@@ -298,6 +349,9 @@ class StatementRunner {
 
   std::string run_statement() {
     const Node& node = *statement_.node;
+    if (std::string tag = find_feed_command_tag(node); !tag.empty()) {
+      return run_ddl(std::move(tag), run_feed_statement, node);
+    }
     if (std::optional<std::string> tag = try_run_extension_statement(node)) {
       return *tag;
     }
@@ -317,11 +371,23 @@ class StatementRunner {
         return run_ddl("CREATE TABLE", create_table, *node.create_stmt);
       case PG_QUERY__NODE__NODE_CREATE_TABLE_AS_STMT: {
         const PgQuery__CreateTableAsStmt& create = *node.create_table_as_stmt;
-        if (create.objtype != PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) {
-          throw_unsupported("CREATE " + get_object_type_name(create.objtype));
+        if (create.objtype == PG_QUERY__OBJECT_TYPE__OBJECT_MATVIEW) {
+          std::optional<std::uint64_t> row_count;
+          const std::string tag = run_ddl(
+              "CREATE MATERIALIZED VIEW",
+              [&](DdlContext& ddl, const auto& syntax) {
+                row_count = create_materialized_view(ddl, syntax);
+              },
+              create);
+          return row_count ? fmt::format("SELECT {}", *row_count) : tag;
         }
         return run_create_table_as(*create.into, *create.query, create.if_not_exists != 0);
       }
+      case PG_QUERY__NODE__NODE_REFRESH_MAT_VIEW_STMT:
+        return run_ddl("REFRESH MATERIALIZED VIEW", refresh_materialized_view,
+                       *node.refresh_mat_view_stmt);
+      case PG_QUERY__NODE__NODE_REINDEX_STMT:
+        return run_ddl("REINDEX", rebuild_indexes, *node.reindex_stmt);
       case PG_QUERY__NODE__NODE_SELECT_STMT:
         return run_select_into(node);
       case PG_QUERY__NODE__NODE_INDEX_STMT:
@@ -340,11 +406,20 @@ class StatementRunner {
               create_routine(ddl, syntax, statement_.text);
             },
             *node.create_function_stmt);
+      case PG_QUERY__NODE__NODE_DEFINE_STMT:
+        if (node.define_stmt->kind != PG_QUERY__OBJECT_TYPE__OBJECT_AGGREGATE) {
+          throw_unsupported(describe_statement(node));
+        }
+        return run_ddl("CREATE AGGREGATE", create_aggregate, *node.define_stmt);
       case PG_QUERY__NODE__NODE_ALTER_FUNCTION_STMT:
         return run_ddl(make_alter_tag(node.alter_function_stmt->objtype), alter_routine,
                        *node.alter_function_stmt);
       case PG_QUERY__NODE__NODE_CREATE_TRIG_STMT:
         return run_ddl("CREATE TRIGGER", create_trigger, *node.create_trig_stmt);
+      case PG_QUERY__NODE__NODE_CREATE_POLICY_STMT:
+        return run_ddl("CREATE POLICY", create_policy, *node.create_policy_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_POLICY_STMT:
+        return run_ddl("ALTER POLICY", alter_policy, *node.alter_policy_stmt);
       case PG_QUERY__NODE__NODE_COMPOSITE_TYPE_STMT:
         return run_ddl("CREATE TYPE", create_composite_type, *node.composite_type_stmt);
       case PG_QUERY__NODE__NODE_CREATE_DOMAIN_STMT:
@@ -370,6 +445,14 @@ class StatementRunner {
         return run_ddl("CREATE VIEW", create_view, *node.view_stmt);
       case PG_QUERY__NODE__NODE_CREATE_SCHEMA_STMT:
         return run_ddl("CREATE SCHEMA", create_schema, *node.create_schema_stmt);
+      case PG_QUERY__NODE__NODE_CREATEDB_STMT:
+        return run_ddl("CREATE DATABASE", create_database, *node.createdb_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_DATABASE_STMT:
+        return run_ddl("ALTER DATABASE", alter_database, *node.alter_database_stmt);
+      case PG_QUERY__NODE__NODE_ALTER_DATABASE_SET_STMT:
+        return run_ddl("ALTER DATABASE", alter_database_setting, *node.alter_database_set_stmt);
+      case PG_QUERY__NODE__NODE_DROPDB_STMT:
+        return run_ddl("DROP DATABASE", drop_database, *node.dropdb_stmt);
       case PG_QUERY__NODE__NODE_CREATE_ENUM_STMT:
         return run_ddl("CREATE TYPE", create_enum, *node.create_enum_stmt);
       case PG_QUERY__NODE__NODE_ALTER_ENUM_STMT:
@@ -409,11 +492,37 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
+<<<<<<< HEAD
     finish_catalog_edit(ddl,
                         waits_for_writers(*statement_.node)
                             ? std::optional(choose_exclusion_mode(ddl, *statement_.node))
                             : std::nullopt,
                         conflicts_with_row_locks(*statement_.node));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    check_row_type_changes(ddl);
+    check_indexed_functions(ddl);
+    preserve_text_definitions(ddl);
+    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
+    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
+      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
+                             choose_exclusion_mode(ddl, *statement_.node),
+                             conflicts_with_row_locks(*statement_.node));
+    }
+    ddl.editor.finish();
+=======
+    propagate_to_partitions(ddl, *statement_.node);
+    check_row_type_changes(ddl);
+    check_indexed_functions(ddl);
+    check_published_tables(ddl);
+    preserve_text_definitions(ddl);
+    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
+    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
+      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
+                             choose_exclusion_mode(ddl, *statement_.node),
+                             conflicts_with_row_locks(*statement_.node));
+    }
+    ddl.editor.finish();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return tag;
   }
 

@@ -55,6 +55,15 @@ class UtilityClient {
     }
   }
 
+  // Counts the other sessions of a database, and asks them to end if `terminates_sessions`.
+  [[nodiscard]] virtual std::size_t count_database_sessions(Oid /*database_oid*/,
+                                                            bool /*terminates_sessions*/) {
+    return 0;
+  }
+
+  // Calls `run`, then discards its changes of the session's settings.
+  virtual void preserve_settings(absl::FunctionRef<void()> run) { run(); }
+
   // Validates `command` and applies it to a Role::settings.
   virtual void edit_role_settings(std::map<std::string, std::string>& /*settings*/,
                                   const PgQuery__VariableSetStmt& /*command*/) {

@@ -22,6 +22,14 @@ void require_compatible_columns(const Relation& old_view, const Relation& new_vi
                       R"(cannot change name of view column "{}" to "{}")", old_column.name,
                       new_column.name);
     }
+    if (old_column.type == new_column.type &&
+        old_column.type.collation != new_column.type.collation &&
+        (old_column.type.collation || new_column.type.collation.has_unicode_rules())) {
+      throw_sql_error(SqlState::invalid_table_definition,
+                      R"(cannot change collation of view column "{}" from "{}" to "{}")",
+                      old_column.name, old_column.type.collation.get_name(),
+                      new_column.type.collation.get_name());
+    }
     if (old_column.type != new_column.type) {
       throw_sql_error(SqlState::invalid_table_definition,
                       "cannot change data type of view column \"{}\" from {} to {}",
@@ -48,6 +56,8 @@ QueryPtr analyze_view_query(DdlContext& ddl, const Node& select, const Relation*
 // Expands the query, so that a view which no statement could read is refused. Returns whether that
 // has reached the view `view_oid`.
 bool expands_to_view(const ResolvedQuery& query, Oid view_oid, DdlContext& ddl) {
+  // The policies of whichever role reads the view are no part of it.
+  const ScopedAssignment role(ddl.context.role_oid, administrator_role_oid);
   PlanBody body;
   QueryLowering lowering(ddl.context, body, ddl.source_text);
   lowering.lower_query(query);

@@ -22,6 +22,11 @@ void visit_sites(Descriptor& relation, const auto& visitor) {
       visit_site(*definition, Kind::column_rewrite, rewrite->position, rewrite->column.type);
     }
   }
+  if (relation.partitioning) {
+    for (auto& key : relation.partitioning->keys) {
+      visit_site(key.expression, Kind::partition_key, 0, std::nullopt);
+    }
+  }
   for (auto& constraint : relation.constraints) {
     visit_site(constraint.check_expression, Kind::constraint, constraint.oid, types::boolean);
   }

@@ -14,9 +14,12 @@ struct DefinitionSite {
     column_rewrite,
     constraint,
     index,
+    partition_key,
     // Only visit_other_dependencies() reports these.
     column_type,
     trigger,
+    policy,
+    publication,
     routine,
     domain,
     domain_constraint
@@ -25,7 +28,7 @@ struct DefinitionSite {
   // For the last three kinds, the OID of the routine or domain.
   Oid relation_oid = 0;
   Kind kind = Kind::view;
-  // A ColumnIndex, or the OID of a constraint, an index or a trigger.
+  // A ColumnIndex, or the OID of a constraint, an index, a trigger or a policy.
   Oid element = 0;
   // The type that an expression is assigned to.
   std::optional<Type> target_type;

@@ -4,6 +4,7 @@
 
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/types/collation.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -32,6 +33,44 @@ std::string format_foreign_key(const Relation& table, const Constraint& constrai
   text += constraint.is_deferrable ? " DEFERRABLE" : "";
   text += constraint.is_initially_deferred ? " INITIALLY DEFERRED" : "";
   return text;
+}
+
+// Its COLLATE clause and operator class.
+std::string format_key_rules(const Relation& table, const IndexKey& key,
+                             StatementContext& context) {
+  std::string text;
+  if (is_collatable_type(key.type)) {
+    const ResolvedPtr value =
+        key.column ? make_resolved_column(table_range, *key.column, table.columns[*key.column].type)
+                   : try_load_expression(key.expression, table, std::nullopt, context).expression;
+    if (value != nullptr && value->type.collation != key.type.collation &&
+        (key.type.collation || value->type.collation.has_unicode_rules())) {
+      text = " COLLATE " + quote_identifier(key.type.collation.get_name());
+    }
+  }
+  return key.operator_class.empty() ? text : text + " " + key.operator_class;
+}
+
+std::string format_included_columns(const Relation& table, const Index& index) {
+  return index.included_columns.empty()
+             ? ""
+             : fmt::format(" INCLUDE ({})", quote_column_names(table, index.included_columns));
+}
+
+std::string format_exclusion(const Relation& table, const Index& index, StatementContext& context,
+                             bool is_pretty) {
+  std::vector<std::string> elements;
+  elements.reserve(index.exclusion_elements.size());
+  for (const auto& [key_index, operator_name] : index.exclusion_elements) {
+    elements.push_back(fmt::format(
+        "{} WITH {}", format_index_key(table, index.keys[key_index], context, is_pretty),
+        operator_name));
+  }
+  const std::string predicate =
+      format_expression(table, index.predicate, types::boolean, context, is_pretty);
+  return fmt::format("EXCLUDE USING {} ({}){}{}", index.is_declared_as_gist ? "gist" : "btree",
+                     fmt::join(elements, ", "), format_included_columns(table, index),
+                     predicate.empty() ? "" : fmt::format(" WHERE ({})", predicate));
 }
 
 SqlStyle get_style(bool is_pretty) {
@@ -86,18 +125,23 @@ std::string format_index_key(const Relation& table, const IndexKey& key, Stateme
 std::string format_index_definition(const Relation& table, const Index& index,
                                     StatementContext& context, bool is_pretty) {
   std::vector<std::string> keys;
-  for (const IndexKey& key : index.keys) {
+  for (const IndexKey& key : index.list_declared_keys()) {
     const std::string_view nulls_order = key.order.nulls_first ? " NULLS FIRST" : " NULLS LAST";
     keys.push_back(
-        fmt::format("{}{}{}", format_index_key(table, key, context, is_pretty),
-                    key.order.is_descending ? " DESC" : "",
+        fmt::format("{}{}{}{}", format_index_key(table, key, context, is_pretty),
+                    format_key_rules(table, key, context), key.order.is_descending ? " DESC" : "",
                     key.order.nulls_first != key.order.is_descending ? nulls_order : ""));
   }
-  return fmt::format("CREATE {}INDEX {} ON {} USING btree ({}){}{}{}",
+  return fmt::format("CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}",
                      index.is_unique ? "UNIQUE " : "", quote_identifier(index.name),
+                     table.partitioning ? "ONLY " : "",
                      is_pretty ? format_visible_name(table.oid, context)
                                : quote_relation_name(*context.catalog, table),
-                     fmt::join(keys, ", "), index.has_distinct_nulls ? "" : " NULLS NOT DISTINCT",
+                     index.is_declared_as_gist    ? "gist"
+                     : index.token_method.empty() ? "btree"
+                                                  : index.token_method,
+                     fmt::join(keys, ", "), format_included_columns(table, index),
+                     index.has_distinct_nulls ? "" : " NULLS NOT DISTINCT",
                      index.predicate.empty() ? "" : " WHERE ",
                      format_expression(table, index.predicate, types::boolean, context, is_pretty));
 }
@@ -108,12 +152,16 @@ std::string format_constraint_definition(const Relation& table, const Constraint
                              (constraint.is_validated ? "" : " NOT VALID");
   switch (constraint.kind) {
     case ConstraintKind::primary_key:
-      return fmt::format("PRIMARY KEY ({})", quote_column_names(table, constraint.columns));
+      return fmt::format("PRIMARY KEY ({}){}", quote_column_names(table, constraint.columns),
+                         format_included_columns(table, *table.find_index(constraint.index_oid)));
     case ConstraintKind::unique:
       return fmt::format(
-          "UNIQUE {}({})",
+          "UNIQUE {}({}){}",
           table.find_index(constraint.index_oid)->has_distinct_nulls ? "" : "NULLS NOT DISTINCT ",
-          quote_column_names(table, constraint.columns));
+          quote_column_names(table, constraint.columns),
+          format_included_columns(table, *table.find_index(constraint.index_oid)));
+    case ConstraintKind::exclusion:
+      return format_exclusion(table, *table.find_index(constraint.index_oid), context, is_pretty);
     case ConstraintKind::foreign_key:
       return fmt::format("{}{}", format_foreign_key(table, constraint, context), suffix);
     default:
@@ -133,7 +181,9 @@ std::string format_view_definition(const Relation& view, StatementContext& conte
     return fmt::format(R"( SELECT "correct this invalid view" FROM ({}) stored_query;)",
                        get_invalid_text(view.view_query));
   }
-  return print_query(*loaded.query, view.columns, context, get_style(is_pretty)) + ";";
+  return print_query(*loaded.query, std::span(view.columns).first(view.make_row_shape()->size()),
+                     context, get_style(is_pretty)) +
+         ";";
 }
 
 std::string format_view_rule(const Relation& view, StatementContext& context, bool is_pretty) {

@@ -30,6 +30,17 @@ void visit_other_dependencies(
     for (Oid index = 0; const Column& column : relation->columns) {
       visit_type({oid, Kind::column_type, index++}, column.type);
     }
+    for (const Policy& policy : relation->policies) {
+      visit_definition({oid, Kind::policy, policy.oid}, policy.using_query);
+      visit_definition({oid, Kind::policy, policy.oid}, policy.check_query);
+    }
+    for (const auto& [publication_oid, member] : relation->feed.members) {
+      const DefinitionSite site{oid, Kind::publication, publication_oid};
+      visit_definition(site, member.filter);
+      for (const ColumnIndex column : member.columns) {
+        visitor(site, {oid, column});
+      }
+    }
     for (const Trigger& trigger : relation->triggers) {
       const DefinitionSite site{oid, Kind::trigger, trigger.oid};
       visitor(site, {trigger.function_oid});
@@ -43,6 +54,15 @@ void visit_other_dependencies(
     context.check_interrupts();
     const DefinitionSite site{oid, Kind::routine};
     visit_type(site, routine->result_type);
+    if (const auto& aggregate = routine->aggregate) {
+      visit_type(site, aggregate->state_type);
+      for (const Oid function_oid :
+           {aggregate->transition_oid, aggregate->final_oid, aggregate->combine_oid}) {
+        if (function_oid >= first_user_oid) {
+          visitor(site, {function_oid});
+        }
+      }
+    }
     visit_definition(site, routine->body_references);
     for (const RoutineParameter& parameter : routine->parameters) {
       visit_type(site, parameter.type);

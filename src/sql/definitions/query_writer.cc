@@ -36,6 +36,28 @@ std::string print_query(const ResolvedQuery& query, std::span<const Column> colu
   return writer.take_output();
 }
 
+std::string print_policy_condition(const ResolvedQuery& query, StatementContext& context,
+                                   SqlStyle style) {
+  QueryWriter writer(query, context, style);
+  writer.write_policy_condition(query);
+  return writer.take_output();
+}
+
+void QueryWriter::write_policy_condition(const ResolvedQuery& query) {
+  query_ = policy_query_ = &query;
+  names_.open_level(query);
+  write_expression(*query.where, Casts::hidden);
+}
+
+std::optional<std::string> QueryWriter::find_reference(const ResolvedExpression& expression) const {
+  std::optional<std::string> text = names_.find_reference(expression);
+  if (policy_query_ != nullptr && query_ == policy_query_ &&
+      expression.kind == ResolvedKind::column) {
+    text->erase(0, quote_identifier(names_.get_names(expression.range).alias).size() + 1);
+  }
+  return text;
+}
+
 void QueryWriter::start_clause(std::string_view keywords) {
   const auto first_word_size = static_cast<int>(std::min(keywords.find(' '), keywords.size()));
   start_line(-1 - first_word_size);

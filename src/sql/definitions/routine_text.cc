@@ -9,6 +9,7 @@
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/types/postgresql_objects.h"
 #include "sql/types/text.h"
 
 namespace quorate::sql {
@@ -124,7 +125,9 @@ std::string format_trigger_action(const Trigger& trigger, const StatementContext
   std::ranges::transform(trigger.arguments, std::back_inserter(arguments), quote_string);
   return fmt::format(
       "EXECUTE FUNCTION {}({})",
-      format_routine_name(context.catalog->resolve_routine(trigger.function_oid), context),
+      trigger.function_oid < first_user_oid
+          ? std::string(postgresql::find_function(trigger.function_oid)->name)
+          : format_routine_name(context.catalog->resolve_routine(trigger.function_oid), context),
       fmt::join(arguments, ", "));
 }
 

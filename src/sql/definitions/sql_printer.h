@@ -52,4 +52,8 @@ enum class SqlStyle : std::uint8_t {
 // Whether the text has the form `name(...)`, or is a keyword such as CURRENT_DATE.
 [[nodiscard]] bool is_printed_as_call(const ResolvedExpression& expression);
 
+// `query` is one of a Policy.
+[[nodiscard]] std::string print_policy_condition(const ResolvedQuery& query,
+                                                 StatementContext& context, SqlStyle style);
+
 }  // namespace quorate::sql

@@ -2,10 +2,12 @@
 
 #include "common/codec.h"
 #include "sql/analysis/tree_codec.h"
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/domain.h"
 #include "sql/definitions/row_type_adapter.h"
 #include "sql/definitions/version_3_text.h"
+#include "sql/types/row_locator.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -63,6 +65,7 @@ std::string_view get_encoded_tree(const StoredDefinition& definition) {
   throw std::move(error);
 }
 
+<<<<<<< HEAD
 // Release 0.4.0 kept the conversion to the former type of a column that joined or left a domain.
 ResolvedPtr correct_domain(const ResolvedPtr& root, Type type) {
   if (root->type.domain_oid == type.domain_oid) {
@@ -75,6 +78,17 @@ ResolvedPtr correct_domain(const ResolvedPtr& root, Type type) {
                                                .notation = Notation::implicit,
                                                .type = type,
                                                .arguments = {value}});
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// A tid means nothing after its session.
+void reject_row_locators(const auto& tree) {
+  walk_expressions(tree, [](const ResolvedExpression& node, std::size_t /*depth*/) {
+    if (get_scalar_type(node.type).is(types::tid)) {
+      throw_unsupported("ctid or type tid in a stored definition");
+    }
+    return true;
+  });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -92,6 +106,7 @@ AnalysisOptions make_definition_options(const StatementContext& context,
 
 StoredDefinition store_expression(const ResolvedExpression& expression, const Relation& table,
                                   StatementContext& context) {
+  reject_row_locators(expression);
   if (stores_definitions_as_text(context)) {
     return {write_expression_text(expression, table, context)};
   }
@@ -106,11 +121,22 @@ StoredDefinition store_references(std::vector<ObjectReference> references) {
 
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context) {
   if (stores_definitions_as_text(context)) {
+    reject_row_locators(query);
     return write_view_text(view, query, context);
   }
   view.view_text_dependencies.clear();
-  view.view_query = encode_header({collect_references(query)});
-  append_encoded_tree(view.view_query.bytes, query, *context.catalog);
+  view.view_query = store_query(query, context);
+}
+
+StoredDefinition store_query(const ResolvedQuery& query, StatementContext& context) {
+  reject_row_locators(query);
+  StoredDefinition definition = encode_header({collect_references(query)});
+  append_encoded_tree(definition.bytes, query, *context.catalog);
+  return definition;
+}
+
+QueryPtr load_query(const StoredDefinition& definition, StatementContext& context) {
+  return decode_query_tree(get_encoded_tree(definition), context);
 }
 
 ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
@@ -146,8 +172,14 @@ ResolvedPtr load_default_value(const Column& column, const Relation& table,
 
 QueryPtr load_view_query(const Relation& view, StatementContext& context) {
   if (!view.view_query.is_text()) {
+<<<<<<< HEAD
     RowTypeAdapter adapter(context);
     return decode_query_tree(get_encoded_tree(view.view_query), context, &adapter);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    return decode_query_tree(get_encoded_tree(view.view_query), context);
+=======
+    return load_query(view.view_query, context);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   try {
     return resolve_view_text(view, context);

@@ -20,6 +20,9 @@ namespace quorate::sql {
                                                 const Relation& table, StatementContext& context);
 // A definition without a tree, which serves only list_references().
 [[nodiscard]] StoredDefinition store_references(std::vector<ObjectReference> references);
+// Both need cluster version 4.
+[[nodiscard]] StoredDefinition store_query(const ResolvedQuery& query, StatementContext& context);
+[[nodiscard]] QueryPtr load_query(const StoredDefinition& definition, StatementContext& context);
 // Precondition: `view` has its columns.
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context);
 

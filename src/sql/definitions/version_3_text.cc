@@ -210,10 +210,25 @@ bool is_version_4_function(const FunctionDefinition& function) {
          (function.name == "pg_get_ruledef" && function.parameter_types.size() == 2);
 }
 
+bool has_version_4_encoding(const ResolvedExpression& call) {
+  const std::string& name = call.get_overload().name;
+  if ((!name.starts_with("convert_") && name != "length") || call.arguments.size() != 2 ||
+      !call.arguments[1]->type.is(types::name) || !call.arguments[1]->is_constant() ||
+      call.arguments[1]->value.is_null()) {
+    return false;
+  }
+  const std::string encoding = convert_to_lower_case(call.arguments[1]->value.get_string());
+  return encoding != "utf8" && encoding != "utf-8" && encoding != "unicode";
+}
+
 bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/) {
   if (node.call != nullptr && is_version_4_function(node.get_overload())) {
     throw_sql_error(SqlState::undefined_function, "that release lacks function {}",
                     node.get_overload().name);
+  }
+  if (node.call != nullptr && has_version_4_encoding(node)) {
+    throw_sql_error(SqlState::undefined_object, "that release lacks encoding \"{}\"",
+                    node.arguments[1]->value.get_string());
   }
   if (is_array_of_arrays(node) ||
       (node.kind == ResolvedKind::subscript && node.arguments.size() > 2) ||

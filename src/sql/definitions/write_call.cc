@@ -22,11 +22,16 @@ constexpr KeywordCall keyword_calls[] = {
     {"btrim", 1, "TRIM(BOTH FROM 0)"},
     {"btrim", 2, "TRIM(BOTH 1 FROM 0)"},
     {"extract", 2, "EXTRACT(0 FROM 1)"},
+    {"is_normalized", 1, "(0 IS NORMALIZED)"},
+    {"is_normalized", 2, "(0 IS 1 NORMALIZED)"},
     {"ltrim", 1, "TRIM(LEADING FROM 0)"},
     {"ltrim", 2, "TRIM(LEADING 1 FROM 0)"},
+    {"normalize", 1, "NORMALIZE(0)"},
+    {"normalize", 2, "NORMALIZE(0, 1)"},
     {"overlaps", 4, "((0, 1) OVERLAPS (2, 3))"},
     {"overlay", 3, "OVERLAY(0 PLACING 1 FROM 2)"},
     {"overlay", 4, "OVERLAY(0 PLACING 1 FROM 2 FOR 3)"},
+    {"pg_collation_for", 1, "COLLATION FOR (0)"},
     {"position", 2, "POSITION((1) IN (0))"},
     {"rtrim", 1, "TRIM(TRAILING FROM 0)"},
     {"rtrim", 2, "TRIM(TRAILING 1 FROM 0)"},
@@ -63,7 +68,9 @@ bool ExpressionWriter::try_write_keyword_call(const ResolvedExpression& call) {
     } else if (name == "extract" && character == '0') {
       const std::string_view field = call.arguments[0]->value.get_string();
       write_text(quote_identifier(field) == field ? std::string(field) : quote_literal(field));
-    } else if (name == "timezone") {
+    } else if ((name == "normalize" || name == "is_normalized") && character == '1') {
+      write_text(call.arguments[1]->value.get_string());
+    } else if (name == "timezone" || name == "is_normalized") {
       write_operand(call, character - '0', Casts::hidden);
     } else {
       write_expression(*call.arguments[character - '0'], Casts::hidden);
@@ -104,14 +111,16 @@ std::string format_routine_name(const Routine& routine, const StatementContext& 
 }
 
 void ExpressionWriter::write_call(const ResolvedExpression& call) {
-  if (call.get_overload().routine_oid != 0) {
+  const Routine* routine = context_.catalog->find_routine(call.get_overload().routine_oid);
+  if (routine != nullptr && !routine->aggregate) {
     return write_routine_call(call);
   }
-  if (try_write_keyword_call(call)) {
+  if (routine == nullptr && try_write_keyword_call(call)) {
     return;
   }
   const FunctionDefinition& overload = call.get_overload();
   const CallDetails& details = *call.call;
+<<<<<<< HEAD
   const bool is_ordered_set = is_ordered_set_aggregate(overload.name);
   const bool is_hidden =
       !context_.catalog->list_routines({{}, overload.name}, list_schemas_before_builtins(context_))
@@ -120,6 +129,17 @@ void ExpressionWriter::write_call(const ResolvedExpression& call) {
              : is_hidden                        ? "pg_catalog."
                                                 : "",
              quote_identifier(overload.name), "(", details.is_distinct ? "DISTINCT " : "",
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  const bool is_ordered_set = is_ordered_set_aggregate(overload.name);
+  write_text(overload.name == "_pg_expandarray" ? "information_schema." : "",
+             quote_identifier(overload.name), "(", details.is_distinct ? "DISTINCT " : "",
+=======
+  const bool is_ordered_set = routine == nullptr && is_ordered_set_aggregate(overload.name);
+  write_text(overload.name == "_pg_expandarray" ? "information_schema." : "",
+             routine != nullptr ? format_routine_name(*routine, context_)
+                                : quote_identifier(overload.name),
+             "(", details.is_distinct ? "DISTINCT " : "",
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
              overload.kind == FunctionKind::aggregate && call.arguments.empty() ? "*" : "");
   write_list(std::span(call.arguments)
                  .first(call.arguments.size() - (is_ordered_set ? details.order_keys.size() : 0)));

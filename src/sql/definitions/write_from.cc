@@ -6,6 +6,13 @@
 #include "sql/types/text.h"
 
 namespace quorate::sql {
+namespace {
+
+std::string format_collate_clause(Type type) {
+  return type.collation ? " COLLATE " + quote_identifier(type.collation.get_name()) : "";
+}
+
+}  // namespace
 
 void QueryWriter::write_from_clause(const ResolvedQuery& query) {
   write_separated(query.from, [&](const FromItem& item) {
@@ -67,7 +74,8 @@ void QueryWriter::write_function_source(const FunctionSource& source) {
       if (has_definition_list(*item)) {
         write_text(" AS (");
         write_separated(*item->record_shape, [&](const RecordField& field) {
-          write_text(quote_identifier(field.name), " ", format_type_name(field.type));
+          write_text(quote_identifier(field.name), " ", format_type_name(field.type),
+                     format_collate_clause(field.type));
         });
         write_text(")");
       }
@@ -160,7 +168,8 @@ void QueryWriter::write_alias(const FromItem& item, std::string_view default_ali
     write_separated(names.columns, [&](const NamedValue& column) {
       write_text(quote_identifier(column.name));
       if (records != nullptr) {
-        write_text(" ", format_type_name(records->columns[column.value->index].type));
+        const Type type = records->columns[column.value->index].type;
+        write_text(" ", format_type_name(type), format_collate_clause(type));
       }
     });
     write_text(")");

@@ -281,7 +281,12 @@ class LookupOperator final : public HashingOperator {
       return std::nullopt;
     }
     // The session inserts the rows alone, whereas the workers would share the direct probes.
-    const double saved_work = static_cast<double>(direct_work_) * remaining_ratio;
+    // The first keys may be far more frequent than the rest, so a small sample proves little.
+    constexpr std::uint64_t min_sampled_probe_count = 4;
+    const bool is_sample_sufficient = probe_count_ >= min_sampled_probe_count ||
+                                      lookup_.expects_build || !lookup_.is_direct_selective;
+    const double saved_work =
+        is_sample_sufficient ? static_cast<double>(direct_work_) * remaining_ratio : 0;
     const double build_work = node_.children[0]->estimate.get_total_cost() +
                               2 * estimate_hash_cost(lookup_.build_row_count);
     if (state_ <= BuildState::paused && !merge_cursor_.is_ascending() &&
@@ -321,6 +326,7 @@ class LookupOperator final : public HashingOperator {
       return;
     }
     const std::uint64_t initial_work = instance.storage_work;
+    ++probe_count_;
     direct_->open();
     direct_work_ += instance.storage_work - initial_work;
   }
@@ -380,7 +386,7 @@ class LookupOperator final : public HashingOperator {
   void restart_build() {
     table.clear();
     state_ = BuildState::not_started;
-    direct_work_ = build_work_ = 0;
+    probe_count_ = direct_work_ = build_work_ = 0;
     merge_cursor_.reset();
   }
 
@@ -421,6 +427,7 @@ class LookupOperator final : public HashingOperator {
   bool uses_table_ = false;
   BuildState state_ = BuildState::not_started;
   std::uint64_t direct_work_ = 0;
+  std::uint64_t probe_count_ = 0;
   std::uint64_t build_work_ = 0;
 };
 

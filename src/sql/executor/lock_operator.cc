@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "sql/executor/plan_instance.h"
+#include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
 #include "transaction/locks/transaction_locks.h"
@@ -183,7 +184,7 @@ class LockOperator final : public Operator {
 
   void delay_schema_changes() {
     for (const auto& [table, clause] : lock_.tables) {
-      if (!get_transaction().get_locks().announce_row_locks(
+      if (!get_transaction().get_locks().announce_table_use(
               make_row_lock_table_key(table->relation->oid))) {
         get_transaction().require_retry(RetryReason::changed_rows);
       }
@@ -210,8 +211,8 @@ class LockOperator final : public Operator {
       }
       for (std::size_t index = 0; index < keys_.size(); ++index) {
         const TableReference& table = *lock_.tables[index].table;
-        encode_row_key(row_keys[index], *table.relation,
-                       {frame.slots + table.first_slot, table.relation->columns.size()});
+        encode_scanned_row_key(row_keys[index], *instance.get_body().catalog, *table.relation,
+                               {frame.slots + table.first_slot, count_row_slots(*table.relation)});
       }
       if (std::ranges::none_of(skipping_table_indexes_, is_locked)) {
         for (std::size_t index = 0; index < keys_.size(); ++index) {

@@ -1,5 +1,10 @@
 #include "sql/executor/plan_instance.h"
+<<<<<<< HEAD
 #include "sql/planner/conflict_arbiters.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/change_capture.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
 #include "sql/table/write_plan.h"
@@ -25,7 +30,7 @@ bool can_remove_referenced_key(const ModifyNode& modify, const Catalog& catalog)
     };
     return std::ranges::any_of(
         list_incoming_foreign_keys(catalog, *modify.table), [&](const ForeignKey& foreign_key) {
-          return std::ranges::any_of(foreign_key.constraint->referenced_columns, can_change_column);
+          return std::ranges::any_of(foreign_key.referenced_columns, can_change_column);
         });
   };
   return std::ranges::any_of(modify.actions, can_remove_key) ||
@@ -61,7 +66,7 @@ class ModifyOperator final : public Operator {
       : Operator(plan_instance),
         modify_(std::get<ModifyNode>(node.details)),
         input_(plan_instance.create_operator(*node.children[0])),
-        old_row_(frame.slots + modify_.old_row_slot, modify_.table->columns.size()),
+        old_row_(frame.slots + modify_.old_row_slot, count_row_slots(*modify_.table)),
         new_row_(frame.slots + modify_.new_row_slot, old_row_.size()),
         is_top_level_(&node == plan_instance.get_body().root.get()),
         has_writing_common_table_(
@@ -83,7 +88,8 @@ class ModifyOperator final : public Operator {
       instance.modifications.changed_parent_oids =
           list_changed_tables(instance.get_body(), *instance.get_context().catalog);
     }
-    if (modify_.write_plan->triggers != nullptr) [[unlikely]] {
+    if (modify_.write_plan->triggers != nullptr || modify_.write_plan->capture != nullptr ||
+        modify_.table->partitioning) [[unlikely]] {
       begin_operations();
     }
     has_changed_row_ = false;
@@ -130,9 +136,31 @@ class ModifyOperator final : public Operator {
       if (modify_.conflict_action) {
         add_action(*modify_.conflict_action);
       }
+      if (const auto& capture = modify_.write_plan->capture;
+          capture != nullptr && is_used && command != CommandKind::insert) {
+        capture->require_identity(command == CommandKind::update ? ChangeKind::update
+                                                                 : ChangeKind::remove);
+      }
       if (is_used) {
         pipeline_->begin_operation(get_trigger_event(command), columns);
       }
+    }
+  }
+
+  // Checks the old row now, and has the pipeline check the new one.
+  void apply_policies(const ModifyAction& action) {
+    require_policies(action.old_row_policies, "target");
+    if (modify_.table->has_row_security && !pipeline_->check_policies) {
+      pipeline_->check_policies = [this] { require_policies(*new_row_policies_, "new"); };
+    }
+    new_row_policies_ = &action.new_row_policies;
+  }
+
+  void require_policies(const ExpressionList& policies, std::string_view row_name) {
+    if (!test_conditions(policies, frame)) {
+      throw_sql_error(SqlState::insufficient_privilege,
+                      "{} row violates row-level security policy for table \"{}\"", row_name,
+                      modify_.table->name);
     }
   }
 
@@ -144,6 +172,9 @@ class ModifyOperator final : public Operator {
   bool apply_action(const ModifyAction& action) {
     if (action.command == CommandKind::select) {
       return false;
+    }
+    if (modify_.table->has_row_security) [[unlikely]] {
+      apply_policies(action);
     }
     if (action.command == CommandKind::insert) {
       compute_row(action, new_row_, {});
@@ -200,6 +231,7 @@ class ModifyOperator final : public Operator {
       pipeline_->retain_row(old_row_);
       return false;
     }
+    apply_policies(action);
     // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.
     updated_values_.resize(new_row_.size());
     compute_row(action, updated_values_, old_row_);
@@ -210,7 +242,7 @@ class ModifyOperator final : public Operator {
   // Columns without a value come from `base_row`, or are NULL if it is empty.
   void compute_row(const ModifyAction& action, std::span<Value> row,
                    std::span<const Value> base_row) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
+    for (std::size_t column = 0; column < action.values.size(); ++column) {
       if (action.values[column] != nullptr) {
         row[column] = evaluate_expression(*action.values[column], frame);
       } else {
@@ -230,6 +262,8 @@ class ModifyOperator final : public Operator {
   bool may_repeat_rows_;
   bool has_changed_row_ = false;
   std::optional<ModificationPipeline> pipeline_;
+  // Those of the current action.
+  const ExpressionList* new_row_policies_ = nullptr;
   std::vector<Value> updated_values_;
 };
 

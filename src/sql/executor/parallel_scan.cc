@@ -255,7 +255,8 @@ const PlanNode* find_driving_scan(const PlanNode& node) {
   constexpr double min_searched_row_count = 1000;
   for (const PlanNode* current = &node;; current = current->children[0].get()) {
     if (const auto* scan = current->find_details<ScanNode>()) {
-      const bool is_divisible = scan->index != nullptr && !scan->merges_ranges;
+      const bool is_divisible =
+          scan->index != nullptr && !scan->merges_ranges && scan->token_conditions.empty();
       return is_divisible && (scan->key_prefix.empty() ||
                               current->estimate.row_count >= min_searched_row_count ||
                               node.estimate.cost >= min_parallel_work)

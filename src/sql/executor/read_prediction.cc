@@ -24,7 +24,8 @@ class ReadPredictor {
     if (const auto* scan = node.find_details<ScanNode>()) {
       visit_scan(*scan, is_limited);
     } else if (const auto* modify = node.find_details<ModifyNode>();
-               modify != nullptr && modify->command == CommandKind::insert) {
+               modify != nullptr && modify->command == CommandKind::insert &&
+               !modify->table->partitioning) {
       visit_insert(*modify, node.children[0]->find_details<ValuesNode>());
     }
     is_limited = node.find_details<LimitNode>() != nullptr ||

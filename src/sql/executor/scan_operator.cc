@@ -8,8 +8,14 @@
 #include "sql/executor/row_hash_table.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
+<<<<<<< HEAD
 #include "sql/executor/view_indexes.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/executor/token_scan.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/planner/optimizer.h"
+#include "sql/table/access_counters.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/sequences.h"
@@ -97,6 +103,7 @@ class RangeMerger {
   IndexCursor* current_ = nullptr;
 };
 
+<<<<<<< HEAD
 void require_index_in_view(Transaction& transaction, const Relation& table, const Index& index) {
   if (std::ranges::count(list_indexes_after_view(transaction, table), index.storage_id) == 0) {
     return;
@@ -108,6 +115,22 @@ void require_index_in_view(Transaction& transaction, const Relation& table, cons
   throw_sql_error(SqlState::object_in_use,
                   "cannot read \"{}\" for a query that began before this transaction changed it",
                   table.name);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+ReadIntent get_read_intent(const ScanNode& scan, PlanInstance& instance) {
+  const StatementContext& context = instance.get_context();
+  if (std::ranges::count(instance.skip_locked_slots, scan.table->get_root_slot()) != 0 &&
+      !context.certifies_skipping_search) {
+    return ReadIntent::uncertified;
+  }
+  if (context.is_retried_search && context.is_snapshot_current) {
+    const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
+    if (modify != nullptr && modify->old_row_slot == scan.table->get_root_slot()) {
+      return ReadIntent::search;
+    }
+  }
+  return ReadIntent::plain;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 class IndexScanOperator final : public Operator {
@@ -137,12 +160,22 @@ class IndexScanOperator final : public Operator {
 
   void open() override {
     has_range_ = is_key_unmatched_ = false;
+<<<<<<< HEAD
     entry_count_ = 0;
     returned_row_keys_.clear();
     if (const StatementContext& context = instance.get_context();
         context.routine_depth > 0 && context.transaction->may_view_precede_catalog()) [[unlikely]] {
       require_index_in_view(*context.transaction, *scan_.table->relation, *scan_.index->index);
     }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    entry_count_ = 0;
+=======
+    report_entry_count();
+    // A worker continues the scan of another operator.
+    count_access(instance.get_context().catalog, counted_oid_,
+                 is_sequential_ ? AccessCounter::sequential_scans : AccessCounter::scans,
+                 control_.resumes || control_.keys ? 0 : 1);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     if (control_.resumes) {
       return;
     }
@@ -214,6 +247,7 @@ class IndexScanOperator final : public Operator {
   }
 
   void reset() override {
+    report_entry_count();
     cursor_.close();
     returned_row_keys_.clear();
     std::ranges::fill(key_values_, Value());
@@ -259,10 +293,15 @@ class IndexScanOperator final : public Operator {
   }
 
  private:
-  [[nodiscard]] bool is_target() const {
-    return std::ranges::count(instance.target_slots, scan_.table->first_slot) != 0;
+  void report_entry_count() {
+    if (entry_count_ > 0) {
+      count_access(nullptr, counted_oid_,
+                   is_sequential_ ? AccessCounter::sequential_rows : AccessCounter::scanned_rows,
+                   std::exchange(entry_count_, 0));
+    }
   }
 
+<<<<<<< HEAD
   [[nodiscard]] ReadIntent get_read_intent() const {
     const StatementContext& context = instance.get_context();
     if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
@@ -277,6 +316,24 @@ class IndexScanOperator final : public Operator {
       }
     }
     return ReadIntent::plain;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  [[nodiscard]] ReadIntent get_read_intent() const {
+    const StatementContext& context = instance.get_context();
+    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
+        !context.certifies_skipping_search) {
+      return ReadIntent::uncertified;
+    }
+    if (context.is_retried_search && context.is_snapshot_current) {
+      const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
+      if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
+        return ReadIntent::search;
+      }
+    }
+    return ReadIntent::plain;
+=======
+  [[nodiscard]] bool is_target() const {
+    return std::ranges::count(instance.target_slots, scan_.table->get_root_slot()) != 0;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
   // Reads the ranges one after the other.
@@ -361,8 +418,9 @@ class IndexScanOperator final : public Operator {
           if (value.is_null()) {
             return;
           }
-          const bool is_descending = scan_.index->index->keys[position].order.is_descending;
-          append_key(encoded_key_, value, {.is_descending = is_descending != scan_.is_backward});
+          KeyOrder order = scan_.index->index->keys[position].order;
+          order.is_descending = order.is_descending != scan_.is_backward;
+          append_key(encoded_key_, value, order);
           key_values_[position] = value;
         }
       }
@@ -450,7 +508,7 @@ class IndexScanOperator final : public Operator {
                   .upper = make_bound(scan_.upper_bound, upper_bound_),
                   .excludes_nulls = scan_.excludes_nulls,
                   .min_leading_keys = min_leading_keys_},
-                 get_scan_direction(scan_), {.intent = get_read_intent()});
+                 get_scan_direction(scan_), {.intent = get_read_intent(scan_, instance)});
     is_key_unmatched_ = !key_values_.empty();
     instance.storage_work +=
         scan_.has_unique_key() ? seek_work : static_cast<std::uint64_t>(range_seek_cost);
@@ -459,6 +517,10 @@ class IndexScanOperator final : public Operator {
 
   const ScanNode& scan_;
   const ScanControl& control_;
+  const bool is_sequential_ = scan_.index->index == &scan_.table->relation->get_clustered_index() &&
+                              scan_.key_prefix.empty() && scan_.lower_bound.expression == nullptr &&
+                              scan_.upper_bound.expression == nullptr;
+  const Oid counted_oid_ = is_sequential_ ? scan_.table->relation->oid : scan_.index->index->oid;
   // Since open().
   std::uint64_t entry_count_ = 0;
   std::span<const Value> min_leading_keys_;
@@ -489,6 +551,74 @@ class IndexScanOperator final : public Operator {
   Operator* filtering_scan_ = nullptr;
   double filtering_row_count_ = 0;
   RowBitmap bitmap_;
+};
+
+// Yields the candidates of a GIN index in the order of their clustered keys.
+class TokenScanOperator final : public Operator {
+ public:
+  TokenScanOperator(const ScanNode& scan, PlanInstance& plan_instance)
+      : Operator(plan_instance),
+        scan_(scan),
+        row_(frame.slots + scan.table->first_slot, scan.table->relation->columns.size()),
+        decoder_(*scan.table->relation, scan.needed_columns),
+        row_prefix_(make_storage_prefix(scan.table->relation->get_clustered_index().storage_id)) {}
+
+  void open() override {
+    reset();
+    mode_ = {.intent = get_read_intent(scan_, instance)};
+    next_key_.clear();
+    candidates_ = open_token_stream(scan_, instance, mode_);
+    if (candidates_ == nullptr) {
+      all_rows_.emplace(instance.get_context().transaction->scan_prefix(
+          row_prefix_, ScanDirection::forward, mode_));
+    }
+  }
+
+  bool next() override {
+    StatementContext& context = instance.get_context();
+    while (candidates_ != nullptr) {
+      context.check_interrupts(seek_step_count);
+      const std::string_view key = candidates_->seek_key(next_key_);
+      if (key.empty()) {
+        return false;
+      }
+      row_key_.assign(row_prefix_).append(key);
+      next_key_.assign(key).push_back('\0');
+      instance.storage_work += seek_work;
+      if (ValueBuffer buffer; context.transaction->get(row_key_, buffer.bytes, mode_)) {
+        decoder_.decode_row(row_key_, buffer.bytes, row_);
+        return true;
+      }
+      if (!scan_.layout->may_have_stale_entries()) {
+        throw_sql_error(SqlState::index_corrupted, "index \"{}\" has an entry without a row",
+                        scan_.index->index->name);
+      }
+    }
+    context.check_interrupts();
+    if (!all_rows_ || !all_rows_->next()) {
+      return false;
+    }
+    ++instance.storage_work;
+    decoder_.decode_row(all_rows_->get_key(), all_rows_->get_value(), row_);
+    return true;
+  }
+
+  void reset() override {
+    candidates_.reset();
+    all_rows_.reset();
+  }
+
+ private:
+  const ScanNode& scan_;
+  std::span<Value> row_;
+  const RowDecoder decoder_;
+  const std::string row_prefix_;
+  ReadMode mode_;
+  // One of the two is set while the scan is open.
+  std::unique_ptr<RowKeyStream> candidates_;
+  std::optional<Cursor> all_rows_;
+  std::string next_key_;
+  std::string row_key_;
 };
 
 // Produces the table's rows once per execution.
@@ -562,6 +692,9 @@ OperatorPtr make_scan_operator(const PlanNode& node, PlanInstance& instance) {
   const auto& scan = std::get<ScanNode>(node.details);
   if (scan.index == nullptr) {
     return std::make_unique<VirtualScanOperator>(scan, instance);
+  }
+  if (!scan.token_conditions.empty()) {
+    return std::make_unique<TokenScanOperator>(scan, instance);
   }
   return std::make_unique<IndexScanOperator>(node, scan, instance);
 }

@@ -11,6 +11,7 @@ class SetOperator : public Operator {
   SetOperator(const PlanNode& node, PlanInstance& plan_instance)
       : Operator(plan_instance), operation(std::get<SetOperationNode>(node.details)) {
     for (const PlanNodePtr& child : node.children) {
+      selected_indexes.push_back(inputs.size());
       inputs.push_back(&plan_instance.create_operator(*child));
     }
   }
@@ -22,6 +23,14 @@ class SetOperator : public Operator {
   }
 
  protected:
+  // Assigns selected_indexes.
+  void select_inputs() {
+    if (operation.select_inputs) {
+      std::vector<Value> operands(operation.selection_operands.size());
+      evaluate_expressions(operation.selection_operands, frame, operands.data());
+      selected_indexes = operation.select_inputs(operands, *instance.get_context().catalog);
+    }
+  }
   // Reads the next row of an input into `row`.
   bool read_row(std::size_t input_index, std::vector<Value>& row) {
     if (!inputs[input_index]->next()) {
@@ -33,6 +42,7 @@ class SetOperator : public Operator {
 
   const SetOperationNode& operation;
   std::vector<Operator*> inputs;
+  std::vector<std::size_t> selected_indexes;
 };
 
 class AppendOperator final : public SetOperator {
@@ -40,15 +50,15 @@ class AppendOperator final : public SetOperator {
   using SetOperator::SetOperator;
 
   void open() override {
-    input_index_ = 0;
-    inputs[0]->open();
+    select_inputs();
+    opened_count_ = 0;
+    open_next_input();
   }
   bool next() override {
-    while (!inputs[input_index_]->next()) {
-      if (++input_index_ == inputs.size()) {
+    while (opened_count_ == 0 || !inputs[input_index_]->next()) {
+      if (!open_next_input()) {
         return false;
       }
-      inputs[input_index_]->open();
     }
     if (partial_row_ == nullptr || partial_row_->empty()) {
       assign_slots(operation.slots, operation.inputs[input_index_]);
@@ -68,6 +78,16 @@ class AppendOperator final : public SetOperator {
   }
 
  private:
+  bool open_next_input() {
+    if (opened_count_ == selected_indexes.size()) {
+      return false;
+    }
+    input_index_ = selected_indexes[opened_count_++];
+    inputs[input_index_]->open();
+    return true;
+  }
+
+  std::size_t opened_count_ = 0;
   const std::span<Value>* partial_row_ = nullptr;
   std::size_t input_index_ = 0;
 };
@@ -80,7 +100,8 @@ class MergeOperator final : public SetOperator {
   void open() override {
     heap_.clear();
     current_index_.reset();
-    for (std::size_t index = 0; index < inputs.size(); ++index) {
+    select_inputs();
+    for (const std::size_t index : selected_indexes) {
       inputs[index]->open();
       advance_input(index);
     }

@@ -97,7 +97,7 @@ class SortOperator final : public Operator {
       return;
     }
     Sorter sorter(worker);
-    sorter.set_bound(bound_);
+    sorter.set_bound(bound_, sort_.includes_ties);
     std::string key;
     std::vector<Value> row(input_node.output_slots.size());
     for (; input.next(); key.clear()) {
@@ -111,7 +111,11 @@ class SortOperator final : public Operator {
         sorter.add_row(key, row);
       }
     }
-    for (sorter.sort(); rows.get_row_count() < bound_ && sorter.next(); rows.finish_row()) {
+    for (sorter.sort(); sorter.next(); rows.finish_row()) {
+      if (rows.get_row_count() >= bound_ && !(sort_.includes_ties && sorter.get_key() == key)) {
+        break;
+      }
+      key = sorter.get_key();
       sorter.read_row(row);
       for (Value& value : row) {
         rows.append_value(std::move(value));
@@ -121,7 +125,7 @@ class SortOperator final : public Operator {
 
   void sort_batch() {
     sorter_.clear();
-    sorter_.set_bound(bound_);
+    sorter_.set_bound(bound_, sort_.includes_ties);
     std::uint64_t row_count = 0;
     if (std::exchange(has_pending_row_, false)) {
       // The input expects its slots as it left them.

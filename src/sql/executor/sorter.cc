@@ -130,7 +130,7 @@ void Sorter::add_row(std::string_view key, std::span<const Value> row) {
   entries_.push_back({0, offset, static_cast<std::uint32_t>(key.size()),
                       static_cast<std::uint32_t>(size - key.size())});
   charge_.add_bytes(size + sizeof(Entry));
-  if (entries_.size() / 2 >= bound_ && entries_.size() >= min_bounded_entry_count) {
+  if (entries_.size() / 2 >= retained_count_ && entries_.size() >= min_bounded_entry_count) {
     drop_rows_past_bound();
   } else if (charge_.should_spill()) {
     write_run();
@@ -191,7 +191,12 @@ void Sorter::drop_rows_past_bound() {
   sort_entries();
   cutoff_key_ = get_entry_key(entries_[std::max<std::uint64_t>(bound_, 1) - 1]);
   has_cutoff_ = true;
-  entries_.resize(bound_);
+  retained_count_ = bound_;
+  while (includes_ties_ && retained_count_ < entries_.size() &&
+         get_entry_key(entries_[retained_count_]) == cutoff_key_) {
+    ++retained_count_;
+  }
+  entries_.resize(retained_count_);
   std::string kept_bytes;
   for (Entry& entry : entries_) {
     kept_bytes.append(bytes_, std::exchange(entry.offset, kept_bytes.size()),
@@ -298,7 +303,7 @@ void Sorter::clear() {
   bytes_.clear();
   entries_.clear();
   charge_.clear();
-  bound_ = UINT64_MAX;
+  bound_ = retained_count_ = UINT64_MAX;
   has_cutoff_ = false;
   merger_.reset();
   next_entry_index_ = 0;

@@ -22,10 +22,14 @@ class Sorter {
   ~Sorter();
 
   // Only the first `row_count` rows will be read, so later ones may be dropped. Until clear().
-  void set_bound(std::uint64_t row_count) { bound_ = row_count; }
+  // With includes_ties, so will those whose key equals that of the last.
+  void set_bound(std::uint64_t row_count, bool includes_ties) {
+    bound_ = retained_count_ = row_count;
+    includes_ties_ = includes_ties;
+  }
   // False if a row with `key` cannot be within the bound.
   [[nodiscard]] bool accepts_key(std::string_view key) const {
-    return !has_cutoff_ || key < cutoff_key_;
+    return !has_cutoff_ || key.compare(cutoff_key_) < (includes_ties_ ? 1 : 0);
   }
   void add_row(std::string_view key, std::span<const Value> row);
   // Ends the input.
@@ -65,6 +69,9 @@ class Sorter {
   std::string bytes_;
   std::vector<Entry> entries_;
   std::uint64_t bound_ = UINT64_MAX;
+  // The greater of bound_ and the entries that the last drop_rows_past_bound() has kept.
+  std::uint64_t retained_count_ = UINT64_MAX;
+  bool includes_ties_ = false;
   bool has_cutoff_ = false;
   std::string cutoff_key_;
   std::unique_ptr<Merger> merger_;

@@ -10,6 +10,9 @@ namespace {
 // Whether f(f(a), f(b)) is exactly f(a, b), in any order. Floating-point sums are not.
 bool can_combine_results(const ResolvedFunction& function) {
   const std::string& name = function.definition->name;
+  if (function.definition->routine_oid != 0) {
+    return false;
+  }
   return name == "min" || name == "max" || name == "every" || name.starts_with("bool_") ||
          name.starts_with("bit_") ||
          (name == "sum" && (function.argument_types[0].is(types::numeric) ||

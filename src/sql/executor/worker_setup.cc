@@ -36,6 +36,10 @@ class InputCollector {
                            (!scan->layout->is_covering() &&
                             has_own_writes(scan->table->relation->get_clustered_index()));
     }
+    // The choice of partitions reads the session's catalog, which certifies their definitions.
+    if (const auto* operation = node.find_details<SetOperationNode>()) {
+      requires_session_ |= operation->select_inputs != nullptr;
+    }
     requires_session_ |= node.find_details<WorkTableScanNode>() != nullptr ||
                          node.find_details<CommonTableScanNode>() != nullptr;
     if (requires_session_ || try_share_table(node)) {

@@ -178,6 +178,7 @@ bool are_expressions_equal(const Expression& left, const Expression& right) {
       break;
     default:
       if (left.function.definition != right.function.definition ||
+          left.function.collation != right.function.collation ||
           !std::ranges::equal(left.function.argument_types, right.function.argument_types,
                               &Type::is)) {
         return false;

@@ -76,6 +76,9 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::constant:
       return make_constant(expression.value, expression.type);
     case ResolvedKind::parameter:
+      if (inlined_arguments_ != nullptr) {
+        return relabel_expression(inlined_arguments_->at(expression.index), expression.type);
+      }
       return make_expression(
           {.kind = ExpressionKind::parameter, .type = expression.type, .index = expression.index});
     case ResolvedKind::default_argument:
@@ -90,7 +93,7 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::operator_call:
       return apply_operator(expression, expression.call->function, lower_arguments(expression));
     case ResolvedKind::function_call:
-      return make_call(expression.call->function, lower_arguments(expression));
+      return lower_call(lower_function(expression), lower_arguments(expression));
     case ResolvedKind::value_function:
       return make_conversion(
           make_builtin_call(get_underlying_function_name(expression.get_variant<ValueFunction>()),
@@ -118,9 +121,8 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::coalesce:
       return lower_as(ExpressionKind::coalesce);
     case ResolvedKind::greatest:
-      return lower_as(ExpressionKind::greatest);
     case ResolvedKind::least:
-      return lower_as(ExpressionKind::least);
+      return lower_extremum(expression);
     case ResolvedKind::array_constructor:
       return lower_as(is_array_of_arrays(expression) ? ExpressionKind::array_stack
                                                      : ExpressionKind::array_constructor);
@@ -237,9 +239,16 @@ ExpressionPtr ExpressionLowering::lower_row_comparison(const ResolvedList& compa
   }
   const std::string_view name = comparisons[0]->get_overload().name;
   const auto compare_field = [&](std::string_view field_operator, std::size_t index) {
+<<<<<<< HEAD
     return apply_operator(*comparisons[index],
                           replace_operator(comparisons[index]->call->function, field_operator),
                           operands[index]);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    return make_call(replace_operator(comparisons[index]->call->function, field_operator),
+                     operands[index]);
+=======
+    return make_call(lower_function(*comparisons[index], field_operator), operands[index]);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   };
   if (name == "=" || name == "<>" || operands.size() == 1) {
     ExpressionList conditions;
@@ -281,7 +290,7 @@ ExpressionPtr ExpressionLowering::lower_row_comparison(const ResolvedList& compa
 }
 
 ExpressionPtr ExpressionLowering::lower_array_comparison(const ResolvedExpression& comparison) {
-  const ResolvedFunction& function = comparison.call->function;
+  const ResolvedFunction function = lower_function(comparison);
   const bool is_any = comparison.kind == ResolvedKind::any_element;
   // `<> ALL` becomes the negation of `= ANY`, which can use a hash set.
   const bool is_negated = !is_any && function.definition->comparison == Comparison::not_equal;

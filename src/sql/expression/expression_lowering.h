@@ -15,7 +15,9 @@ namespace quorate::sql {
 // what does not change a value, and folds constants.
 class ExpressionLowering {
  public:
-  explicit ExpressionLowering(StatementContext& context) : context_(context) {}
+  // The database of `locale_table`, or else that of `context`, supplies the default collation.
+  explicit ExpressionLowering(StatementContext& context, const Relation* locale_table = nullptr)
+      : context_(context), locale_table_(locale_table) {}
   virtual ~ExpressionLowering() = default;
 
   ExpressionPtr lower_expression(const ResolvedExpression& expression);
@@ -28,6 +30,9 @@ class ExpressionLowering {
   virtual ExpressionPtr find_substitute(const ResolvedExpression& /*expression*/) {
     return nullptr;
   }
+  virtual ExpressionPtr lower_call(ResolvedFunction function, ExpressionList arguments) {
+    return make_call(std::move(function), std::move(arguments));
+  }
   // Receives each operation that is not folded.
   virtual void register_operation(Expression& /*operation*/) {}
 
@@ -39,6 +44,11 @@ class ExpressionLowering {
   ExpressionPtr lower_as_compared(const ResolvedExpression& expression, Type type);
   // `comparisons` has a call of one operator for each pair of fields.
   ExpressionPtr lower_row_comparison(const ResolvedList& comparisons);
+
+  // The function of `call` with its collation, or the operator `operator_name` for its operands.
+  ResolvedFunction lower_function(const ResolvedExpression& call,
+                                  std::string_view operator_name = {});
+  KeyOrder lower_key_order(KeyOrder order, const ResolvedExpression& key);
 
   // Folds the operation if its arguments are constant.
   ExpressionPtr finish_expression(Expression expression);
@@ -66,8 +76,14 @@ class ExpressionLowering {
   StatementContext& context_;
   // The values of the placeholders.
   std::span<const ExpressionPtr> placeholders_;
+  // The values of the parameters within the body of an inlined function, or null.
+  const ExpressionList* inlined_arguments_ = nullptr;
 
  private:
+  DatabaseLocale get_locale();
+  // Zero if compare_values() gives the order of an expression of `type`.
+  CollationId get_order_collation(Type type);
+  ExpressionPtr lower_extremum(const ResolvedExpression& expression);
   ExpressionPtr dispatch_expression(const ResolvedExpression& expression);
   ExpressionPtr lower_default_argument(Oid routine_oid, std::size_t position, Type type);
   // `function` is the operator of `call`, or another comparison of the same types.
@@ -81,6 +97,19 @@ class ExpressionLowering {
   ExpressionPtr lower_field_selection(const ResolvedExpression& selection);
   ExpressionPtr lower_subscript(const ResolvedExpression& subscript);
   ExpressionPtr widen_compared_value(const ExpressionPtr& value, Type type);
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // Evaluates `value` once, however often the result of `make_body` uses its argument.
+  ExpressionPtr make_let(const ExpressionPtr& value,
+                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
+=======
+  // Evaluates `value` once, however often the result of `make_body` uses its argument.
+  ExpressionPtr make_let(const ExpressionPtr& value,
+                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
+
+  const Relation* locale_table_;
+  std::optional<DatabaseLocale> locale_;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate::sql

@@ -12,6 +12,9 @@ class ExpressionWalker {
   void operator()(ScanNode& node) {
     walk_all(node.key_prefix, node.key_set, node.lower_bound.expression,
              node.upper_bound.expression, node.entry_conditions);
+    for (TokenCondition& condition : node.token_conditions) {
+      walk(condition.operand);
+    }
   }
   void operator()(ValuesNode& node) { walk(node.rows); }
   void operator()(FilterNode& node) { walk(node.conditions); }
@@ -24,7 +27,9 @@ class ExpressionWalker {
   void operator()(SortNode& node) { walk(node.keys); }
   void operator()(UniqueNode& node) { walk(node.keys); }
   void operator()(LimitNode& node) { walk_all(node.count, node.offset, node.tie_keys); }
-  void operator()(SetOperationNode& node) { walk_all(node.inputs, node.merge_keys); }
+  void operator()(SetOperationNode& node) {
+    walk_all(node.inputs, node.merge_keys, node.selection_operands);
+  }
   void operator()(WindowNode& node) { walk_all(node.partition_keys, node.order_keys, node.calls); }
   void operator()(SetFunctionNode& node) { walk(node.calls); }
   void operator()(ModifyNode& node) {
@@ -58,7 +63,9 @@ class ExpressionWalker {
   void walk(FrameBound& bound) { walk_all(bound.offset, bound.range_limit, bound.range_key); }
   void walk(WindowCall& call) { walk_all(call.arguments, call.filter, call.start, call.end); }
   void walk(SetFunctionCall& call) { walk(call.arguments); }
-  void walk(ModifyAction& action) { walk_all(action.condition, action.values); }
+  void walk(ModifyAction& action) {
+    walk_all(action.condition, action.values, action.old_row_policies, action.new_row_policies);
+  }
 
   absl::FunctionRef<void(ExpressionPtr&)> visitor_;
 };
@@ -108,8 +115,8 @@ SlotSet collect_written_slots(const NodeDetails& details) {
                    }
                  },
                  [&](const ModifyNode& node) {
-                   insert_slot_range(slots, node.old_row_slot, node.table->columns.size());
-                   insert_slot_range(slots, node.new_row_slot, node.table->columns.size());
+                   insert_slot_range(slots, node.old_row_slot, count_row_slots(*node.table));
+                   insert_slot_range(slots, node.new_row_slot, count_row_slots(*node.table));
                  },
                  [](const auto&) {},
              },
@@ -148,8 +155,17 @@ bool yields_single_row(const PlanNode& node) {
 
 SlotSet TableReference::get_slots() const {
   SlotSet slots;
-  insert_slot_range(slots, first_slot, relation->columns.size());
+  insert_slot_range(slots, first_slot, count_row_slots(*relation));
   return slots;
+}
+
+ExpressionPtr TableReference::find_presence_marker() const {
+  if (relation->partitioning) {
+    return make_slot_reference(
+        first_slot + static_cast<Slot>(relation->columns.size() + PartitionFields::table_oid),
+        types::oid);
+  }
+  return indexes.empty() ? nullptr : indexes[0].keys[0];
 }
 
 bool ScanNode::has_unique_key() const {
@@ -182,13 +198,16 @@ SlotSet collect_read_slots(const NodeDetails& details) {
                  },
                  [&](const LockNode& node) {
                    for (const auto& [table, clause] : node.tables) {
+                     if (table->relation->partitioning) {
+                       slots.insert_all(table->get_slots());
+                     }
                      for (const IndexKey& key : table->relation->get_clustered_index().keys) {
                        slots.insert(table->first_slot + *key.column);
                      }
                    }
                  },
                  [&](const ModifyNode& node) {
-                   insert_slot_range(slots, node.old_row_slot, node.table->columns.size());
+                   insert_slot_range(slots, node.old_row_slot, count_row_slots(*node.table));
                  },
                  [](const auto&) {},
              },

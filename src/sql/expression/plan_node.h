@@ -19,6 +19,7 @@
 
 namespace quorate::sql {
 
+class Catalog;
 class ScanLayout;
 struct TriggerPlan;
 struct WritePlan;
@@ -40,14 +41,36 @@ struct BoundIndex {
   ExpressionList predicate_conjuncts;
 };
 
+// A row of a partitioned table has these slots after its columns.
+struct PartitionFields {
+  static constexpr std::size_t table_oid = 0;
+  // NULL unless the partition has a row identifier.
+  static constexpr std::size_t row_id = 1;
+  static constexpr std::size_t count = 2;
+};
+
+[[nodiscard]] inline std::size_t count_row_slots(const Relation& relation) {
+  return relation.columns.size() + (relation.partitioning ? PartitionFields::count : 0);
+}
+
 // One occurrence of a table in a statement. Column i is in slot first_slot + i.
 struct TableReference {
   const Relation* relation = nullptr;
   std::string alias;
   Slot first_slot = 0;
   std::vector<BoundIndex> indexes;
+  // For a scan of a partitioned table: its leaves, and it and each partitioned descendant with the
+  // partition key over these slots.
+  std::vector<std::shared_ptr<const TableReference>> partitions;
+  std::vector<std::pair<const Relation*, ExpressionList>> partition_levels;
+  // For such a leaf: the first slot of the partitioned table.
+  std::optional<Slot> root_slot;
 
   [[nodiscard]] SlotSet get_slots() const;
+  // Identifies the table that the statement names.
+  [[nodiscard]] Slot get_root_slot() const { return root_slot.value_or(first_slot); }
+  // A value that is NULL only in the row of NULLs of an outer join. Null for a virtual table.
+  [[nodiscard]] ExpressionPtr find_presence_marker() const;
 };
 
 struct LockedTable {
@@ -73,6 +96,15 @@ struct KeyBound {
   bool is_inclusive = true;
 };
 
+// A condition that a GIN index supports. A filter above the scan tests it again.
+struct TokenCondition {
+  std::size_t key_position = 0;
+  // As if the key were the left operand of `function`.
+  std::string_view operator_name;
+  ResolvedFunction function;
+  ExpressionPtr operand;
+};
+
 // An optional child scans another index of the table. Rows that it does not yield are mostly
 // skipped before they are fetched; a filter above must test its conditions again.
 struct ScanNode {
@@ -89,6 +121,8 @@ struct ScanNode {
   KeyBound upper_bound;
   bool excludes_nulls = false;
   bool is_backward = false;
+  // Only, and always, for a GIN index, which has no range.
+  std::vector<TokenCondition> token_conditions;
   // The conditions that the range enforces, for EXPLAIN.
   ExpressionList index_conditions;
   // Tested on an entry of a secondary index, before its row is fetched.
@@ -119,8 +153,14 @@ struct ProjectNode {
   // The top of a volatile subquery in FROM that is neither correlated nor rescanned, so every
   // reader sees one result.
   bool runs_once = false;
+<<<<<<< HEAD
   // It assigns before each start of its child, which may read the slots, instead of for each row.
   bool assigns_at_start = false;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // Its child applies row security, so only conditions that cannot reveal a row may move below it.
+  bool is_security_barrier = false;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 // Physical inner and left joins are nested loops without conditions: the right child applies them,
@@ -198,6 +238,8 @@ struct SortNode {
   std::size_t presorted_key_count = 0;
   // Physical: where the LimitNode above stores how many rows it reads.
   std::optional<Slot> bound_slot;
+  // Physical: it also reads the rows whose keys equal those of the last one.
+  bool includes_ties = false;
   std::vector<Slot> saved_slots;
 };
 
@@ -226,6 +268,10 @@ struct SetOperationNode {
   std::vector<ExpressionList> inputs;
   // Physical, for `append`: per child, the keys by which it is sorted and merged with the others.
   std::vector<std::vector<SortKey>> merge_keys;
+  // Physical, for the `append` of partitions: returns the children that one start must read.
+  ExpressionList selection_operands;
+  std::function<std::vector<std::size_t>(std::span<const Value> operands, const Catalog&)>
+      select_inputs;
   // For a recursive union: changes with each iteration, which invalidates cached results.
   Slot iteration_slot = 0;
   std::uint32_t work_table_index = 0;
@@ -314,6 +360,9 @@ struct ModifyAction {
   ExpressionPtr condition;
   // One per column. Null keeps the old value in an update, and is NULL in an insert.
   ExpressionList values;
+  // The policies that the rows must satisfy, or the error is 42501.
+  ExpressionList old_row_policies;
+  ExpressionList new_row_policies;
 };
 
 // The indexes of ON CONFLICT. Both lists are empty if any unique index is an arbiter.

@@ -12,7 +12,7 @@ namespace {
 class RowExpressionLowering final : public ExpressionLowering {
  public:
   RowExpressionLowering(const Relation* table, StatementContext& context)
-      : ExpressionLowering(context), table_(table) {}
+      : ExpressionLowering(context, table), table_(table) {}
 
  private:
   ExpressionPtr lower_reference(const ResolvedExpression& reference) override {

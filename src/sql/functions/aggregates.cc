@@ -4,6 +4,7 @@
 
 #include "sql/functions/arithmetic.h"
 #include "sql/functions/builtins.h"
+#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
@@ -77,7 +78,7 @@ using AverageFunction = Value (*)(const Value& sum, std::int64_t row_count);
 
 // Starts from the first value and combines the others into it.
 template <CombineFunction combine, AverageFunction compute_average, bool is_associative>
-class FoldAccumulator final : public Accumulator {
+class FoldAccumulator : public Accumulator {
  public:
   void add_row(const FunctionCall& call) override {
     if (row_count_++ == 0) {
@@ -105,7 +106,7 @@ class FoldAccumulator final : public Accumulator {
 
   [[nodiscard]] std::size_t get_heap_size() const override { return state_.get_heap_size(); }
 
- private:
+ protected:
   Value state_;
   std::int64_t row_count_ = 0;
 };
@@ -148,6 +149,29 @@ Value average_numeric(const Value& sum, std::int64_t row_count) {
   return divide_numerics(sum, make_numeric(row_count));
 }
 
+class NumericAverage final : public FoldAccumulator<add_numeric, average_numeric, true> {
+ public:
+  void add_row(const FunctionCall& call) override {
+    has_uniform_scale_ =
+        has_uniform_scale_ && call[0].is_inline() && is_finite_numeric(call[0]) &&
+        (row_count_ == 0 || (state_.is_inline() && call[0].get_inline<InlineNumeric>().scale ==
+                                                       state_.get_inline<InlineNumeric>().scale));
+    FoldAccumulator::add_row(call);
+  }
+
+  // The sum has the greatest scale of its terms, which a subtraction does not lower.
+  bool remove_row(const FunctionCall& call) override {
+    if (has_uniform_scale_) {
+      state_ = subtract_numerics(state_, call[0]);
+      --row_count_;
+    }
+    return has_uniform_scale_;
+  }
+
+ private:
+  bool has_uniform_scale_ = true;
+};
+
 void add_interval(Value& sum, const FunctionCall& call) {
   sum = Value::from_interval(add_intervals(sum.get_interval(), call[0].get_interval()));
 }
@@ -158,7 +182,10 @@ Value average_interval(const Value& sum, std::int64_t row_count) {
 
 template <typename Test>
 void keep_extreme(Value& extreme, const FunctionCall& call) {
-  if (Test()(compare_values(call[0], extreme), 0)) {
+  const CollationId collation = call.function.collation;
+  if (Test()(collation ? compare_collated(call[0], extreme, collation)
+                       : compare_values(call[0], extreme),
+             0)) {
     extreme = call[0];
   }
 }
@@ -236,7 +263,7 @@ void register_aggregates(FunctionRegistry& registry) {
     registry.add_aggregate("avg", {type}, float8, make_sequential_fold<add_float, average_float>);
   }
   registry.add_aggregate("sum", {numeric}, numeric, make_fold<add_numeric>);
-  registry.add_aggregate("avg", {numeric}, numeric, make_fold<add_numeric, average_numeric>);
+  registry.add_aggregate("avg", {numeric}, numeric, make_accumulator<NumericAverage>);
   registry.add_aggregate("sum", {interval}, interval, make_sequential_fold<add_interval>);
   registry.add_aggregate("avg", {interval}, interval,
                          make_sequential_fold<add_interval, average_interval>);

@@ -5,6 +5,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/types/array.h"
+#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 #include "sql/types/integer.h"
 #include "sql/types/value_io.h"
@@ -232,7 +233,7 @@ Value find_threshold_bucket(const FunctionCall& call) {
     throw_sql_error(SqlState::null_value_not_allowed, "thresholds array must not contain NULLs");
   }
   const auto bound = std::ranges::partition_point(thresholds, [&call](const Value& threshold) {
-    return compare_values(threshold, call[0]) <= 0;
+    return compare_collated(threshold, call[0], call.function.collation) <= 0;
   });
   return Value::from_integer(bound - thresholds.begin());
 }

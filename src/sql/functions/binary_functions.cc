@@ -10,6 +10,7 @@
 #include "sql/types/binary_string.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/text.h"
+#include "sql/types/text_encoding.h"
 
 namespace quorate::sql {
 namespace {
@@ -109,13 +110,22 @@ Value decode_bytes(const FunctionCall& call) {
   return Value::from_string(bytes);
 }
 
-Value convert_utf8(const FunctionCall& call) {
-  if (const std::string encoding = convert_to_lower_case(call.get_string(1));
-      encoding != "utf8" && encoding != "utf-8" && encoding != "unicode") {
-    throw_unsupported(fmt::format("encoding \"{}\"", call.get_string(1)));
+Value decode_bytes_to_text(const FunctionCall& call) {
+  const TextEncoding* encoding = resolve_conversion(call.get_string(1));
+  Value text =
+      encoding != nullptr ? Value::from_string(encoding->decode_text(call.get_string(0))) : call[0];
+  validate_utf8(text.get_string());
+  return text;
+}
+
+// The last argument names the encoding. With three, the second names that of the first.
+Value encode_text_to_bytes(const FunctionCall& call) {
+  std::string bytes(
+      (call.get_argument_count() > 2 ? decode_bytes_to_text(call) : call[0]).get_string());
+  if (const TextEncoding* encoding = resolve_conversion(call.arguments.back().get_string())) {
+    encoding->encode_suffix(bytes, 0);
   }
-  validate_utf8(call.get_string(0));
-  return call[0];
+  return Value::from_string(bytes);
 }
 
 // Returns the byte offset of the unit that the second argument indexes.
@@ -167,13 +177,15 @@ void register_binary_functions(FunctionRegistry& registry) {
   registry.add_function("sha512", {bytea}, bytea, compute_sha<EVP_sha512>);
   registry.add_function("encode", {bytea, text}, text, encode_bytes);
   registry.add_function("decode", {text, text}, bytea, decode_bytes);
-  registry.add_function("convert_from", {bytea, name}, text, convert_utf8, stable_options);
-  registry.add_function("convert_to", {text, name}, bytea, convert_utf8, stable_options);
+  registry.add_function("convert_from", {bytea, name}, text, decode_bytes_to_text, stable_options);
+  registry.add_function("convert", {bytea, name, name}, bytea, encode_text_to_bytes, stable_options)
+      .needs_version_4 = true;
+  registry.add_function("convert_to", {text, name}, bytea, encode_text_to_bytes, stable_options);
   registry.add_function(
       "length", {bytea, name}, int4,
       [](const FunctionCall& call) {
         return Value::from_integer(
-            static_cast<std::int64_t>(count_characters(convert_utf8(call).get_string())));
+            static_cast<std::int64_t>(count_characters(decode_bytes_to_text(call).get_string())));
       },
       stable_options);
   registry.add_function("get_byte", {bytea, int4}, int4, get_byte);

@@ -1,6 +1,7 @@
 #include <functional>
 
 #include "sql/functions/builtins.h"
+#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 
 namespace quorate::sql {
@@ -8,7 +9,11 @@ namespace {
 
 template <typename Test>
 Value test_order(const FunctionCall& call) {
-  return Value::from_bool(Test()(compare_values(call[0], call[1]), 0));
+  // It is set for a call by the function's name, such as text_lt.
+  const CollationId collation = call.function.collation;
+  return Value::from_bool(Test()(
+      collation ? compare_collated(call[0], call[1], collation) : compare_values(call[0], call[1]),
+      0));
 }
 
 struct ComparisonOperator {

@@ -97,6 +97,8 @@ struct FunctionOptions {
   // A volatile function changes only SessionVariables, or records its other effects. Otherwise a
   // call has Effect::undeclared, and nothing that contains it runs again.
   bool records_effects = false;
+  // The result can change with the version of ICU or Snowball, whatever its collation is.
+  bool uses_text_libraries = false;
 };
 
 // Those of the built-in volatile functions.
@@ -153,6 +155,9 @@ struct ResolvedFunction {
   const FunctionDefinition* overload = nullptr;
   // Keeps the definition of a user's routine, which is not in the registry.
   std::shared_ptr<const FunctionDefinition> owned_definition;
+  // Lowering assigns these two: the collation of the arguments, and the database's locale.
+  CollationId collation;
+  DatabaseLocale locale;
 
   // Calls a scalar function or operator, applying strictness.
   [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {

@@ -340,7 +340,8 @@ class PathEvaluator {
     }
     const std::string text = decode_json_string(left.json);
     return node.kind == starts_with ? text.starts_with(decode_json_string(right.json))
-                                    : compile_regular_expression(node.text, node.get_regex_flags())
+                                    : compile_regular_expression(node.text, node.get_regex_flags(),
+                                                                 input_.collation, text)
                                           ->has_match(text, EvaluationScope::check_interrupts);
   }
 

@@ -18,6 +18,8 @@ struct PathInput {
   const TimeZone* zone = nullptr;
   // Only whether there is an item matters, so a final sign skips an operand that is no number.
   bool tests_existence = false;
+  // For like_regex.
+  CollationId collation;
 };
 
 // Passes the items that `path` selects to `consume_item`. Throws PathError or another SqlError.

@@ -52,6 +52,7 @@ bool evaluate_call(const Call& call, const JsonPath& path, ItemConsumer consume_
     input.zone = &call.context.get_settings().time_zone;
   }
   try {
+    input.collation = call.function.locale.default_collation;
     evaluate_json_path(path, input, consume_item);
     return true;
   } catch (const PathError&) {

@@ -7,9 +7,11 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/types/catalog_types.h"
+#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 #include "sql/types/interval.h"
 #include "sql/types/numeric.h"
+#include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -112,6 +114,18 @@ Value find_object(const FunctionCall& call) {
   return oid ? Value::from_integer(*oid) : Value();
 }
 
+Value format_argument_collation(const FunctionCall& call) {
+  const Type type = call.function.argument_types[0];
+  if (type.collation == collations::indeterminate || (type.is(types::unknown) && !type.collation)) {
+    return {};
+  }
+  if (!is_collatable_type(type) && !type.collation) {
+    throw_sql_error(SqlState::datatype_mismatch, "collations are not supported by type {}",
+                    format_type(type.drop_typmod(), call.context.catalog));
+  }
+  return Value::from_string(quote_identifier(get_implicit_collation(type).get_name()));
+}
+
 Value format_type_argument(const FunctionCall& call) {
   if (call[0].is_null()) {
     return {};
@@ -210,6 +224,9 @@ void register_miscellaneous_functions(FunctionRegistry& registry) {
         return Value::from_integer(call.function.argument_types[0].get_declared_oid());
       },
       type_only_options);
+  registry
+      .add_function("pg_collation_for", {any}, text, format_argument_collation, type_only_options)
+      .needs_version_4 = true;
   registry.add_function("format_type", {oid, int4}, text, format_type_argument, type_only_options);
   for (const Type type : {regclass, regtype, regnamespace, regrole, regproc}) {
     registry.add_function("to_" + format_type(type), {text}, type, find_object, stable_options);

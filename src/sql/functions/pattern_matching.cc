@@ -66,8 +66,10 @@ bool match_like(std::string_view text, std::string_view pattern, const FunctionC
 
 template <bool ignores_case, bool is_negated>
 Value test_like(const FunctionCall& call) {
-  const bool is_match = ignores_case ? match_like(convert_to_lower_case(call.get_string(0)),
-                                                  convert_to_lower_case(call.get_string(1)), call)
+  const auto get_lower_case = [&](std::size_t index) {
+    return convert_case(call.get_string(index), LetterCase::lower, call.function.collation);
+  };
+  const bool is_match = ignores_case ? match_like(get_lower_case(0), get_lower_case(1), call)
                                      : match_like(call.get_string(0), call.get_string(1), call);
   return Value::from_bool(is_match != is_negated);
 }
@@ -100,7 +102,8 @@ Value convert_like_escape(const FunctionCall& call) {
 
 template <bool ignores_case, bool is_negated>
 Value test_regular_expression(const FunctionCall& call) {
-  const auto expression = compile_regular_expression(call.get_string(1), ignores_case ? "i" : "");
+  const auto expression = compile_regular_expression(call.get_string(1), ignores_case ? "i" : "",
+                                                     call.function.collation, call.get_string(0));
   return Value::from_bool(
       expression->has_match(call.get_string(0), [&] { check_interrupts(call); }) != is_negated);
 }
@@ -111,7 +114,7 @@ class MatchIterator {
   MatchIterator(const FunctionCall& call, std::string_view pattern, std::string_view flags)
       : call_(call),
         text_(call.get_string(0)),
-        expression_(compile_regular_expression(pattern, flags)),
+        expression_(compile_regular_expression(pattern, flags, call.function.collation, text_)),
         groups_(expression_->get_capture_count() + 1) {}
 
   // Saves the work of finding capture groups, for a caller that reads only whole matches.

@@ -6,6 +6,7 @@
 
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
+#include "sql/types/collation.h"
 #include "sql/types/comparison.h"
 #include "sql/types/integer.h"
 #include "sql/types/range.h"
@@ -139,7 +140,7 @@ void register_extremum_functions(FunctionRegistry& registry) {
         find_exact_overload(registry.get_overloads("max"), std::array{Type{entry.result_oid}}) !=
             nullptr) {
       add_entry(registry, entry.oid, [](const Call& call) {
-        const int order = compare_values(call[0], call[1]);
+        const int order = compare_collated(call[0], call[1], call.function.collation);
         return call[(call.function.definition->name.ends_with("larger") ? order > 0 : order < 0)
                         ? 0
                         : 1];

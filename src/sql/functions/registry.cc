@@ -8,7 +8,13 @@
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/postgresql_functions.h"
+<<<<<<< HEAD
 #include "sql/types/scoped_assignment.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/functions/text_search/registration.h"
+#include "sql/types/row_locator.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {
@@ -30,6 +36,11 @@ std::string describe_operator(std::string_view name, std::span<const Type> argum
   return argument_types.size() == 1
              ? suffix
              : fmt::format("{} {}", format_type(argument_types[0].drop_typmod(), catalog), suffix);
+}
+
+void register_row_locator_functions(FunctionRegistry& registry) {
+  add_comparison_operators(registry, types::tid);
+  add_extremum_aggregates(registry, types::tid);
 }
 
 }  // namespace
@@ -228,7 +239,8 @@ FunctionRegistry make_builtin_registry() {
        {register_array_stacking, register_bit_functions, register_citext_functions,
         register_json_path_functions, register_json_record_functions,
         register_log_position_functions, register_network_functions, register_point_functions,
-        register_range_functions, register_routine_lookups, register_support_functions}) {
+        register_range_functions, register_text_search_functions, register_routine_lookups,
+        register_support_functions, register_row_locator_functions}) {
     registry.add_version_4_definitions(register_definitions);
   }
   return registry;

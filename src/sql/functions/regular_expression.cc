@@ -56,6 +56,7 @@ void install_search_hooks() {
 struct CacheEntry {
   std::string pattern;
   std::string flags;
+  RegexLocale locale;
   std::shared_ptr<const RegularExpression> expression;
 };
 
@@ -71,7 +72,7 @@ RegularExpression::RegularExpression(ParsedRegex parsed)
   append_search_pattern(pattern, root_, max_nested_repetition_count);
   re2::RE2::Options options;
   options.set_log_errors(false);
-  options.set_max_mem(max_program_memory);
+  options.set_max_mem(max_program_memory * (parsed.has_unicode_classes ? 4 : 1));
   options.set_longest_match(!prefers_shortest_ && !is_search_approximate_);
   search_ = std::make_unique<const re2::RE2>(pattern, options);
   if (!search_->ok()) {
@@ -222,20 +223,24 @@ bool RegularExpression::find_match(std::string_view text, std::size_t offset,
 }
 
 std::shared_ptr<const RegularExpression> compile_regular_expression(std::string_view pattern,
-                                                                    std::string_view flags) {
+                                                                    std::string_view flags,
+                                                                    CollationId collation,
+                                                                    std::string_view text) {
+  const RegexLocale locale{collation, !collation.has_unicode_rules() || is_ascii_text(text)};
   // Most recently used first.
   thread_local std::vector<CacheEntry> cache;
   auto entry = std::ranges::find_if(cache, [&](const CacheEntry& candidate) {
-    return candidate.pattern == pattern && candidate.flags == flags;
+    return candidate.pattern == pattern && candidate.flags == flags && candidate.locale == locale;
   });
   if (entry == cache.end()) {
     if (pattern.size() > max_pattern_size) {
       throw_invalid_regex(fmt::format("pattern exceeds {} bytes", max_pattern_size));
     }
-    auto expression = std::make_shared<const RegularExpression>(parse_regex(pattern, flags));
+    auto expression =
+        std::make_shared<const RegularExpression>(parse_regex(pattern, flags, locale));
     cache.resize(std::min(cache.size() + 1, cache_capacity));
     entry = cache.end() - 1;
-    *entry = {std::string(pattern), std::string(flags), std::move(expression)};
+    *entry = {std::string(pattern), std::string(flags), locale, std::move(expression)};
   }
   std::rotate(cache.begin(), entry, entry + 1);
   return cache[0].expression;

@@ -50,9 +50,10 @@ class RegularExpression {
   std::optional<RegexAutomaton> automaton_;
 };
 
-// Recent patterns are cached per thread. See parse_regex() for `flags` and the errors.
+// Recent patterns are cached per thread. See parse_regex() for `flags` and the errors. The
+// result is valid for `text` only.
 [[nodiscard]] std::shared_ptr<const RegularExpression> compile_regular_expression(
-    std::string_view pattern, std::string_view flags);
+    std::string_view pattern, std::string_view flags, CollationId collation, std::string_view text);
 
 // Converts a SIMILAR TO pattern to a regular expression. `escape` has at most one character.
 [[nodiscard]] std::string convert_similar_pattern(std::string_view pattern,

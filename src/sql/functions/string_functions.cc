@@ -9,6 +9,7 @@
 #include <fmt/format.h>
 
 #include "sql/functions/builtins.h"
+#include "sql/types/collation.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/integer.h"
 #include "sql/types/text.h"
@@ -274,21 +275,9 @@ Value translate_characters(const FunctionCall& call) {
   return Value::from_string(result);
 }
 
-Value convert_to_upper_case(const FunctionCall& call) {
-  std::string text(call.get_string(0));
-  absl::AsciiStrToUpper(&text);
-  return Value::from_string(text);
-}
-
-Value capitalize_words(const FunctionCall& call) {
-  std::string text = convert_to_lower_case(call.get_string(0));
-  bool is_word_start = true;
-  for (StepCounter steps; char& character : text) {
-    steps.count_step();
-    character = is_word_start ? absl::ascii_toupper(character) : character;
-    is_word_start = !is_letter(character) && !is_digit(character);
-  }
-  return Value::from_string(text);
+template <LetterCase letter_case>
+Value convert_argument_case(const FunctionCall& call) {
+  return Value::from_string(convert_case(call.get_string(0), letter_case, call.function.collation));
 }
 
 Value make_character(const FunctionCall& call) {
@@ -492,11 +481,9 @@ void register_string_functions(FunctionRegistry& registry) {
       registry.add_function("character_length", {type}, int4, get_length);
     }
   }
-  registry.add_function("lower", {text}, text, [](const FunctionCall& call) {
-    return Value::from_string(convert_to_lower_case(call.get_string(0)));
-  });
-  registry.add_function("upper", {text}, text, convert_to_upper_case);
-  registry.add_function("initcap", {text}, text, capitalize_words);
+  registry.add_function("lower", {text}, text, convert_argument_case<LetterCase::lower>);
+  registry.add_function("upper", {text}, text, convert_argument_case<LetterCase::upper>);
+  registry.add_function("initcap", {text}, text, convert_argument_case<LetterCase::title>);
   registry.add_function("strpos", {text, text}, int4, find_position);
   registry.add_function("lpad", {text, int4, text}, text, pad_string<true>, one_optional_parameter);
   registry.add_function("rpad", {text, int4, text}, text, pad_string<false>,

@@ -5,6 +5,7 @@
 #include "sql/planner/index_matching.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/predicates.h"
+#include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
 
 namespace quorate::sql {
@@ -17,7 +18,7 @@ constexpr double row_fetch_cost = 10;
 constexpr double unkeyed_scan_penalty = 3000;
 // In a statement that writes, each row that is read and then rejected is a needless conflict.
 constexpr double rejected_row_penalty = 100;
-constexpr std::size_t max_index_union_size = 16;
+constexpr std::size_t max_index_union_size = 256;
 // Each costs a pass over all conditions.
 constexpr std::size_t max_considered_union_count = 8;
 // Each merged range has an open cursor.
@@ -194,13 +195,20 @@ class AccessPathPlanner {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           optimizer_.context_.catalog->is_index_unverified(index.index->oid) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
+<<<<<<< HEAD
           may_have_foreign_zone_rules(index) ||
           std::ranges::any_of(index.predicate_conjuncts, [this](const ExpressionPtr& conjunct) {
             return calls_unnamed_routine(conjunct);
           })) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+          may_have_foreign_zone_rules(index)) {
+=======
+          may_have_foreign_zone_rules(index) || has_foreign_text_rules(*index.index)) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));
+<<<<<<< HEAD
       for (std::size_t position = 0; position < index.index->keys.size(); ++position) {
         if (calls_unnamed_routine(index.keys[position])) {
           match.scan.omitted_key_mask |= std::uint64_t{1} << position;
@@ -210,6 +218,10 @@ class AccessPathPlanner {
       // Such a scan would fetch every row.
       if (match.scan.omitted_key_mask != 0 && !is_keyed(match.scan) &&
           (request_.ordering.empty() || !match.is_ordered)) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+      if (!index.index->token_method.empty() && match.scan.token_conditions.empty()) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         matches.pop_back();
         continue;
       }
@@ -291,7 +303,8 @@ class AccessPathPlanner {
 
   // Whether the entries of `other` can spare `match` fetches. Reading them widens the read-set.
   [[nodiscard]] bool can_filter_by(const IndexMatch& match, const IndexMatch& other) const {
-    return !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
+    return match.scan.token_conditions.empty() && other.scan.token_conditions.empty() &&
+           !match.is_covering && !optimizer_.is_writing() && request_.start_count <= 1 &&
            is_keyed(match.scan) && !is_clustered(other.scan) &&
            !other.scan.index_conditions.empty() && find_set_subquery(other.scan) == nullptr &&
            std::ranges::count(match.remaining_conditions, other.scan.index_conditions[0]) != 0 &&
@@ -303,7 +316,8 @@ class AccessPathPlanner {
 
   double estimate_leading_gap(const IndexMatch& match) {
     const ScanNode& scan = match.scan;
-    const bool has_free_key = scan.key_prefix.size() < scan.index->keys.size();
+    const bool has_free_key =
+        scan.token_conditions.empty() && scan.key_prefix.size() < scan.index->keys.size();
     const BoundIndex& index = has_free_key ? *scan.index : scan_.table->indexes[0];
     const std::size_t position = has_free_key ? scan.key_prefix.size() : 0;
     const KeyOrder order = index.index->keys[position].order;
@@ -342,8 +356,9 @@ class AccessPathPlanner {
         std::max(estimate.row_count, std::min(result_row_count_, entries.row_count));
     if (!match.is_covering) {
       const bool is_sequential =
-          match.scan.index->keys.size() == 1 && match.scan.index->predicate_conjuncts.empty() &&
-          filtering_match == nullptr && estimator_.follows_row_order(*match.scan.index->keys[0]);
+          match.scan.token_conditions.empty() && match.scan.index->keys.size() == 1 &&
+          match.scan.index->predicate_conjuncts.empty() && filtering_match == nullptr &&
+          estimator_.follows_row_order(*match.scan.index->keys[0]);
       estimate.cost +=
           estimate.row_count * (is_sequential ? sequential_fetch_cost : row_fetch_cost);
     }

@@ -131,7 +131,8 @@ PlanNodePtr prune_node(const PlanNode& node, const SlotSet& needed_slots) {
 
   const auto* projection = std::get_if<ProjectNode>(&details);
   const auto* window = std::get_if<WindowNode>(&details);
-  if ((projection != nullptr && projection->assignments.empty() && !projection->runs_once) ||
+  if ((projection != nullptr && projection->assignments.empty() && !projection->runs_once &&
+       !projection->is_security_barrier) ||
       (window != nullptr && window->calls.empty())) {
     return prune_columns(*node.children[0], needed_slots);
   }

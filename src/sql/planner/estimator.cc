@@ -48,7 +48,10 @@ void Estimator::register_sources(const PlanNode& node) {
     }
   };
   if (const auto* scan = node.find_details<ScanNode>()) {
-    if (scan->table->relation->kind == RelationKind::table) {
+    for (const auto& partition : scan->table->partitions) {
+      tables_[partition->first_slot].reference = partition;
+    }
+    if (!scan->table->indexes.empty()) {
       tables_[scan->table->first_slot].reference = scan->table;
     }
   } else if (const auto* projection = node.find_details<ProjectNode>()) {
@@ -268,6 +271,7 @@ bool Estimator::assume_default_settings(const Expression& expression) {
         const ValueSettings& settings = call.context.get_settings();
         const std::string& zone_name = settings.time_zone.get_name();
         return Value::from_bool(settings.extra_float_digits > 0 && !settings.prints_iso_intervals &&
+                                !settings.needs_version_4() &&
                                 (call.get_bool(0) || zone_name == "UTC" || zone_name == "Etc/UTC"));
       }};
   const auto& routine = expression.function.owned_definition;

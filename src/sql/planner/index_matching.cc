@@ -5,6 +5,7 @@
 #include "sql/planner/local_time_bound.h"
 #include "sql/planner/predicates.h"
 #include "sql/table/index_cursor.h"
+#include "sql/table/token_index.h"
 
 namespace quorate::sql {
 namespace {
@@ -135,8 +136,10 @@ class IndexMatcher {
       remaining_conditions_.push_back(scan_.key_set);
     }
     if (position < range_key_count_) {
-      add_exact_bounds(*keys_[position].expression);
-      add_wider_bounds(*keys_[position].expression);
+      add_exact_bounds(*keys_[position].expression, keys_[position].order.collation);
+      if (!keys_[position].order.collation) {
+        add_wider_bounds(*keys_[position].expression);
+      }
     }
   }
 
@@ -221,9 +224,10 @@ class IndexMatcher {
     return is_match ? condition.arguments[1] : nullptr;
   }
 
-  void add_exact_bounds(const Expression& key) {
+  void add_exact_bounds(const Expression& key, CollationId collation) {
     for (const ExpressionPtr& condition : conditions_) {
-      const std::optional<Restriction> restriction = match_restriction(*condition, key, row_slots_);
+      const std::optional<Restriction> restriction =
+          match_restriction(*condition, key, row_slots_, collation);
       if (restriction && restriction->comparison != Comparison::not_equal) {
         const Comparison comparison = restriction->comparison;
         KeyBound& bound = test_comparison(comparison, 1) ? scan_.lower_bound : scan_.upper_bound;
@@ -321,6 +325,7 @@ class IndexMatcher {
       const SortKey& index_key = index_order[position];
       const bool is_reversed = key.order.is_descending != index_key.order.is_descending;
       if (!are_expressions_equal(*key.expression, *index_key.expression) ||
+          key.order.collation != index_key.order.collation ||
           (position > 0 && is_reversed != is_backward) ||
           ((key.order.nulls_first != index_key.order.nulls_first) != is_reversed &&
            can_be_null(*index_key.expression))) {
@@ -344,10 +349,36 @@ class IndexMatcher {
   bool is_set_subquery_ = false;
 };
 
+IndexMatch match_token_index(const BoundIndex& index, const ScanRequirements& requirements) {
+  IndexMatch match{{.table = requirements.scan.table, .index = &index}, requirements.conditions};
+  for (const ExpressionPtr& condition : requirements.conditions) {
+    if ((condition->kind != ExpressionKind::function &&
+         condition->kind != ExpressionKind::comparison) ||
+        condition->arguments.size() != 2) {
+      continue;
+    }
+    const bool is_key_left = condition->arguments[0]->slots.intersects(requirements.row_slots);
+    const ExpressionPtr& operand = condition->arguments[is_key_left ? 1 : 0];
+    const std::optional<std::size_t> position =
+        find_expression(index.keys, *condition->arguments[is_key_left ? 0 : 1]);
+    if (!position || operand->is_volatile() || operand->slots.intersects(requirements.row_slots)) {
+      continue;
+    }
+    const TokenKind kind = get_token_class(*index.index, index.index->keys[*position]).kind;
+    if (const std::string_view name = find_token_operator(kind, condition->function, is_key_left);
+        !name.empty()) {
+      match.scan.token_conditions.push_back({*position, name, condition->function, operand});
+      match.scan.index_conditions.push_back(condition);
+    }
+  }
+  return match;
+}
+
 }  // namespace
 
 IndexMatch match_index(const BoundIndex& index, const ScanRequirements& requirements) {
-  return IndexMatcher(index, requirements).match_index();
+  return !index.index->token_method.empty() ? match_token_index(index, requirements)
+                                            : IndexMatcher(index, requirements).match_index();
 }
 
 }  // namespace quorate::sql

@@ -67,6 +67,7 @@ ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
                           .function = {.definition = &definition}});
 }
 
+<<<<<<< HEAD
 // Is true without evaluating `definition`, but the optimizer substitutes both or neither.
 ExpressionPtr make_definition_guard(const ExpressionPtr& definition) {
   ExpressionPtr guard = make_constant(Value::from_bool(true), types::boolean);
@@ -75,6 +76,14 @@ ExpressionPtr make_definition_guard(const ExpressionPtr& definition) {
                    ExpressionKind::coalesce, types::boolean,
                    {guard, make_expression(ExpressionKind::is_null, types::boolean, {definition})})
              : guard;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// False if the row type that a view's function returns has changed since the view's creation.
+bool has_current_shape(const ResolvedExpression& call, const StatementContext& context) {
+  return call.kind != ResolvedKind::record_columns ||
+         (is_composite_type(call.type) &&
+          *context.evaluation->catalog->find_record_shape(call.type.oid) == *call.record_shape);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -161,15 +170,27 @@ PlanNodePtr QueryLowering::lower_relation(const FromItem& item, const Relation& 
   const std::optional<RowLockClause> lock_clause = find_lock_clause(item.range);
   require_privilege(relation, Privilege::select, get_reading_role());
   if (lock_clause) {
+    if (relation.is_materialized_view()) {
+      throw_sql_error(SqlState::wrong_object_type, "cannot lock rows in materialized view \"{}\"",
+                      relation.name);
+    }
     require_privilege(relation, Privilege::update, get_reading_role());
   }
   if (relation.kind != RelationKind::view) {
-    const LoweredRange& range = ranges_[item.range] = make_table_range(
+    LoweredRange& range = ranges_[item.range] = make_table_range(
         relation, item.alias.empty() ? relation.name : item.alias, /*needs_indexes=*/true);
+    PlanNodePtr scan =
+        lower_table_scan(range, item.find_source<RelationSource>()->excludes_partitions);
     if (lock_clause && relation.kind == RelationKind::table) {
       level_->locked_tables.push_back({range.table, *lock_clause});
     }
-    return make_node(ScanNode{.table = range.table});
+    if (relation.has_row_security) [[unlikely]] {
+      constexpr std::array commands{PolicyCommand::select, PolicyCommand::update};
+      return add_policy_filter(scan, lower_policies(range, get_reading_role(),
+                                                    std::span(commands).first(lock_clause ? 2 : 1),
+                                                    RowVersion::existing));
+    }
+    return scan;
   }
   const LevelOptions options{lock_clause, level_->rescans_input};
   std::optional<OpenView> view(std::in_place, *this, relation);
@@ -190,6 +211,10 @@ LoweredRange QueryLowering::make_table_range(const Relation& relation, std::stri
       TableReference{&relation, std::string(alias), static_cast<Slot>(body_.slot_names.size())});
   for (const Column& column : relation.columns) {
     allocate_slot(fmt::format("{}.{}", alias, column.name));
+  }
+  if (relation.partitioning) {
+    allocate_slot(fmt::format("{}.tableoid", alias));
+    allocate_slot();
   }
   LoweredRange range{.relation = &relation, .table = table};
   for (const Index& index :
@@ -292,9 +317,24 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
     const ResolvedPtr& call = is_expanded ? element->arguments[0] : element;
     SetFunctionCall& lowered = node.calls.emplace_back();
     if (call->kind == ResolvedKind::set_call) {
-      lowered.function = call->call->function;
+      lowered.function = lower_function(*call);
       lowered.arguments = lower_arguments(*call);
+<<<<<<< HEAD
       register_call(lowered.function, call->type);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      body_.calls_routine |= lowered.function.definition->routine_oid != 0;
+=======
+      if (std::optional<LoweredQuery> query =
+              source.calls.size() == 1 && !source.has_ordinality &&
+                      has_current_shape(*element, context_)
+                  ? try_inline_function(lowered.function, lowered.arguments)
+                  : std::nullopt) {
+        return define_derived_table(
+            item, *std::move(query), item.is_lateral,
+            [&](std::size_t index) -> std::string_view { return item.column_names[index]; });
+      }
+      body_.calls_routine |= lowered.function.definition->routine_oid != 0;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     } else {
       lowered.arguments = {lower_expression(*call)};
     }
@@ -425,13 +465,14 @@ PlanNodePtr QueryLowering::mark_nullable_side(const FromItem& side, PlanNodePtr 
       return;
     }
     LoweredRange& range = ranges_[id];
-    const bool has_key = range.table != nullptr && !range.table->indexes.empty();
-    if (!has_key && marker == nullptr) {
+    const ExpressionPtr key =
+        range.table != nullptr ? range.table->find_presence_marker() : nullptr;
+    if (key == nullptr && marker == nullptr) {
       marker = assign_to_new_slot(make_constant(Value::from_bool(true), types::boolean),
                                   projection.assignments, fmt::format("{}.*", alias));
     }
     range.presence_test = make_expression(ExpressionKind::is_not_null, types::boolean,
-                                          {has_key ? range.table->indexes[0].keys[0] : marker});
+                                          {key != nullptr ? key : marker});
   };
   visit_from_items(side, [&](const FromItem& item) {
     add_presence_test(item.range, get_alias(item));

@@ -13,6 +13,7 @@ bool are_aggregates_equal(const AggregateCall& left, const AggregateCall& right)
            are_expressions_equal(*first.expression, *second.expression);
   };
   return left.function.definition == right.function.definition &&
+         left.function.collation == right.function.collation &&
          left.function.argument_types == right.function.argument_types &&
          left.is_distinct == right.is_distinct &&
          are_expression_lists_equal(left.arguments, right.arguments) &&
@@ -170,7 +171,7 @@ std::vector<SortKey> QueryLowering::lower_sort_keys(const std::vector<ResolvedSo
   std::vector<SortKey> result;
   result.reserve(keys.size());
   for (const ResolvedSortKey& key : keys) {
-    result.push_back({lower_expression(*key.value), key.order});
+    result.push_back({lower_expression(*key.value), lower_key_order(key.order, *key.value)});
   }
   return result;
 }
@@ -195,11 +196,19 @@ ExpressionPtr QueryLowering::lower_aggregate(const ResolvedExpression& call) {
   const ScopedAssignment definitions(level_->uses_definitions, true);
   const CallDetails& details = *call.call;
   AggregateCall aggregate{
-      .function = details.function,
+      .function = lower_function(call),
       .arguments = lower_arguments(call),
       .filter = details.filter != nullptr ? lower_expression(*details.filter) : nullptr,
       .is_distinct = details.is_distinct,
       .order_keys = lower_sort_keys(details.order_keys)};
+  // DISTINCT passes the values in their order, which does not matter to count().
+  for (std::size_t index = 0; details.is_distinct && index < call.arguments.size(); ++index) {
+    if (const KeyOrder order = lower_key_order({}, *call.arguments[index]);
+        order.collation && call.get_overload().name != "count" &&
+        !aggregate.arguments[index]->is_volatile()) {
+      aggregate.order_keys.push_back({aggregate.arguments[index], order});
+    }
+  }
   const bool is_volatile =
       std::ranges::any_of(aggregate.arguments, &Expression::is_volatile) ||
       std::ranges::any_of(aggregate.order_keys, &Expression::is_volatile, &SortKey::expression) ||

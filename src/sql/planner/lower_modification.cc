@@ -28,6 +28,8 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
   is_writing_ = true;
   ModifyTarget target =
       lower_target(*modification.target, modification.alias, modification.command);
+  target.excludes_partitions |= modification.excludes_partitions;
+  target.is_read = target.node.table->has_row_security && reads_target(modification);
   ranges_[modification.old_range] = target.old_row;
   ranges_[modification.new_range] = target.new_row;
   PlanNodePtr input;
@@ -38,14 +40,14 @@ LoweredQuery QueryLowering::lower_modification(const Modification& modification)
   } else {
     input = lower_from_clause(
         make_node(FilterNode{target.view_conditions},
-                  {target.view_rows != nullptr ? target.view_rows
-                                               : make_node(ScanNode{.table = target.table})}));
+                  {target.view_rows != nullptr ? target.view_rows : lower_target_scan(target)}));
     if (level_->query.where != nullptr) {
       input = make_node(FilterNode{lower_conjuncts(level_->query.where)}, {input});
     }
     const ScopedAssignment definitions(level_->uses_definitions, true);
     target.node.actions.push_back(lower_action(modification.actions[0], target));
   }
+  add_action_policies(target);
   LoweredQuery query{make_node(std::move(target.node), {std::move(input)})};
   const ScopedAssignment definitions(level_->uses_definitions, true);
   for (const NamedValue& column : level_->query.targets) {
@@ -120,7 +122,7 @@ PlanNodePtr QueryLowering::lower_merge(const Modification& modification, ModifyT
   for (const ResolvedAction& action : modification.actions) {
     ExpressionList conditions = {
         make_expression(action.is_matched ? ExpressionKind::is_not_null : ExpressionKind::is_null,
-                        types::boolean, {target.table->indexes[0].keys[0]})};
+                        types::boolean, {target.table->find_presence_marker()})};
     if (action.condition != nullptr) {
       conditions.push_back(lower_clause(action.condition));
     }
@@ -131,7 +133,7 @@ PlanNodePtr QueryLowering::lower_merge(const Modification& modification, ModifyT
     target.node.actions.back().condition =
         make_junction(ExpressionKind::logical_and, std::move(conditions));
   }
-  return make_node(std::move(join), {source, make_node(ScanNode{.table = target.table})});
+  return make_node(std::move(join), {source, lower_target_scan(target)});
 }
 
 // The caller sets the condition. An insert has one row of values.
@@ -185,6 +187,13 @@ QueryLowering::ModifyTarget QueryLowering::lower_target(const Relation& relation
   return target;
 }
 
+PlanNodePtr QueryLowering::lower_target_scan(const ModifyTarget& target) {
+  LoweredRange row{.relation = target.node.table, .table = target.table};
+  PlanNodePtr scan = lower_table_scan(row, target.excludes_partitions);
+  return add_policy_filter(
+      std::move(scan), lower_target_policies(target, target.node.command, RowVersion::existing));
+}
+
 PlanNodePtr QueryLowering::lower_view_rows(const Relation& view, Slot first_slot) {
   LoweredQuery query = lower_query(OpenView(*this, view).get_query());
   convert_view_columns(query.columns, view);
@@ -225,6 +234,7 @@ QueryLowering::ModifyTarget QueryLowering::lower_target_view(const Relation& vie
   ModifyTarget target =
       lower_target(context_.catalog->get_relation(source->oid), get_alias(item), command);
   target.relations.emplace_back(&view, writer_oid);
+  target.excludes_partitions |= source->excludes_partitions;
 
   std::vector<std::optional<ColumnIndex>> table_columns;
   for (const NamedValue& column : query.get_columns().first(view.columns.size())) {

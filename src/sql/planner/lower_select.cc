@@ -102,7 +102,8 @@ PlanNodePtr QueryLowering::add_ordering(PlanNodePtr input, ExpressionList& targe
     if (!expression->is_leaf()) {
       expression = assign_to_new_slot(expression, projection.assignments);
     }
-    sort.keys.push_back({expression, key.order});
+    sort.keys.push_back(
+        {expression, lower_key_order(key.order, *query.targets[key.target_index].value)});
   }
   if (!projection.assignments.empty()) {
     input = make_node(std::move(projection), {input});
@@ -164,7 +165,7 @@ PlanNodePtr QueryLowering::add_limit(PlanNodePtr input, ExpressionList& targets)
 }
 
 ExpressionPtr QueryLowering::lower_set_call(const ResolvedExpression& call) {
-  const ResolvedFunction& function = call.call->function;
+  const ResolvedFunction function = lower_function(call);
   ExpressionList arguments = lower_arguments(call);
   const SlotSet argument_slots = collect_slots(arguments);
   // As in PostgreSQL, equal calls within expressions share their rows, as those of `(f()).*` must.
@@ -177,6 +178,7 @@ ExpressionPtr QueryLowering::lower_set_call(const ResolvedExpression& call) {
   std::size_t level = 0;
   for (const PendingSetFunction& pending : level_->set_functions) {
     if (!is_volatile && pending.call.function.definition == function.definition &&
+        pending.call.function.collation == function.collation &&
         pending.call.function.argument_types == function.argument_types &&
         are_expression_lists_equal(pending.call.arguments, arguments)) {
       first_slot = pending.call.first_slot;

@@ -1,8 +1,14 @@
 #include <algorithm>
 
 #include "sql/analysis/tree_traversal.h"
+#include "sql/functions/registry.h"
 #include "sql/planner/query_lowering.h"
+<<<<<<< HEAD
 #include "sql/types/field_similarity.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/planner/row_locators.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 namespace quorate::sql {
 namespace {
@@ -137,11 +143,20 @@ ExpressionPtr QueryLowering::make_quantified_subquery(const ResolvedList& compar
                     .is_hashable = is_any != is_negated};
   ExpressionList operands;
   for (const ResolvedPtr& comparison : comparisons) {
-    const ResolvedFunction& function = comparison->call->function;
+    const ResolvedFunction function = lower_function(*comparison);
     operands.push_back(lower_argument(*comparison, 0));
     subquery.operators.push_back(is_negated ? replace_operator(function, "=") : function);
     subquery.is_hashable &= subquery.operators.back().definition->comparison == Comparison::equal &&
                             comparison->index != dissimilar_rows_index;
+  }
+  // `ctid IN (...)` also compares the row's key, which an index can then look up.
+  if (subquery.is_hashable && operands.size() == 1) {
+    for (const auto& [column, value] : list_located_keys(*operands[0], subquery.outputs[0])) {
+      operands.push_back(column);
+      subquery.outputs.push_back(value);
+      subquery.operators.push_back(
+          context_.functions->resolve_operator("=", std::array{column->type, column->type}));
+    }
   }
   const ExpressionPtr test =
       make_subquery(std::move(subquery), types::boolean, std::move(operands));

@@ -20,6 +20,7 @@ bool are_optional_expressions_equal(const ExpressionPtr& left, const ExpressionP
 
 bool are_calls_equal(const WindowCall& left, const WindowCall& right) {
   return left.function.definition == right.function.definition &&
+         left.function.collation == right.function.collation &&
          left.function.argument_types == right.function.argument_types &&
          are_expression_lists_equal(left.arguments, right.arguments) &&
          std::ranges::none_of(left.arguments, &Expression::is_volatile) &&
@@ -54,7 +55,7 @@ Type get_wide_key_type(Type key_type) {
 ExpressionPtr QueryLowering::lower_window_call(const ResolvedExpression& call) {
   const WindowDefinition& definition = level_->query.windows[call.index];
   const ResolvedPtr& filter = call.call->filter;
-  WindowCall lowered{.function = call.call->function,
+  WindowCall lowered{.function = lower_function(call),
                      .arguments = lower_arguments(call),
                      .filter = filter != nullptr ? lower_expression(*filter) : nullptr,
                      .unit = definition.unit,

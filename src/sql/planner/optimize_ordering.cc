@@ -24,6 +24,22 @@ bool is_ordering_prefix(const std::vector<SortKey>& prefix, const std::vector<So
                     });
 }
 
+// Request::bound_slot cannot serve WITH TIES, because it also reaches sorts by further keys.
+PlanNodePtr bound_sort_with_ties(const PlanNodePtr& input, const LimitNode& limit) {
+  const auto* sort = std::get_if<SortNode>(&input->details);
+  const auto is_same_key = [](const SortKey& key, const ExpressionPtr& tie_key) {
+    return are_expressions_equal(*key.expression, *tie_key);
+  };
+  if (sort == nullptr || sort->bound_slot || sort->presorted_key_count > 0 ||
+      !std::ranges::equal(sort->keys, limit.tie_keys, is_same_key)) {
+    return input;
+  }
+  SortNode bounded = *sort;
+  bounded.bound_slot = limit.bound_slot;
+  bounded.includes_ties = true;
+  return make_node(std::move(bounded), input->children, input->estimate);
+}
+
 }  // namespace
 
 PlannedNode Optimizer::optimize_sort(const PlanNode& node, const ExpressionList& conditions,
@@ -84,7 +100,10 @@ PlannedNode Optimizer::optimize_limit(const PlanNode& node, ExpressionList condi
       child_request.bound_slot = limit.bound_slot;
     }
   }
-  const PlanNodePtr input = optimize(node.children[0], {}, child_request).node;
+  PlanNodePtr input = optimize(node.children[0], {}, child_request).node;
+  if (!limit.tie_keys.empty()) {
+    input = bound_sort_with_ties(input, limit);
+  }
   Estimate estimate = input->estimate;
   estimate.cost =
       estimate.get_partial_cost(child_request.get_read_fraction(estimate.row_count, true));

@@ -79,6 +79,20 @@ ExpressionPtr find_row_number_bound(const PlanNode& node, const ExpressionList& 
   return nullptr;
 }
 
+// The result of a CASE whose conditions constants and parameters decide, or null.
+ExpressionPtr find_chosen_branch(const Expression& expression, Estimator& estimator) {
+  if (expression.kind != ExpressionKind::case_when) {
+    return nullptr;
+  }
+  for (std::size_t index = 0; index + 1 < expression.arguments.size(); index += 2) {
+    const std::optional<bool> is_chosen = estimator.decide_condition(expression.arguments[index]);
+    if (is_chosen != false) {
+      return is_chosen ? expression.arguments[index + 1] : nullptr;
+    }
+  }
+  return expression.arguments.back();
+}
+
 }  // namespace
 
 double scale_row_count(double row_count, double factor) {
@@ -163,7 +177,11 @@ PlannedNode Optimizer::optimize_node(const PlanNodePtr& node, ExpressionList con
             return optimize_source(static_cast<double>(values.rows.size()));
           },
           [&](const WorkTableScanNode&) { return optimize_source(assumed_function_row_count); },
-          [&](const ScanNode& scan) { return optimize_scan(scan, std::move(conditions), request); },
+          [&](const ScanNode& scan) {
+            return scan.table->relation->partitioning
+                       ? optimize_partitioned_scan(scan, std::move(conditions), request)
+                       : optimize_scan(scan, std::move(conditions), request);
+          },
           [&](const ProjectNode& projection) {
             return optimize_projection(projection, node->children[0], std::move(conditions),
                                        request);
@@ -218,7 +236,7 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
   });
 
   const auto* scan = node->find_details<ScanNode>();
-  const bool is_table = scan != nullptr && scan->table->relation->kind == RelationKind::table;
+  const bool is_table = scan != nullptr && !scan->table->indexes.empty();
   PlanNodePtr build = optimize_node(node, local_conditions, {}).node;
   const Estimate build_estimate = build->estimate;
   PlannedNode direct;
@@ -287,7 +305,19 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
 
 PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                            ExpressionList conditions, Request request) {
+<<<<<<< HEAD
   ExpressionList pushed = push_conditions(conditions, projection.assignments, {}, {});
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  ExpressionList pushed = push_conditions(conditions, projection.assignments, {});
+=======
+  ExpressionList pushed =
+      projection.is_security_barrier
+          ? extract_conditions(conditions,
+                               [&](const Expression& condition) {
+                                 return is_leakproof(condition, child->produced_slots);
+                               })
+          : push_conditions(conditions, projection.assignments, {});
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (!request.ordering.empty()) {
     request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
     if (request.ordering.empty()) {
@@ -295,7 +325,9 @@ PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const 
     }
   }
   PlannedNode result = optimize(child, std::move(pushed), request);
-  result.node = add_filter(make_node(projection, {result.node}, result.node->estimate),
+  result.node = add_filter(projection.is_security_barrier
+                               ? result.node
+                               : make_node(projection, {result.node}, result.node->estimate),
                            std::move(conditions));
   return result;
 }
@@ -367,19 +399,26 @@ PlanNodePtr Optimizer::plan_extreme_values(const AggregateNode& aggregate, const
   const PlanNode& source =
       child->find_details<FilterNode>() != nullptr ? *child->children[0] : *child;
   if (!aggregate.keys.empty() || !aggregate.grouping_sets.empty() || aggregate.calls.empty() ||
-      child->is_volatile || source.find_details<ScanNode>() == nullptr) {
+      child->is_volatile ||
+      (source.find_details<ScanNode>() == nullptr &&
+       source.find_details<SetOperationNode>() == nullptr) ||
+      !has_search_budget()) {
     return nullptr;
   }
   std::vector<PlanNodePtr> branches;
   Estimate estimate{.row_count = 2};
   for (const AggregateCall& call : aggregate.calls) {
     const std::string& name = call.function.definition->name;
-    if ((name != "min" && name != "max") || call.filter != nullptr ||
-        call.arguments[0]->is_volatile()) {
+    if ((name != "min" && name != "max") || call.function.definition->routine_oid != 0 ||
+        call.filter != nullptr || call.arguments[0]->is_volatile()) {
       return nullptr;
     }
     Request branch_request = request.keep_starts_only();
-    branch_request.ordering = {{call.arguments[0], {.is_descending = name == "max"}}};
+    const CollationId collation = call.function.collation;
+    branch_request.ordering = {
+        {call.arguments[0],
+         {.is_descending = name == "max",
+          .collation = collation == collations::c_utf8 ? CollationId() : collation}}};
     branch_request.row_limit = 1;
     const PlannedNode branch = optimize(
         child, {make_expression(ExpressionKind::is_not_null, types::boolean, call.arguments)},
@@ -483,6 +522,12 @@ PlannedNode Optimizer::optimize_row_stream(const PlanNode& node, ExpressionList 
 ExpressionList Optimizer::simplify_conditions(const ExpressionList& conditions) {
   ExpressionList simplified;
   for (const ExpressionPtr& condition : conditions) {
+    if (const ExpressionPtr branch = find_chosen_branch(*condition, estimator_)) {
+      ExpressionList conjuncts;
+      append_conjuncts(conjuncts, branch);
+      std::ranges::copy(simplify_conditions(conjuncts), std::back_inserter(simplified));
+      continue;
+    }
     if (condition->kind != ExpressionKind::logical_or || condition->is_volatile()) {
       simplified.push_back(condition);
       continue;

@@ -107,6 +107,9 @@ class Optimizer {
                                 const Request& request);
   PlannedNode optimize_limit(const PlanNode& node, ExpressionList conditions,
                              const Request& request);
+  // In partition_pruning.cc.
+  PlannedNode optimize_partitioned_scan(const ScanNode& scan, ExpressionList conditions,
+                                        const Request& request);
   PlannedNode optimize_set_operation(const PlanNode& node, ExpressionList conditions,
                                      const Request& request);
 

@@ -151,6 +151,7 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
     body->variants = std::make_unique<PlanVariants>(options);
   }
 
+  plan->role_oid = lowering.depends_on_role() ? std::optional(context.role_oid) : std::nullopt;
   plan->is_writing = lowering.is_writing() && (!body->explain || body->explain->is_analyzing);
   if (body->explain) {
     plan->columns.push_back({"QUERY PLAN", body->explain->is_json ? types::json : types::text});
@@ -169,18 +170,30 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   return plan;
 }
 
+std::shared_ptr<const Plan> create_plan(const ResolvedQuery& query, StatementContext& context) {
+  auto body = std::make_shared<PlanBody>();
+  body->catalog = context.catalog->make_shared_copy();
+  LoweredQuery lowered = QueryLowering(context, *body, {}).lower_query(query);
+  body->root = std::move(lowered.root);
+  body->outputs = std::move(lowered.columns);
+  body->assumptions.are_checked = false;
+  Optimizer(*body, context, {}).optimize_body();
+  return std::make_shared<Plan>(Plan{.returns_rows = true, .body = std::move(body)});
+}
+
 std::shared_ptr<const Plan> select_plan_variant(std::shared_ptr<const Plan> plan,
                                                 std::span<const Value> parameters,
                                                 StatementContext& context) {
   const PlanBody& body = *plan->body;
-  if (body.variants == nullptr || body.assumptions.are_satisfied(parameters, context)) {
+  if (body.variants == nullptr || !plan->serves_role(context.role_oid) ||
+      body.assumptions.are_satisfied(parameters, context)) {
     return plan;
   }
   return body.variants->find_or_create_plan(parameters, context);
 }
 
 std::vector<const Relation*> list_plan_relations(const Plan& plan) {
-  std::vector<const Relation*> relations;
+  std::vector<const Relation*> relations = plan.body->partitions;
   std::ranges::transform(plan.body->required_privileges, std::back_inserter(relations),
                          &RequiredPrivilege::relation);
   return relations;

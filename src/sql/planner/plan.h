@@ -30,9 +30,10 @@ struct ResultColumn {
 struct PlanBody;
 struct ProcedureCall;
 struct Relation;
+struct ResolvedQuery;
 struct StatementVariables;
 
-// Immutable and shareable between threads. It is valid for any role and session settings, as long
+// Immutable and shareable between threads. It is valid for any session settings, as long
 // as the catalog version and search path equal those it was created with. It does not refer to the
 // parse tree, and keeps the catalog objects that it uses alive.
 struct Plan {
@@ -57,6 +58,10 @@ struct Plan {
   std::shared_ptr<const ProcedureCall> procedure;
   // Describes its output parameters. Null if it has none.
   std::shared_ptr<const Plan> procedure_result;
+  // Set if it reads or writes a table with row security: the role whose policies it has.
+  std::optional<Oid> role_oid;
+
+  [[nodiscard]] bool serves_role(Oid oid) const { return role_oid.value_or(oid) == oid; }
 };
 
 // True for SELECT (but not SELECT INTO), VALUES, TABLE, INSERT, UPDATE, DELETE, MERGE and EXPLAIN.
@@ -95,5 +100,10 @@ struct PlanOptions {
 
 // The tables, views and sequences that the statement uses, including those behind its views.
 [[nodiscard]] std::vector<const Relation*> list_plan_relations(const Plan& plan);
+
+// For a stored query, which neither writes nor has parameters. The plan does not describe its
+// columns.
+[[nodiscard]] std::shared_ptr<const Plan> create_plan(const ResolvedQuery& query,
+                                                      StatementContext& context);
 
 }  // namespace quorate::sql

@@ -61,8 +61,14 @@ struct PlanBody {
   // the plan.
   bool has_record_from_routine = false;
   std::vector<RequiredPrivilege> required_privileges;
+  // Those below the partitioned tables that it scans.
+  std::vector<const Relation*> partitions;
+  // One of the tables whose policies it applies.
+  const Relation* row_security_table = nullptr;
   // The current role needs USAGE on these too.
   std::set<Oid> used_schema_oids;
+  // And EXECUTE on these.
+  std::set<Oid> inlined_routine_oids;
   std::optional<ExplainOptions> explain;
   PlanAssumptions assumptions;
   // Null if the plan is used for every execution.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include <absl/strings/ascii.h>
+
+#include "sql/functions/collated_functions.h"
 #include "sql/types/comparison.h"
 #include "sql/types/key_encoding.h"
 
@@ -136,6 +139,38 @@ Value compute_like_bound(const FunctionCall& call) {
   return get_like_bound(call[0], is_upper);
 }
 
+// The letters and digits with which every match of a regular expression starts.
+std::string_view get_regex_prefix(std::string_view pattern) {
+  if (!pattern.starts_with('^') || pattern.find('|') != std::string_view::npos) {
+    return {};
+  }
+  std::size_t end = 1;
+  while (end < pattern.size() &&
+         (absl::ascii_isalnum(pattern[end]) || pattern[end] == ' ' || pattern[end] == '-')) {
+    ++end;
+  }
+  // A quantifier applies to the last character, even after a comment.
+  const std::string_view rest = pattern.substr(end);
+  const bool is_last_optional =
+      end > 1 && (rest.find_first_of("*?{") == 0 || rest.starts_with("(?"));
+  return pattern.substr(1, end - (is_last_optional ? 2 : 1));
+}
+
+ExpressionPtr make_regex_prefix(const ExpressionPtr& pattern) {
+  static const FunctionDefinition definition{
+      .name = "regex_prefix", .scalar_function = [](const FunctionCall& call) {
+        return Value::from_string(get_regex_prefix(call[0].get_string()));
+      }};
+  if (pattern->is_constant() && !pattern->value.is_null()) {
+    return make_constant(Value::from_string(get_regex_prefix(pattern->value.get_string())),
+                         types::text);
+  }
+  return make_expression({.kind = ExpressionKind::function,
+                          .type = types::text,
+                          .arguments = {pattern},
+                          .function = {&definition, {types::text}, types::text}});
+}
+
 // Such a condition cannot fail, so it may run before the terms that were written to guard it.
 bool is_plain_comparison(const Expression& condition) {
   const bool is_comparison =
@@ -152,14 +187,19 @@ bool is_plain_comparison(const Expression& condition) {
 }  // namespace
 
 std::optional<Restriction> match_restriction(const Expression& condition, const Expression& subject,
-                                             const SlotSet& row_slots) {
-  if (condition.kind == ExpressionKind::comparison) {
+                                             const SlotSet& row_slots, CollationId collation) {
+  std::optional<Comparison> comparison;
+  if (condition.function.collation == collation) {
+    comparison = condition.kind == ExpressionKind::comparison
+                     ? condition.comparison
+                     : find_collated_comparison(condition.function);
+  }
+  if (comparison && condition.kind <= ExpressionKind::comparison) {
     for (const std::size_t side : {0, 1}) {
       const ExpressionPtr& operand = condition.arguments[1 - side];
       if (are_expressions_equal(*condition.arguments[side], subject) && !operand->is_volatile() &&
           !operand->slots.intersects(row_slots)) {
-        return Restriction{
-            side == 0 ? condition.comparison : commute_comparison(condition.comparison), operand};
+        return Restriction{side == 0 ? *comparison : commute_comparison(*comparison), operand};
       }
     }
   }
@@ -184,11 +224,18 @@ ExpressionPtr find_invariant_operand(const ExpressionList& conditions, const Exp
 }
 
 ExpressionPtr match_like_pattern(const Expression& condition, const Expression& subject) {
-  const bool is_match = condition.kind == ExpressionKind::function &&
-                        condition.function.definition->name == "~~" &&
-                        condition.function.argument_types[0].is(types::text) &&
-                        are_expressions_equal(*condition.arguments[0], subject);
-  return is_match ? condition.arguments[1] : nullptr;
+  if (condition.kind != ExpressionKind::function ||
+      condition.function.definition->routine_oid != 0 || condition.arguments.size() != 2 ||
+      !condition.function.argument_types[0].is(types::text) ||
+      !are_expressions_equal(*condition.arguments[0], subject)) {
+    return nullptr;
+  }
+  // Only the pattern's start matters, so a prefix can stand for it.
+  const std::string& name = condition.function.definition->name;
+  if (name == "~") {
+    return make_regex_prefix(condition.arguments[1]);
+  }
+  return name == "~~" || name == "starts_with" || name == "^@" ? condition.arguments[1] : nullptr;
 }
 
 Value get_like_bound(const Value& pattern, bool is_upper) {
@@ -339,6 +386,22 @@ ExpressionList extract_conditions(ExpressionList& conditions,
     return true;
   });
   return selected;
+}
+
+bool is_leakproof(const Expression& expression, const SlotSet& row_slots) {
+  using enum ExpressionKind;
+  if (!expression.slots.intersects(row_slots)) {
+    return true;
+  }
+  const bool is_safe_operation =
+      std::ranges::count(
+          std::array{slot, comparison, logical_and, logical_or, logical_not, is_null, is_not_null},
+          expression.kind) != 0 ||
+      (expression.kind == any_element && expression.function.definition->comparison);
+  return is_safe_operation &&
+         std::ranges::all_of(expression.arguments, [&](const ExpressionPtr& argument) {
+           return is_leakproof(*argument, row_slots);
+         });
 }
 
 }  // namespace quorate::sql

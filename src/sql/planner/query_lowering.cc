@@ -6,6 +6,9 @@
 #include "sql/catalog/routine.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/constant_folding.h"
+#include "sql/functions/registry.h"
+#include "sql/planner/row_locators.h"
+#include "sql/types/row_locator.h"
 
 namespace quorate::sql {
 namespace {
@@ -68,6 +71,9 @@ LoweredQuery QueryLowering::lower_query(const ResolvedQuery& query, LevelOptions
 }
 
 ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference) {
+  body_.calls_routine |= reference.call != nullptr &&
+                         reference.call->function.overload != nullptr &&
+                         reference.get_overload().routine_oid != 0;
   switch (reference.kind) {
     case ResolvedKind::aggregate_call:
     case ResolvedKind::grouping_call:
@@ -75,7 +81,12 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
+<<<<<<< HEAD
       register_call(reference.call->function, reference.type);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      body_.calls_routine |= reference.get_overload().routine_oid != 0;
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -97,16 +108,35 @@ ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& referenc
     return relabel_expression(range.get_column(reference.index), reference.type);
   }
   ExpressionPtr value =
+<<<<<<< HEAD
       is_column ? relabel_expression(range.definitions[reference.index], reference.type)
       : reference.kind == ResolvedKind::table_oid
           ? make_constant(Value::from_integer(range.relation->oid), types::oid)
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      reference.kind == ResolvedKind::table_oid
+          ? make_constant(Value::from_integer(range.relation->oid), types::oid)
+=======
+      reference.kind == ResolvedKind::table_oid
+          ? (range.relation->partitioning && range.table != nullptr
+                 ? range.table->find_presence_marker()
+                 : make_constant(Value::from_integer(range.relation->oid), types::oid))
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       : reference.relation_oid != 0
           ? make_relation_row(*range.relation,
                               [&](ColumnIndex index) { return range.get_column(index); })
           : make_row(lower_expressions(reference.arguments), reference.record_shape);
+<<<<<<< HEAD
   const ExpressionPtr& guard =
       is_skippable ? range.definition_guards[reference.index] : range.presence_test;
   if (guard == nullptr) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (range.presence_test == nullptr) {
+=======
+  if (reference.type.is(types::tid)) {
+    value = make_row_locator(range, std::move(value), *context_.catalog);
+  }
+  if (range.presence_test == nullptr) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return value;
   }
   return finish_expression(ExpressionKind::case_when, reference.type,
@@ -179,12 +209,30 @@ ExpressionList QueryLowering::lower_conjuncts(const ResolvedPtr& condition) {
                                              collect_skippable_columns(*condition));
     append_conjuncts(conjuncts, lower_clause(condition));
   }
+  // An equality of ctid implies one of the row's key.
+  for (const ExpressionPtr& conjunct : ExpressionList(conjuncts)) {
+    const bool is_array = conjunct->kind == ExpressionKind::any_element;
+    if ((!is_array && conjunct->kind != ExpressionKind::comparison) ||
+        conjunct->function.definition->comparison != Comparison::equal) {
+      continue;
+    }
+    for (std::size_t side = 0; side < (is_array ? 1 : 2); ++side) {
+      for (const auto& [column, value] :
+           list_located_keys(*conjunct->arguments[side], conjunct->arguments[1 - side])) {
+        conjuncts.push_back(finish_expression({.kind = conjunct->kind,
+                                               .type = types::boolean,
+                                               .arguments = {column, value},
+                                               .function = context_.functions->resolve_operator(
+                                                   "=", std::array{column->type, column->type})}));
+      }
+    }
+  }
   return conjuncts;
 }
 
 void QueryLowering::record_constant_parts(const ExpressionPtr& expression) {
   // PostgreSQL discards unused subqueries and their unused outputs without evaluating them.
-  if (level_->parent == nullptr && open_views_.empty()) {
+  if (level_->parent == nullptr && open_views_.empty() && inlined_arguments_ == nullptr) {
     collect_constant_parts(expression, body_.constant_parts);
   }
 }
@@ -194,7 +242,7 @@ ExpressionPtr QueryLowering::lower_stored_expression(const StoredDefinition& def
                                                      std::optional<Type> target_type,
                                                      const LoweredRange& row) {
   const ScopedAssignment forbidden(forbids_subqueries_, true);
-  ranges_[table_range] = {.relation = &table, .table = row.table};
+  ranges_[table_range] = {.relation = &table, .table = row.table, .columns = row.columns};
   return lower_expression(*load_expression(definition, table, target_type, context_));
 }
 

@@ -24,6 +24,7 @@ class QueryLowering final : public ExpressionLowering {
   // The relation that a view with this query writes. Null unless it is automatically updatable.
   [[nodiscard]] static const RelationSource* find_updatable_source(const ResolvedQuery& query);
   [[nodiscard]] bool is_writing() const { return is_writing_; }
+  [[nodiscard]] bool depends_on_role() const { return depends_on_role_; }
 
  private:
   using RangeTable = absl::node_hash_map<RangeId, LoweredRange>;
@@ -69,6 +70,11 @@ class QueryLowering final : public ExpressionLowering {
     std::map<ColumnIndex, std::pair<const Relation*, ColumnIndex>> view_defaults;
     // Assigns the old rows of a view that has INSTEAD OF triggers. Null for a table.
     PlanNodePtr view_rows;
+    // ONLY.
+    bool excludes_partitions = false;
+    // The statement reads the rows, so the policies of SELECT apply too. False without row
+    // security.
+    bool is_read = false;
     // The views and the table, each with the role whose privileges it needs.
     std::vector<std::pair<const Relation*, Oid>> relations;
 
@@ -135,6 +141,12 @@ class QueryLowering final : public ExpressionLowering {
   ExpressionPtr make_quantified_subquery(const ResolvedList& comparisons, LoweredQuery query,
                                          bool is_any);
 
+  // lower_inlined_call.cc
+  ExpressionPtr lower_call(ResolvedFunction function, ExpressionList arguments) override;
+  // The column of a function that returns no set reads only `arguments`.
+  std::optional<LoweredQuery> try_inline_function(const ResolvedFunction& function,
+                                                  const ExpressionList& arguments);
+
   // lower_from.cc
   // Joins the items of the level to `input`, which may be null.
   PlanNodePtr lower_from_clause(PlanNodePtr input = nullptr);
@@ -156,6 +168,24 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr lower_join(const JoinSource& join);
   PlanNodePtr mark_nullable_side(const FromItem& side, PlanNodePtr node);
 
+  // lower_partitions.cc
+  // Adds the partitions, if any, to range.table.
+  PlanNodePtr lower_table_scan(LoweredRange& range, bool excludes_partitions);
+  void add_partitions(TableReference& root, const Relation& parent, const LoweredRange& root_row);
+
+  // lower_policies.cc
+  enum class RowVersion : std::uint8_t { existing, written };
+  // The conditions that the policies of `commands` put on `row`, of a table, for the role. Zero is
+  // the current role.
+  ExpressionList lower_policies(const LoweredRange& row, Oid role_oid,
+                                std::span<const PolicyCommand> commands, RowVersion version);
+  ExpressionPtr lower_policy_condition(const StoredDefinition& definition, const LoweredRange& row);
+  ExpressionList lower_target_policies(const ModifyTarget& target, CommandKind command,
+                                       RowVersion version);
+  static PlanNodePtr add_policy_filter(PlanNodePtr scan, ExpressionList conditions);
+  [[nodiscard]] bool reads_target(const Modification& modification) const;
+  void add_action_policies(ModifyTarget& target);
+
   // lower_set_operation.cc
   LoweredQuery lower_set_operation(const ResolvedQuery& query);
   // Converts the columns of `input` to the result types of `query`.
@@ -175,6 +205,7 @@ class QueryLowering final : public ExpressionLowering {
   PlanNodePtr lower_merge(const Modification& modification, ModifyTarget& target);
   ModifyAction lower_action(const ResolvedAction& action, const ModifyTarget& target);
   ModifyTarget lower_target(const Relation& relation, std::string_view alias, CommandKind command);
+  PlanNodePtr lower_target_scan(const ModifyTarget& target);
   PlanNodePtr lower_view_rows(const Relation& view, Slot first_slot);
   ModifyTarget lower_target_view(const Relation& view, CommandKind command);
   void require_target_privilege(const ModifyTarget& target, Privilege privilege);
@@ -203,7 +234,13 @@ class QueryLowering final : public ExpressionLowering {
   QueryLevel* level_ = nullptr;
   std::vector<const Relation*> open_views_;
   absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
+  // Functions that are not inlined.
+  std::set<Oid> retained_routine_oids_;
+  std::size_t inlined_call_count_ = 0;
   bool is_writing_ = false;
+  bool depends_on_role_ = false;
+  // The tables whose policies with subqueries are being lowered.
+  std::vector<Oid> policy_table_oids_;
   // The current expression may have to equal one of an index, which no subquery does.
   bool forbids_subqueries_ = false;
 };

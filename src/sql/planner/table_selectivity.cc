@@ -245,6 +245,9 @@ std::optional<ExpressionList> TableSelectivity::bind_to_sample(
       return make_slot_reference(part->index - table_.first_slot, part->type);
     }
     if (!part->is_invariant) {
+      // Stemming the sample takes longer than a search of an index.
+      is_testable &=
+          part->function.definition == nullptr || part->function.definition->name != "to_tsvector";
       return nullptr;
     }
     const std::optional<Value> value = values_.try_evaluate(*part);
@@ -339,9 +342,11 @@ double guess_selectivity(const Expression& condition) {
       return condition.comparison == Comparison::equal       ? 0.01
              : condition.comparison == Comparison::not_equal ? 1
                                                              : assumed_bound_selectivity;
+    case ExpressionKind::function:
+      // Searches and containment.
+      return condition.function.definition->name.starts_with('@') ? 0.01 : 0.05;
     case ExpressionKind::any_element:
     case ExpressionKind::is_null:
-    case ExpressionKind::function:
       return 0.05;
     case ExpressionKind::is_not_null:
     case ExpressionKind::has_no_null_field:

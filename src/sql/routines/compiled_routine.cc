@@ -36,7 +36,15 @@ class RoutineCache {
     if (const auto entry = routines_.find(key); entry != routines_.end()) {
       for (const CompiledPointer& routine : entry->second) {
         if (std::ranges::equal(routine->argument_types, argument_types) &&
+<<<<<<< HEAD
             routine->uses_default_settings == context.evaluation->uses_default_settings &&
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+            std::ranges::equal(routine->argument_types, argument_types, {}, &Type::domain_oid,
+                               &Type::domain_oid) &&
+            std::ranges::equal(routine->argument_types, argument_types, {}, &Type::collation,
+                               &Type::collation) &&
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
             routine->stamp.try_reuse(context)) {
           return routine;
         }
@@ -201,7 +209,7 @@ void CompiledRoutine::resolve_types(const TriggerCall* trigger, StatementContext
   const Type row_type = trigger != nullptr ? trigger->table.get_row_type() : types::record;
 
   for (const Variable& variable : program.variables) {
-    const Type type = std::visit(
+    Type type = std::visit(
         Overloaded{[](Type source) { return source; },
                    [&](const ParsedStatement& cast) {
                      require_type_usage(*cast.node->type_cast->type_name, context);
@@ -215,6 +223,15 @@ void CompiledRoutine::resolve_types(const TriggerCall* trigger, StatementContext
                    },
                    [&](Variable::TriggerRowType) { return row_type; }},
         variable.type);
+    // The collation of the call is that of every variable that names none.
+    for (const Type argument_type : argument_types) {
+      if (argument_type.collation && is_collatable_type(type) && !routine.has_standard_body) {
+        type.collation = argument_type.collation;
+      }
+    }
+    if (variable.collation) {
+      type = apply_collation(variable.collation->node->collate_clause, type, context);
+    }
     const TypeCategory category = get_type_category(type);
     if ((category == TypeCategory::pseudo && !is_row_type(type)) ||
         category == TypeCategory::unknown) {

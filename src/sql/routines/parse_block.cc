@@ -157,7 +157,8 @@ void PlpgsqlParser::parse_declaration() {
     variable.is_constant = tokens_.accept_token("constant");
     variable.type = parse_type();
     if (tokens_.is_next("collate")) {
-      throw_unsupported("COLLATE in the declaration of a variable");
+      variable.collation = parse_expression(
+          fmt::format("NULL {}", tokens_.read_until({";", ":=", "=", "not", "default"})));
     }
     variable.is_not_null = tokens_.accept_token("not");
     if (variable.is_not_null) {

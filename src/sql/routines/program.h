@@ -76,6 +76,8 @@ struct Variable {
   bool is_used = false;
   bool is_used_as_cursor = false;
   std::optional<BoundCursor> cursor;
+  // NULL with the COLLATE clause of the declaration.
+  std::optional<ParsedStatement> collation;
 };
 
 // A variable, or a part of it.

@@ -8,6 +8,11 @@
 #include "sql/context/value_log.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/routines/builtin_triggers.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -55,6 +60,16 @@ RoutineRuntime& RoutineRuntime::from_context(const EvaluationContext& evaluation
 }
 
 Value RoutineRuntime::call_function(const FunctionCall& call) {
+  if (context.catalog->get_database_oid() == 0) [[unlikely]] {
+    // Without a session, as in an index build, the body's names are those of the routine's
+    // database.
+    const Oid schema_oid =
+        context.catalog->resolve_routine(call.function.definition->routine_oid).schema_oid;
+    const Catalog catalog =
+        context.catalog->select_database(context.catalog->get_schema(schema_oid).database_oid);
+    const ScopedAssignment selected_catalog(context.catalog, &catalog);
+    return call_function(call);
+  }
   Activation callee(*this, call.function, call.arguments);
   callee.run_body();
   return callee.take_result();
@@ -67,6 +82,9 @@ std::unique_ptr<RowGenerator> RoutineRuntime::call_set_function(const FunctionCa
 }
 
 Value RoutineRuntime::call_trigger(TriggerCall call) {
+  if (call.trigger.function_oid < first_user_oid) {
+    return call_builtin_trigger(call, context);
+  }
   Activation callee(*this, call);
   callee.run_body();
   return callee.take_result();

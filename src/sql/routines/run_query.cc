@@ -53,7 +53,8 @@ void Activation::visit_statements(const QuerySource& query, bool requires_one,
   std::vector<Value> values;
   for (const FragmentIndex argument : query.arguments) {
     const auto [value, type] = evaluate_fragment(argument);
-    types.push_back(type);
+    // A parameter has the collation of its type, not that of its expression.
+    types.push_back(type.domain_oid != 0 ? type : type.get_base_type());
     values.push_back(value);
   }
   const std::shared_ptr<const Program> program =

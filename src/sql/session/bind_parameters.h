@@ -18,7 +18,7 @@ namespace quorate::sql {
     return {};
   }
   return get_format(request.parameter_formats, index) == ValueFormat::text
-             ? parse_text_value(*bytes, type, context)
+             ? parse_client_text(*bytes, type, context)
              : parse_binary_value(*bytes, type, context);
 }
 

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <exception>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -57,6 +58,11 @@ class ClientChannel {
   // For a statement that may send any number of notices. Flushes as sending a row does.
   virtual void flush_notices() {}
   virtual void send_parameter_status(std::string_view name, std::string_view value) = 0;
+  // Flushes as sending a row does.
+  virtual void send_notification(std::int32_t /*process_id*/, std::string_view /*channel*/,
+                                 std::string_view /*payload*/) {}
+  // The result may be called from any thread. It makes an idle connection send its notifications.
+  [[nodiscard]] virtual std::function<void()> make_wake_function() { return {}; }
 
   virtual void begin_copy_in(std::size_t column_count, ValueFormat format) = 0;
   // Returns the next chunk, valid until the next call, or nullopt at the end. Throws 57014 if the
@@ -65,6 +71,11 @@ class ClientChannel {
   virtual void begin_copy_out(std::size_t column_count, ValueFormat format) = 0;
   virtual void send_copy_data(std::string_view data) = 0;
   virtual void end_copy_out() = 0;
+  // For a replication stream. send_copy_data() and end_copy_out() apply to it too.
+  virtual void begin_copy_both() { throw_unsupported("replication on this connection"); }
+  // Whether read_copy_data() would find a message without waiting.
+  [[nodiscard]] virtual bool has_copy_input() { return true; }
+  virtual void flush_output() {}
 
   // Passes the Bind messages that have arrived after the current message to `visit`, until it
   // returns false or a statement is parsed. No message is passed twice. Throws SqlError for a
@@ -83,8 +94,14 @@ class ClientChannel {
   // Appends whole messages that retract_output() returned.
   virtual void restore_output(std::string_view messages) = 0;
 
+<<<<<<< HEAD
   // Sending rows or notices does not flush less output than this.
   std::size_t min_flush_size = 0;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // The session keeps it equal to its client_encoding. Null for UTF-8.
+  const TextEncoding* text_encoding = nullptr;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate::sql

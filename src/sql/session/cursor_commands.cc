@@ -145,6 +145,10 @@ void open_bound_query(SessionState& session, Portal& portal) {
   }
   portal.write_position = get_write_position(session);
   if (portal.streams_table_rows()) {
+    // Before the portal takes its view, which must show the commits of other holders.
+    if (Transaction* attempt = session.transaction.find_attempt()) {
+      attempt->get_locks().throw_if_lock_lost();
+    }
     run_in_portal(session, portal, [&] { open_execution(session, portal); });
   }
 }
@@ -222,7 +226,14 @@ bool materialize_holdable_cursors(SessionState& session) {
     }
     if (cursor->execution && !cursor->is_past_end) {
       run_in_portal(session, *cursor, [&] {
+<<<<<<< HEAD
         prepare_cursor_execution(session, *cursor);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+        if (!cursor->execution) {
+          open_execution(session, *cursor);
+        }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         materialize_rows(*cursor, context);
       });
     }
@@ -291,6 +302,12 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
   cursor.has_failed = true;
   cursor.context = &context;
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  cursor.write_position = transaction.get_write_position();
+=======
+  cursor.write_position = transaction.get_write_position();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   cursor.view_statement_count = session.statement_count;
   const auto open_cursor = [&] {
     absl::Cleanup rewind_cursor = [&cursor] { cursor.rewind(); };
@@ -301,8 +318,14 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
     }
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
+<<<<<<< HEAD
     if (plan->is_writing || (transaction.is_read_committed() &&
                              session.statement_retry_count >= max_streaming_retry_count)) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    if (cursor.is_scrollable || plan->is_writing) {
+=======
+    if (plan->is_writing) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       materialize_rows(cursor, context);
     }
     std::move(rewind_cursor).Cancel();

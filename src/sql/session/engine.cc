@@ -1,15 +1,32 @@
 #include "sql/session/engine.h"
 
+#include "common/status_macros.h"
+#include "sql/catalog/predefined_roles.h"
 #include "sql/ddl/change_supervisor.h"
 #include "sql/functions/window_functions.h"
 #include "sql/planner/plan.h"
+#include "sql/session/audit/audit_events.h"
 #include "sql/session/engine_state.h"
+#include "sql/session/monitoring/access_views.h"
 #include "sql/session/monitoring/activity_views.h"
 #include "sql/session/monitoring/session_views.h"
+#include "sql/session/notifications/notification_commands.h"
+#include "sql/session/notifications/notification_hub.h"
 #include "sql/session/replay/statement_replayer.h"
+#include "sql/session/replication/feed_session.h"
+#include "sql/session/replication/feed_views.h"
+#include "sql/session/replication/slot_functions.h"
 #include "sql/session/routines/session_host.h"
 #include "sql/session/session_functions.h"
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/session/statement_environment.h"
+=======
+#include "sql/session/statement_environment.h"
+#include "sql/subscription/subscription_supervisor.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/system/catalog_functions.h"
+#include "sql/system/feed_tables.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -21,6 +38,9 @@ const FunctionRegistry& get_function_registry() {
     register_window_functions(result);
     register_catalog_functions(result);
     register_session_functions(result);
+    result.add_version_4_definitions(register_notification_functions);
+    result.add_version_4_definitions(register_publication_functions);
+    result.add_version_4_definitions(register_slot_functions);
     return result;
   }();
   return registry;
@@ -32,7 +52,16 @@ SessionFeatures make_session_features(const EngineOptions& options) {
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
+<<<<<<< HEAD
   return {get_function_registry(), create_routine_runner, std::move(tables)};
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  return tables;
+=======
+  add_feed_views(tables);
+  tables.push_back(make_audit_events_view());
+  add_access_views(tables);
+  return tables;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
@@ -41,14 +70,37 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
+<<<<<<< HEAD
       schema_service(manager, make_session_features(options), &memory, options.job_attempt_store) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      schema_service(manager, list_virtual_tables(options), &memory) {
+  schema_service.create_routine_runner = create_routine_runner;
+=======
+      schema_service(manager, list_virtual_tables(options), &memory) {
+  schema_service.create_routine_runner = create_routine_runner;
+  schema_service.get_history_id = [this] { return options.get_log_status().history_id; };
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(
       options.get_node_index);
+  notification_hub = std::make_unique<NotificationHub>(manager);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  schema_service.get_change_supervisor().set_session_emulator(
+      [this](StatementContext& context) { return emulate_session(*this, context); });
+=======
+  schema_service.get_change_supervisor().set_session_emulator(
+      [this](StatementContext& context) { return emulate_session(*this, context); });
+  snapshots = std::make_unique<SnapshotRegistry>();
+  subscription_supervisor = std::make_unique<SubscriptionSupervisor>(
+      schema_service,
+      [this](StatementContext& context) { return emulate_session(*this, context); });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 Engine::State::~State() {
+  subscription_supervisor.reset();
   schema_service.stop_change_supervisor();
   transaction_manager.set_replay_executor(nullptr);
 }
@@ -72,10 +124,44 @@ std::vector<EngineShard*> Engine::State::list_shards() {
   return result;
 }
 
+void Engine::State::update_auditing(SessionRecord& record, const Catalog& catalog) {
+  const std::lock_guard lock(audit_mutex);
+  record.is_audited = matches_role_patterns(catalog, record.user_name, audited_roles);
+}
+
 Engine::Engine(TransactionManager& transaction_manager, EngineOptions options)
     : state_(std::make_unique<State>(transaction_manager, std::move(options))) {}
 
 Engine::~Engine() = default;
+
+absl::Status Engine::apply_options(const ReloadableEngineOptions& options) {
+  QUORATE_RETURN_IF_ERROR(state_->audit_log.open_file(options.audit_log_path));
+  state_->slow_query_threshold = options.slow_query_threshold;
+  state_->max_connection_count = options.max_connection_count;
+  {
+    const std::lock_guard lock(state_->audit_mutex);
+    state_->audited_roles = options.audited_roles;
+  }
+  if (const auto records = state_->sessions.list_sessions(); !records.empty()) {
+    try {
+      Transaction snapshot = state_->transaction_manager.begin({.allows_stale_reads = true});
+      const std::shared_ptr<const Catalog> catalog = state_->schema_service.get_catalog(snapshot);
+      for (const auto& record : records) {
+        state_->update_auditing(*record, *catalog);
+      }
+    } catch (const TransactionError&) {
+      // Without the memberships, any session may be one of an audited role.
+      for (const auto& record : records) {
+        record->is_audited = !options.audited_roles.empty();
+      }
+    }
+  }
+  return absl::OkStatus();
+}
+
+void Engine::set_draining(bool is_draining) {
+  state_->schema_service.get_change_supervisor().is_node_draining = is_draining;
+}
 
 NodeSchemaService& Engine::get_schema_service() {
   return state_->schema_service;
@@ -87,7 +173,9 @@ EngineStatistics Engine::get_statistics() const {
       .request_memory_size = static_cast<std::uint64_t>(memory.get_request_byte_count()),
       .prepared_memory_size =
           memory.plans.used_byte_count + memory.prepared_statements.used_byte_count};
+  collect_feed_statistics(*state_, statistics);
   statistics.oldest_snapshot_time = state_->sessions.find_oldest_snapshot_time();
+  statistics.dropped_audit_line_count = state_->audit_log.get_dropped_line_count();
   for (const EngineShard* shard : state_->list_shards()) {
     statistics.statement_count += shard->statement_count;
     statistics.error_count += shard->error_count;

@@ -8,9 +8,16 @@
 #include <string>
 #include <vector>
 
+#include <absl/status/status.h>
+
 #include "common/time.h"
 #include "sql/catalog/descriptors.h"
+<<<<<<< HEAD
 #include "sql/catalog/job_attempts.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/feed/log_status.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 namespace quorate {
 class TransactionManager;
@@ -21,11 +28,35 @@ namespace quorate::sql {
 class NodeSchemaService;
 struct SessionFeatures;
 
+struct PeerReply {
+  std::string node_name;
+  std::string payload;
+  // Why there is no payload, as the predicate of "node NAME". Empty on success.
+  std::string error;
+};
+
+// What a running engine can change.
+struct ReloadableEngineOptions {
+  // The default of log_min_duration_statement.
+  Duration slow_query_threshold{};
+  // Only reported, as the setting max_connections.
+  std::size_t max_connection_count = 0;
+  // Empty disables the audit log.
+  std::string audit_log_path;
+  // See matches_role_patterns().
+  std::vector<std::string> audited_roles;
+};
+
 struct EngineOptions {
+  std::string node_name;
+  // Sends an encoded PeerRequest to all other nodes, or to the one with that index unless it is
+  // this node. Suspends the fiber until all have answered, or for 2 s.
+  std::function<std::vector<PeerReply>(const std::string& request,
+                                       std::optional<std::int32_t> node_index)>
+      call_peers = [](const auto&, auto) { return std::vector<PeerReply>(); };
   // Differs between the nodes of a cluster, and so do their sessions' process identifiers.
   std::function<std::int32_t()> get_node_index = [] { return 0; };
-  // The default of log_min_duration_statement. Negative disables the slow-query log.
-  Duration slow_query_threshold = std::chrono::seconds(1);
+  std::function<LogStatus()> get_log_status = [] { return LogStatus{}; };
   // Bytes of parse trees and plans that the connections of each thread share.
   std::size_t plan_cache_size = std::size_t{16} << 20U;
   // Bytes that all running queries together may hold for sorts and hash tables.
@@ -34,8 +65,6 @@ struct EngineOptions {
   std::function<std::int64_t()> measure_free_memory;
   // Where sorts spill. If empty, they fail at their memory limit instead.
   std::string temporary_directory;
-  // Only reported, as the setting max_connections.
-  std::size_t max_connection_count = 0;
   // Such as quorate.nodes; see make_virtual_table() in sql/system/virtual_table.h.
   std::vector<Relation> virtual_tables;
   JobAttemptStore job_attempt_store;
@@ -51,11 +80,15 @@ struct EngineStatistics {
   std::uint64_t local_rerun_count = 0;
   std::uint64_t statement_retry_count = 0;
   std::uint64_t plan_cache_miss_count = 0;
+  std::uint64_t dropped_audit_line_count = 0;
   // See NodeMemory.
   std::uint64_t request_memory_size = 0;
   std::uint64_t prepared_memory_size = 0;
   // The start of the oldest transaction of a session that holds a snapshot.
   std::optional<WallTime> oldest_snapshot_time;
+  // The largest share of the log's retention that a replication slot needs. 1 if one is lost.
+  double slot_retention_ratio = 0;
+  std::uint64_t failed_subscription_count = 0;
 };
 
 // What the SQL sessions of one node share. It also executes replays while the node is the
@@ -67,6 +100,11 @@ class Engine {
   // `transaction_manager` must outlive the engine.
   explicit Engine(TransactionManager& transaction_manager, EngineOptions options = {});
   ~Engine();
+
+  // Also reopens the audit log. On failure nothing changes.
+  absl::Status apply_options(const ReloadableEngineOptions& options);
+  // Meanwhile, the online change of a session that is ended stays pending for any node to finish.
+  void set_draining(bool is_draining);
 
   [[nodiscard]] EngineStatistics get_statistics() const;
   [[nodiscard]] NodeSchemaService& get_schema_service();

@@ -9,6 +9,7 @@
 #include "sql/context/node_memory.h"
 #include "sql/ddl/node_schema_service.h"
 #include "sql/functions/registry.h"
+#include "sql/session/audit/audit_log.h"
 #include "sql/session/engine.h"
 #include "sql/session/monitoring/session_registry.h"
 #include "sql/session/monitoring/statement_statistics.h"
@@ -18,7 +19,10 @@
 
 namespace quorate::sql {
 
+class NotificationHub;
+class SnapshotRegistry;
 class StatementReplayer;
+class SubscriptionSupervisor;
 
 // What the sessions of one thread share, so that threads never write the same cache line.
 struct alignas(64) EngineShard {
@@ -46,18 +50,28 @@ struct Engine::State {
   // Returns the calling thread's shard, which lives as long as the engine.
   [[nodiscard]] EngineShard& get_thread_shard();
   [[nodiscard]] std::vector<EngineShard*> list_shards();
+  // Decides whether the statements of a registered session go to the audit log.
+  void update_auditing(SessionRecord& record, const Catalog& catalog);
 
   TransactionManager& transaction_manager;
   const EngineOptions options;
   const FunctionRegistry& functions;
   const WallTime start_time;
+  std::atomic<Duration> slow_query_threshold{std::chrono::seconds(1)};
+  std::atomic<std::size_t> max_connection_count = 0;
   NodeMemory memory;
   SessionRegistry sessions{options.get_node_index};
   NodeSchemaService schema_service;
   UpgradeService upgrade_service{schema_service, functions};
+  AuditLog audit_log;
+  std::mutex audit_mutex;
+  std::vector<std::string> audited_roles;  // Guarded by audit_mutex.
   std::mutex shard_mutex;
   std::map<std::thread::id, std::unique_ptr<EngineShard>> shards;  // Guarded by shard_mutex.
   std::unique_ptr<StatementReplayer> replayer;
+  std::unique_ptr<NotificationHub> notification_hub;
+  std::unique_ptr<SnapshotRegistry> snapshots;
+  std::unique_ptr<SubscriptionSupervisor> subscription_supervisor;
 };
 
 }  // namespace quorate::sql

@@ -19,7 +19,7 @@ SqlError make_conflict_error(const ConflictError& conflict, const Catalog& catal
   SqlError error(SqlState::serialization_failure, conflict.what());
   std::string_view key = conflict.key;
   std::string subject = "A row";
-  if (key.starts_with(catalog_key_prefix)) {
+  if (is_schema_key(key)) {
     subject = "The schema";
   } else if (const KeyOwner owner = find_key_owner(catalog, key); owner.table != nullptr) {
     error.table_name = owner.table->name;

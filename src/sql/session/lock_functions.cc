@@ -23,17 +23,25 @@ struct AdvisoryKey {
   std::uint32_t high_bits = 0;
   std::uint32_t low_bits = 0;
   std::uint32_t argument_count = 0;
+  Oid database_key = 0;
 
-  void serialize(auto& archive) { archive(high_bits, low_bits, argument_count); }
+  void serialize(auto& archive) {
+    archive(high_bits, low_bits, argument_count);
+    if (archive.has_trailing_fields(database_key != 0)) {
+      archive(database_key);
+    }
+  }
 };
 
 std::string encode_advisory_key(const FunctionCall& call) {
   const auto first = static_cast<std::uint64_t>(call.get_integer(0));
-  const AdvisoryKey key = call.get_argument_count() == 1
-                              ? AdvisoryKey{static_cast<std::uint32_t>(first >> 32U),
-                                            static_cast<std::uint32_t>(first), 1}
-                              : AdvisoryKey{static_cast<std::uint32_t>(first),
-                                            static_cast<std::uint32_t>(call.get_integer(1)), 2};
+  AdvisoryKey key = call.get_argument_count() == 1
+                        ? AdvisoryKey{static_cast<std::uint32_t>(first >> 32U),
+                                      static_cast<std::uint32_t>(first), 1}
+                        : AdvisoryKey{static_cast<std::uint32_t>(first),
+                                      static_cast<std::uint32_t>(call.get_integer(1)), 2};
+  key.database_key =
+      get_database_key(call.context.get_service<SchemaSession>().get_context().database_oid);
   return std::string(advisory_key_prefix) + encode(key);
 }
 
@@ -129,6 +137,8 @@ struct LockTarget {
   std::string_view type;
   Value relation;
   std::array<Value, 3> advisory_key;
+  // Set for an advisory lock.
+  Oid database_oid = 0;
 };
 
 LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
@@ -138,10 +148,12 @@ LockTarget describe_target(const LockRequest& request, const Catalog& catalog) {
     if (advisory.argument_count == 0) {
       return {"relation", Value::from_integer(advisory.high_bits)};
     }
-    return {.type = "advisory",
-            .advisory_key = {Value::from_integer(advisory.high_bits),
-                             Value::from_integer(advisory.low_bits),
-                             Value::from_integer(advisory.argument_count)}};
+    return {
+        .type = "advisory",
+        .advisory_key = {Value::from_integer(advisory.high_bits),
+                         Value::from_integer(advisory.low_bits),
+                         Value::from_integer(advisory.argument_count)},
+        .database_oid = advisory.database_key != 0 ? advisory.database_key : default_database_oid};
   }
   if (!is_row_key(key)) {
     return {.type = "object"};
@@ -163,32 +175,40 @@ void list_locks(StatementContext& context,
       SchemaSession::from_context(context).get_service().get_transaction_manager();
   for (const QueuedLock& lock : manager.list_locks(context.transaction->get_client())) {
     const LockRequest& request = lock.request;
-    const LockTarget target = describe_target(request, *context.catalog);
+    const Catalog catalog = context.catalog->select_database(0);
+    LockTarget target = describe_target(request, catalog);
+    if (const Relation* table =
+            target.relation.is_null()
+                ? nullptr
+                : catalog.find_relation(static_cast<Oid>(target.relation.get_integer()))) {
+      target.database_oid = catalog.get_schema(table->schema_oid).database_oid;
+    }
     // The keys of sql/table/table_keys.h follow those of the rows.
     const auto key_count =
         std::ranges::count_if(request.intervals, [](const KeyInterval& interval) {
           return !interval.begin.starts_with(advisory_key_prefix);
         });
-    emit_row(std::array{Value::from_string(target.type),
-                        Value::from_integer(database_oid),
-                        target.relation,
-                        Value(),
-                        Value(),
-                        Value(),
-                        Value(),
-                        target.advisory_key[0],
-                        target.advisory_key[1],
-                        target.advisory_key[2],
-                        Value(),
-                        Value::from_integer(request.process_id),
-                        Value::from_string(get_mode_name(request.mode)),
-                        Value::from_bool(lock.is_granted()),
-                        Value::from_bool(false),
-                        Value(),
-                        Value::from_string(request.node_name),
-                        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
-                        Value::from_integer(std::max<std::int64_t>(key_count, 1)),
-                        Value()});
+    emit_row(std::array{
+        Value::from_string(target.type),
+        Value::from_integer(target.database_oid != 0 ? target.database_oid : context.database_oid),
+        target.relation,
+        Value(),
+        Value(),
+        Value(),
+        Value(),
+        target.advisory_key[0],
+        target.advisory_key[1],
+        target.advisory_key[2],
+        Value(),
+        Value::from_integer(request.process_id),
+        Value::from_string(get_mode_name(request.mode)),
+        Value::from_bool(lock.is_granted()),
+        Value::from_bool(false),
+        Value(),
+        Value::from_string(request.node_name),
+        Value::from_string(cause_names.at(static_cast<std::size_t>(request.kind))),
+        Value::from_integer(std::max<std::int64_t>(key_count, 1)),
+        Value()});
   }
 }
 

@@ -68,9 +68,9 @@ std::uint64_t Portal::compute_fingerprint() const {
 
 std::set<std::string> Portal::list_table_prefixes() const {
   std::set<std::string> prefixes;
-  for (const RequiredPrivilege& required : statement->plan->body->required_privileges) {
-    if (!required.relation->indexes.empty()) {
-      prefixes.insert(make_storage_prefix(required.relation->get_clustered_index().storage_id));
+  for (const Relation* relation : list_plan_relations(*statement->plan)) {
+    if (!relation->indexes.empty()) {
+      prefixes.insert(make_storage_prefix(relation->get_clustered_index().storage_id));
     }
   }
   return prefixes;

@@ -21,7 +21,7 @@
 namespace quorate::sql {
 namespace {
 
-constexpr std::size_t max_prefetched_size = 1024;
+constexpr std::size_t max_prefetched_size = 1536;
 
 Portal& resolve_portal(SessionState& session, std::string_view name) {
   Portal* portal = session.portals.find_portal(name);
@@ -247,9 +247,11 @@ void Session::prepare_statement(std::string_view name, std::string_view text,
   }
   session.replace_prepared_statement(name, std::move(prepared));
   const auto& statements = session.prepared_statements.get_statements();
-  statement_table_ = &*statements.begin();
+  // The table's control bytes precede its slots, of which the first ones may be empty.
+  constexpr std::size_t margin = 2 * sizeof(*statements.begin());
+  statement_table_ = reinterpret_cast<const char*>(&*statements.begin()) - margin;
   statement_table_size_ =
-      std::min(statements.capacity() * sizeof(*statements.begin()), max_prefetched_size);
+      std::min(statements.capacity() * sizeof(*statements.begin()) + margin, max_prefetched_size);
   session.monitor.end_work();
 }
 
@@ -413,6 +415,9 @@ TransactionStatus Session::finish_request() {
     report_changed_settings(session);
   }
   session.prepared_statements.charge_last_statement();
+  if (session.listener && !session.transaction.is_active()) [[unlikely]] {
+    send_notifications();
+  }
   session.monitor.finish_request(session.transaction.get_status());
   return session.transaction.get_status();
 }

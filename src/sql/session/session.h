@@ -25,7 +25,10 @@ struct StartupRequest {
   std::string client_address;
   std::uint16_t client_port = 0;
   bool is_encrypted = false;
-  // Set by find_password_verifier().
+  // The parameter replication is "database".
+  bool is_replication = false;
+  std::string certificate_subject;
+  // Set by look_up_credentials().
   std::optional<Credentials> credentials;
   std::string salt_key;
 };
@@ -54,16 +57,17 @@ struct IdleTimeout {
   SqlState sqlstate = SqlState::idle_session_timeout;
 };
 
-// Returns the SCRAM verifier of the request's role, or nullopt if it has none or does not exist.
-// Waits for every acknowledged commit if the node is synced. Throws 57P03 unless the node can serve
-// the request.
-[[nodiscard]] std::optional<std::string> find_password_verifier(Engine& engine,
-                                                                StartupRequest& request);
+// Assigns request.credentials, and returns the catalog that they come from. Waits for every
+// acknowledged commit if the node is synced. Throws 57P03 unless the node can serve the request.
+std::shared_ptr<const Catalog> look_up_credentials(Engine& engine, StartupRequest& request);
 // Call it once the client has proved its password. False if a change that was acknowledged before
-// the call has revoked the credentials of find_password_verifier(). Waits and throws likewise.
+// the call has revoked the credentials of look_up_credentials(). Waits and throws likewise.
 [[nodiscard]] bool confirm_credentials(Engine& engine, StartupRequest& request);
 
-// Cancels the running statement of the session that has `key`, if any. Thread-safe.
+void audit_login_failure(Engine& engine, const StartupRequest& request, std::string_view reason);
+
+// Cancels the running statement of the session that has `key`, on any node. Waits for that node,
+// because a client sends its next statement as soon as the connection of its request ends.
 void cancel_statement(Engine& engine, CancellationKey key);
 
 // The SQL state of one authenticated connection; its methods correspond to the protocol's messages.
@@ -123,6 +127,10 @@ class Session {
   void report_current_exception();
   // Sends the reported settings that changed, and returns the status for ReadyForQuery.
   [[nodiscard]] TransactionStatus finish_request();
+  // False within a transaction.
+  [[nodiscard]] bool has_notifications() const;
+  // finish_request() calls it too. Its SqlError ends the connection.
+  void send_notifications();
 
   // Throws 53200 unless the connection may allocate that many more bytes.
   void check_memory(std::size_t upcoming_size);

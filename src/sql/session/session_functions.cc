@@ -3,12 +3,19 @@
 #include <algorithm>
 
 #include "runtime/fiber.h"
+#include "sql/catalog/database.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
+<<<<<<< HEAD
 #include "sql/routines/routine_runtime.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/session/client_positions.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/activity_views.h"
+#include "sql/session/monitoring/peer_requests.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 
@@ -89,13 +96,23 @@ Value get_current_schema(const FunctionCall& call) {
 }
 
 Value read_setting(const FunctionCall& call, std::string_view name, bool allows_missing) {
+  const std::string key = convert_to_lower_case(name);
+  if (key == last_position_setting) {
+    return Value::from_string(read_last_position(get_session(call)));
+  }
   const std::optional<std::string_view> value =
+<<<<<<< HEAD
       find_setting_value(get_settings(call), convert_to_lower_case(name));
   // The sessions that wrote the rows may have had it.
   if (!value && call.context.find_service<StatementEnvironment>() == nullptr &&
       !RoutineRuntime::from_context(call.context).capture_session().has_client()) {
     throw_unsupported_in_context(fmt::format("reading parameter {:?} without a session", name));
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      find_setting_value(get_environment(call).get_settings(), convert_to_lower_case(name));
+=======
+      find_setting_value(get_environment(call).get_settings(), key);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (!value && !allows_missing) {
     throw_unknown_setting(name);
   }
@@ -131,27 +148,6 @@ Value sleep_seconds(const FunctionCall& call) {
   }
 }
 
-// Null, with a warning, if there is no such session.
-std::shared_ptr<SessionRecord> find_signal_target(const FunctionCall& call) {
-  SessionState& session = get_session(call);
-  std::shared_ptr<SessionRecord> target = session.environment.get_engine().sessions.find_session(
-      static_cast<std::int32_t>(call.get_integer(0)));
-  if (!target) {
-    session.send_notice({SqlState::warning,
-                         fmt::format("PID {} is not a session on this node", call.get_integer(0))});
-    return nullptr;
-  }
-  const Catalog& catalog = session.environment.get_catalog();
-  const Oid role_oid = session.environment.get_context().role_oid;
-  if (!has_privileges_of_role(catalog, role_oid, target->role_oid) ||
-      (is_superuser(catalog, target->role_oid) && !is_superuser(catalog, role_oid))) {
-    throw SqlError(SqlState::insufficient_privilege,
-                   "must be a member of the role whose session is being signaled");
-  }
-  session.record_effect(Effect::external);
-  return target;
-}
-
 Value reset_statement_statistics(const FunctionCall& call) {
   StatementEnvironment& environment = get_session(call).environment;
   if (!is_superuser(environment.get_catalog(), environment.get_context().role_oid)) {
@@ -164,27 +160,47 @@ Value reset_statement_statistics(const FunctionCall& call) {
   return Value::from_string("");
 }
 
-Value cancel_backend(const FunctionCall& call) {
-  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
-  if (target) {
-    target->is_cancel_requested = true;
+template <bool is_termination>
+Value signal_backend(const FunctionCall& call) {
+  SessionState& session = get_session(call);
+  const auto process_id = static_cast<std::int32_t>(call.get_integer(0));
+  bool is_signaled = false;
+  visit_cluster_sessions(session, process_id, [&](const auto&, const SessionSummary& target) {
+    session.record_effect(Effect::external);
+    is_signaled = signal_session(session, target, is_termination);
+  });
+  if (!is_signaled) {
+    session.send_notice({SqlState::warning,
+                         fmt::format("PID {} is not a session of a reachable node", process_id)});
   }
-  return Value::from_bool(target != nullptr);
+  return Value::from_bool(is_signaled);
 }
 
+<<<<<<< HEAD
 Value terminate_backend(const FunctionCall& call) {
   const std::shared_ptr<SessionRecord> target = find_signal_target(call);
   if (target) {
     get_session(call).environment.get_engine().sessions.terminate_session(target->key.process_id);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+Value terminate_backend(const FunctionCall& call) {
+  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
+  if (target) {
+    get_environment(call).get_engine().sessions.terminate_session(target->key.process_id);
+=======
+void register_version_4_functions(FunctionRegistry& registry) {
+  // As on any primary.
+  for (const auto& [name, type] :
+       {std::pair("pg_last_wal_receive_lsn", types::pg_lsn),
+        std::pair("pg_last_wal_replay_lsn", types::pg_lsn),
+        std::pair("pg_last_xact_replay_timestamp", types::timestamptz)}) {
+    registry.add_function(
+        name, {}, type, [](const FunctionCall&) { return Value(); }, volatile_options);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
-  return Value::from_bool(target != nullptr);
-}
-
-void register_connection_functions(FunctionRegistry& registry) {
   registry.add_function(
       "inet_client_addr", {}, types::inet,
       [](const FunctionCall& call) {
-        return make_client_address(get_session(call).monitor.get_record());
+        return make_client_address(get_session(call).monitor.get_record().client_address);
       },
       stable_options);
   registry.add_function(
@@ -203,7 +219,11 @@ void register_session_functions(FunctionRegistry& registry) {
   registry.add_function("session_user", {}, types::name, get_session_user, stable_options);
   registry.add_function(
       "current_database", {}, types::name,
-      [](const FunctionCall&) { return Value::from_string(database_name); }, stable_options);
+      [](const FunctionCall& call) {
+        return Value::from_string(
+            call.context.get_service<SchemaSession>().get_context().catalog->get_database().name);
+      },
+      stable_options);
   registry.add_function("current_schema", {}, types::name, get_current_schema, stable_options);
   registry.add_function(
       "current_schemas", {types::boolean}, types::name_array,
@@ -239,14 +259,14 @@ void register_session_functions(FunctionRegistry& registry) {
       "pg_is_in_recovery", {}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
   register_lock_functions(registry);
-  registry.add_version_4_definitions(register_connection_functions);
+  registry.add_version_4_definitions(register_version_4_functions);
   registry.add_function("pg_stat_statements_reset", {}, types::void_type,
                         reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,
                         volatile_options);
-  registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, cancel_backend,
+  registry.add_function("pg_cancel_backend", {types::int4}, types::boolean, signal_backend<false>,
                         volatile_options);
-  registry.add_function("pg_terminate_backend", {types::int4}, types::boolean, terminate_backend,
+  registry.add_function("pg_terminate_backend", {types::int4}, types::boolean, signal_backend<true>,
                         volatile_options);
 }
 

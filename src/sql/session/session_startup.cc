@@ -7,6 +7,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/scram_primitives.h"
 #include "sql/session/error_mapping.h"
+#include "sql/session/replication/feed_session.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/settings/settings_memory.h"
@@ -18,7 +19,7 @@ namespace {
 constexpr std::string_view stale_reads_name = "quorate.allow_stale_reads";
 
 // The connection's options override the role's settings.
-bool allows_stale_reads(const StartupRequest& request, const Role* role) {
+bool allows_stale_reads(const StartupRequest& request, const Catalog& catalog) {
   bool is_allowed = false;
   const auto apply_settings = [&is_allowed](const auto& settings) {
     for (const auto& [name, value] : settings) {
@@ -27,8 +28,10 @@ bool allows_stale_reads(const StartupRequest& request, const Role* role) {
       }
     }
   };
-  if (role != nullptr) {
-    apply_settings(role->settings);
+  const Role* role = catalog.find_role(request.user_name);
+  if (const Database* database = catalog.find_database(request.database_name);
+      role != nullptr && database != nullptr) {
+    apply_settings(database->list_login_settings(*role));
   }
   apply_settings(request.settings);
   return is_allowed;
@@ -52,10 +55,10 @@ LoginSnapshot take_login_snapshot(Engine::State& engine, const StartupRequest& r
   }
   const std::shared_ptr<const Catalog> catalog =
       engine.schema_service.get_catalog(snapshot->transaction);
-  if (snapshot->is_stale && !allows_stale_reads(request, catalog->find_role(request.user_name))) {
+  if (snapshot->is_stale && !allows_stale_reads(request, *catalog)) {
     throw NotSyncedError();
   }
-  if (catalog->get_roles().empty()) {
+  if (catalog->find_role(administrator_role_oid) == nullptr) {
     throw SqlError(SqlState::cannot_connect_now, "the cluster is being initialized");
   }
   return *std::move(snapshot);
@@ -74,12 +77,23 @@ const Role& resolve_login_role(const Catalog& catalog, const StartupRequest& req
     throw_sql_error(SqlState::invalid_password,
                     "the password of user \"{}\" changed during authentication", request.user_name);
   }
-  if (request.database_name != database_name) {
-    throw SqlError(SqlState::invalid_catalog_name,
-                   fmt::format("database \"{}\" does not exist", request.database_name))
-        .with_hint(fmt::format("The cluster's database is \"{}\".", database_name));
-  }
   return *role;
+}
+
+const Database& resolve_login_database(const Catalog& catalog, const StartupRequest& request,
+                                       ClusterVersion cluster_version) {
+  const Role& role = resolve_login_role(catalog, request);
+  const Database& database = catalog.resolve_database(request.database_name);
+  if (database.oid != default_database_oid && cluster_version < ClusterVersion::v4) {
+    throw_sql_error(SqlState::invalid_catalog_name,
+                    "database \"{}\" does not exist until every node is upgraded", database.name);
+  }
+  if (!database.allows_connections) {
+    throw_sql_error(SqlState::object_not_in_prerequisite_state,
+                    "database \"{}\" is not currently accepting connections", database.name);
+  }
+  require_privilege(catalog, role.oid, database, Privilege::connect);
+  return database;
 }
 
 // The first login creates the cluster's key. A node that cannot commit it uses one of its own.
@@ -117,20 +131,23 @@ std::shared_ptr<const Settings> share_login_settings(StatementEnvironment& envir
 
 }  // namespace
 
-std::optional<std::string> find_password_verifier(Engine& engine, StartupRequest& request) {
+std::shared_ptr<const Catalog> look_up_credentials(Engine& engine, StartupRequest& request) {
   LoginSnapshot snapshot =
       take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/true);
-  const std::shared_ptr<const Catalog> catalog =
+  std::shared_ptr<const Catalog> catalog =
       engine.get_state().schema_service.get_catalog(snapshot.transaction);
   request.salt_key = get_salt_key(engine.get_state(), snapshot.transaction);
-  const Role* role = catalog->find_role(request.user_name);
-  const WallTime current_time = SystemClock().get_wall_time();
-  if (role == nullptr || role->scram_verifier.empty() ||
-      Credentials::has_password_expired(*role, current_time)) {
-    return std::nullopt;
+  request.credentials = {.login_time = SystemClock().get_wall_time(),
+                         .are_confirmed = !snapshot.is_stale};
+  if (const Role* role = catalog->find_role(request.user_name)) {
+    Credentials& credentials = *request.credentials;
+    credentials.role_oid = role->oid;
+    if (!Credentials::has_password_expired(*role, credentials.login_time)) {
+      credentials.verifier = role->scram_verifier;
+      credentials.second_verifier = role->second_scram_verifier;
+    }
   }
-  request.credentials = {role->oid, role->scram_verifier, current_time, !snapshot.is_stale};
-  return role->scram_verifier;
+  return catalog;
 }
 
 bool confirm_credentials(Engine& engine, StartupRequest& request) {
@@ -143,12 +160,13 @@ bool confirm_credentials(Engine& engine, StartupRequest& request) {
                                          ->find_role(request.user_name));
 }
 
-void cancel_statement(Engine& engine, CancellationKey key) {
-  const std::shared_ptr<SessionRecord> record =
-      engine.get_state().sessions.find_session(key.process_id);
-  if (record && record->key.secret == key.secret) {
-    record->is_cancel_requested = true;
-  }
+void audit_login_failure(Engine& engine, const StartupRequest& request, std::string_view reason) {
+  engine.get_state().audit_log.append_event("login_failure",
+                                            {{"role", request.user_name},
+                                             {"database", request.database_name},
+                                             {"client_address", request.client_address},
+                                             {"client_dn", request.certificate_subject},
+                                             {"reason", reason}});
 }
 
 Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& request,
@@ -159,10 +177,15 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
   {
     LoginSnapshot snapshot =
         take_login_snapshot(engine.get_state(), request, /*is_linearizable=*/false);
+    environment.get_schema().select_database(
+        resolve_login_database(*engine.get_state().schema_service.get_catalog(snapshot.transaction),
+                               request, snapshot.transaction.get_cluster_version())
+            .oid);
     environment.attach_transaction(snapshot.transaction);
     environment.detach_transaction();
   }
   const Role& role = resolve_login_role(environment.get_catalog(), request);
+  const Database& database = environment.get_catalog().get_database();
   session.authenticated_role_oid = role.oid;
   if (request.credentials && !request.credentials->are_confirmed) {
     session.transaction.defer_login_check(*request.credentials);
@@ -170,14 +193,17 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
 
   auto settings = std::make_shared<Settings>();
   assign_session_role(*settings, role);
-  const auto threshold = std::chrono::floor<std::chrono::milliseconds>(
-      std::max(engine.get_state().options.slow_query_threshold, Duration(-1)));
+  const auto threshold =
+      std::chrono::floor<std::chrono::milliseconds>(engine.get_state().slow_query_threshold.load());
   assign_setting(*settings, "max_connections",
-                 std::to_string(engine.get_state().options.max_connection_count));
+                 std::to_string(engine.get_state().max_connection_count));
   constexpr std::string_view threshold_name = "log_min_duration_statement";
   assign_setting(*settings, threshold_name,
                  normalize_setting(threshold_name, std::to_string(threshold.count())));
-  for (const auto& [stored_name, value] : role.settings) {
+  for (const auto& [name, value] : database.locale_names) {
+    assign_setting(*settings, name, value);
+  }
+  for (const auto& [stored_name, value] : database.list_login_settings(role)) {
     const std::string name = convert_to_lower_case(stored_name);
     try {
       assign_setting(*settings, name, normalize_setting(name, value));
@@ -187,23 +213,41 @@ Session::Session(Engine& engine, ClientChannel& channel, const StartupRequest& r
     }
   }
   session.startup_settings = charge_settings(engine.get_state().memory, std::move(settings));
+  environment.client_channel = &channel;
   environment.use_settings(session.startup_settings);
   for (const auto& [name, value] : request.settings) {
     set_setting(session, name, value, false);
   }
   session.transaction.finish_transaction(true);
   session.startup_settings = share_login_settings(environment);
+  if (request.is_replication) {
+    FeedSession::from_session(session).is_replication = true;
+    session.feed->require_replication_role();
+  }
 
   SessionRecord& record = session.monitor.get_record();
   record.role_oid = session.authenticated_role_oid;
   record.user_name = request.user_name;
+  record.database_oid = database.oid;
+  record.database_name = database.name;
+  record.database_connection_limit = role.is_superuser ? std::nullopt : database.connection_limit;
   record.client_address = request.client_address;
   record.is_encrypted = request.is_encrypted;
   record.client_port = request.client_port;
   record.start_time = SystemClock().get_wall_time();
+  record.authentication = request.credentials ? request.credentials->get_kind_name() : "";
+  record.certificate_subject = request.certificate_subject;
+  record.default_slow_query_threshold = threshold;
   record.request_termination = std::move(request_termination);
   session.monitor.register_session(role.is_superuser ? std::nullopt : role.connection_limit);
   record_ = &record;
+  engine.get_state().update_auditing(record, environment.get_catalog());
+  engine.get_state().audit_log.append_event("login", {{"pid", record.key.process_id},
+                                                      {"role", record.user_name},
+                                                      {"database", record.database_name},
+                                                      {"client_address", record.client_address},
+                                                      {"authentication", record.authentication},
+                                                      {"client_dn", record.certificate_subject}});
 }
 
 }  // namespace quorate::sql

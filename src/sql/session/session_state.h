@@ -26,6 +26,9 @@
 
 namespace quorate::sql {
 
+class SessionListener;
+struct FeedSession;
+
 // The parts of a session. It is a service of its EvaluationContext.
 struct Session::State {
   State(Engine::State& engine, ClientChannel& client_channel);
@@ -70,6 +73,10 @@ struct Session::State {
   std::unique_ptr<DescribedCatalog> outdated_catalog;
   // The transaction's only statement so far, if it has left a scan or rewrite for after the commit.
   StatementPointer online_change;
+  // Null before the first LISTEN.
+  std::shared_ptr<SessionListener> listener;
+  // Null until the session uses replication slots or exported snapshots.
+  std::shared_ptr<FeedSession> feed;
   // Of the latest transaction. They outlast its rollback, which may precede a retry.
   EffectSet effects;
   bool has_multiple_statements = false;
@@ -83,12 +90,18 @@ struct Session::State {
   // been sent.
   std::optional<std::uint64_t> completion_begin;
   std::uint64_t completion_end = 0;
+<<<<<<< HEAD
   // Set if routines with this lock_timeout have made the first `write_count` writes.
   struct WriteLockTimeout {
     Duration timeout;
     std::uint64_t write_count = 0;
   };
   std::optional<WriteLockTimeout> write_lock_timeout;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // Of the events that the transaction has written, and perhaps rolled back.
+  std::vector<std::string> audit_event_keys;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // The role that logged in.
   Oid authenticated_role_oid = 0;
   // What RESET returns to.

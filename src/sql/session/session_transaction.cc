@@ -1,9 +1,11 @@
 #include "sql/session/session_transaction.h"
 
+#include <algorithm>
 #include <tuple>
 #include <utility>
 
 #include "sql/session/error_mapping.h"
+#include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -51,6 +53,8 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
                                               std::optional<AttemptKind> attempt_kind) {
   const Settings& settings = environment_.get_settings();
   request.is_linearizable = request.is_linearizable || rerun_barrier_;
+  const SequenceNumber min_sequence_number =
+      settings.min_position != 0 ? wait_for_min_position(request.is_for_write) : SequenceNumber();
   Transaction snapshot = environment_.get_engine().transaction_manager.begin(
       {.isolation_level = settings.get_isolation_level(),
        .is_linearizable = request.is_linearizable,
@@ -67,7 +71,13 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
                              : nullptr,
        .confirmation_scope = is_in_block() && settings.replays_transactions
                                  ? ConfirmationScope::last_command
-                                 : ConfirmationScope::transaction});
+                                 : ConfirmationScope::transaction,
+       .imported_snapshot = imported_snapshot_});
+  // The node may have discarded its data since the wait.
+  if (min_sequence_number && imported_snapshot_ == nullptr &&
+      snapshot.get_snapshot_sequence_number() < min_sequence_number) [[unlikely]] {
+    throw NotSyncedError();
+  }
   if (unconfirmed_login_) [[unlikely]] {
     check_login(snapshot);
   }
@@ -75,6 +85,44 @@ Transaction SessionTransaction::take_snapshot(SnapshotRequest request,
     rerun_barrier_ = snapshot.get_snapshot_sequence_number();
   }
   return snapshot;
+}
+
+SequenceNumber SessionTransaction::wait_for_min_position(bool is_for_write) {
+  if (const ClientPosition position{environment_.get_settings().min_position};
+      position != reached_position_) {
+    reached_sequence_number_ = environment_.get_engine().transaction_manager.wait_for_position(
+        position, {.starts_with_write = is_for_write, .client = &client_});
+    reached_position_ = position;
+  }
+  return reached_sequence_number_;
+}
+
+void SessionTransaction::refresh_for_min_position(bool is_for_write) {
+  const SequenceNumber min_sequence_number = wait_for_min_position(is_for_write);
+  if (attempt_->get_snapshot_sequence_number() < min_sequence_number &&
+      (imported_snapshot_ != nullptr || !attempt_->refresh_snapshot() ||
+       attempt_->get_snapshot_sequence_number() < min_sequence_number)) {
+    throw SqlError(SqlState::active_sql_transaction,
+                   "the transaction's snapshot precedes quorate.min_sequence_number, and a cursor, "
+                   "an export or an import has fixed it")
+        .with_hint("Set quorate.min_sequence_number before the transaction's first query.");
+  }
+}
+
+void SessionTransaction::record_attempt_snapshot() {
+  last_sequence_number_ = std::max(last_sequence_number_, attempt_->get_snapshot_sequence_number());
+}
+
+SequenceNumber SessionTransaction::get_last_sequence_number() {
+  if (std::exchange(has_separate_commits_, false)) {
+    last_sequence_number_ =
+        std::max(last_sequence_number_,
+                 environment_.get_engine().transaction_manager.get_applied_sequence_number());
+  }
+  if (attempt_) {
+    record_attempt_snapshot();
+  }
+  return last_sequence_number_;
 }
 
 void SessionTransaction::check_login(Transaction& snapshot) {
@@ -142,6 +190,12 @@ void SessionTransaction::open_attempt(SnapshotRequest request) {
     }
   }
   attach_attempt(request);
+}
+
+void SessionTransaction::replace_attempt(const std::shared_ptr<const Snapshot>& snapshot) {
+  discard_attempt();
+  const ScopedAssignment imported(imported_snapshot_, snapshot ? &snapshot : nullptr);
+  open_attempt({.is_linearizable = !snapshot});
 }
 
 bool SessionTransaction::refresh_for_first_query(SnapshotRequest request) {
@@ -221,8 +275,18 @@ void SessionTransaction::attach_attempt(SnapshotRequest request) {
     std::ignore = take_snapshot(request);
     std::ignore = attempt_->refresh_snapshot();
   }
+<<<<<<< HEAD
   // At READ COMMITTED, a view keeps its snapshot, but the routines that it calls take later ones.
   if (!request.has_view || attempt_->is_read_committed()) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (!request.has_view) {
+=======
+  if (!request.has_view) {
+    if (environment_.get_settings().min_position != 0 && !attempt_->is_in_statement())
+        [[unlikely]] {
+      refresh_for_min_position(request.is_for_write);
+    }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     attempt_->refresh_after_grants(request.is_for_write);
   }
   if (!request.has_view) {
@@ -270,6 +334,8 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
     confirm_login(/*is_for_write=*/true);
   }
   CommitResult result = attempt_->commit(options);
+  record_attempt_snapshot();
+  last_sequence_number_ = std::max(last_sequence_number_, result.sequence_number);
   if (has_write_statement_) {
     searches_ = lost_searches_ = {};
   }
@@ -281,6 +347,7 @@ std::optional<std::string> SessionTransaction::commit_attempt(const CommitOption
 
 void SessionTransaction::discard_attempt() {
   if (attempt_) {
+    record_attempt_snapshot();
     environment_.get_schema().finish_rollback();
     environment_.detach_transaction();
     attempt_.reset();

@@ -58,6 +58,8 @@ class SessionTransaction {
   void request_refresh() { is_refresh_due_ = true; }
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
+  // Begins a new attempt on `snapshot`, or on a linearizable one if that is null.
+  void replace_attempt(const std::shared_ptr<const Snapshot>& snapshot);
   // Refreshes the existing attempt's snapshot if that is due, and loads its catalog.
   void attach_attempt(SnapshotRequest request);
   // As attach_attempt(), and then runs `action`, which reads no row. Drivers expect no 40001 from a
@@ -84,6 +86,11 @@ class SessionTransaction {
   // As discard_attempt(), but every later use of the transaction's data throws `error`, even after
   // a rollback to a savepoint.
   void invalidate_attempt(std::exception_ptr error);
+
+  // An applied entry that includes the session's commits and snapshots.
+  [[nodiscard]] SequenceNumber get_last_sequence_number();
+  // The session has committed, or is about to commit, transactions other than its attempts.
+  void record_separate_commits() { has_separate_commits_ = true; }
 
   // See TransactionSettings.
   void change_settings(bool is_local, absl::FunctionRef<void(Settings&)> change);
@@ -138,6 +145,11 @@ class SessionTransaction {
   // have begun the attempt. Returns false if the attempt must be replaced instead.
   [[nodiscard]] bool refresh_for_first_query(SnapshotRequest request);
   void begin_attempt(SnapshotRequest request);
+  // Returns an applied entry that includes quorate.min_sequence_number, which is not zero.
+  SequenceNumber wait_for_min_position(bool is_for_write);
+  // Moves the attempt to such a snapshot if the setting has changed since it began.
+  void refresh_for_min_position(bool is_for_write);
+  void record_attempt_snapshot();
   void throw_deferred_conflict();
   void check_login(Transaction& snapshot);
 
@@ -152,9 +164,17 @@ class SessionTransaction {
   bool has_write_statement_ = false;
   // No statement has used attempt_ since the last confirm_error().
   bool is_error_confirmed_ = false;
+  // Since get_last_sequence_number(). The login counts as one.
+  bool has_separate_commits_ = true;
+  SequenceNumber last_sequence_number_;
+  // The last position that wait_for_min_position() has reached, and its result.
+  ClientPosition reached_position_;
+  SequenceNumber reached_sequence_number_;
   // Set in a rerun. Zero until a barrier is known.
   std::optional<SequenceNumber> rerun_barrier_;
   std::unique_ptr<Credentials> unconfirmed_login_;
+  // Set within replace_attempt().
+  const std::shared_ptr<const Snapshot>* imported_snapshot_ = nullptr;
   SessionLocks locks_;
   std::optional<Transaction> attempt_;
   std::exception_ptr attempt_error_;

@@ -7,7 +7,13 @@
 
 #include "sql/parser/tokens.h"
 #include "sql/session/prepared/literal_template.h"
+<<<<<<< HEAD
 #include "sql/session/prepared/statement_types.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/session/replication/feed_session.h"
+#include "sql/session/replication/replication_commands.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"
@@ -138,7 +144,8 @@ void run_statements(SessionState& session, std::string_view text) {
     return;
   }
   ScannedQuery query;
-  const bool has_shape = scan_query(text, query);
+  // The audit log gets the literals.
+  const bool has_shape = !session.monitor.get_record().is_audited && scan_query(text, query);
   const StatementPointer known_shape =
       has_shape
           ? session.environment.get_shard().plan_cache.find_statement(make_template_key(query))
@@ -182,7 +189,10 @@ void run_simple_query(SessionState& session, std::string_view text) {
   session.begin_work();
   session.replace_prepared_statement("", std::nullopt);
   session.portals.release_unnamed_view();
-  run_statements(session, text);
+  if (!session.feed || !session.feed->is_replication || !try_run_replication_command(session, text))
+      [[likely]] {
+    run_statements(session, text);
+  }
   if (session.transaction.is_in_block() || !session.transaction.is_active()) {
     return;
   }

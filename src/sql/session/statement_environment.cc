@@ -13,6 +13,7 @@
 #include "sql/routines/write_classification.h"
 #include "sql/types/evaluation_scope.h"
 #include "sql/types/scoped_assignment.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -70,8 +71,16 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
+<<<<<<< HEAD
   evaluation_.settings_version = settings_->version;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (client_channel != nullptr) {
+    client_channel->text_encoding = evaluation_.settings.client_encoding;
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   context_.is_replica = settings_->is_replica;
+  context_.allows_row_security = settings_->allows_row_security;
   if (context_.calling_role_oid == 0 && context_.defining_role_oid == 0) {
     context_.role_oid = settings_->get_current_role_oid();
   }
@@ -89,6 +98,7 @@ void StatementEnvironment::attach_transaction(Transaction& transaction) {
   context_.transaction = &transaction;
   schema_.refresh_catalog();
   if (schema_.get_uncertified_catalog() != catalog_) [[unlikely]] {
+    require_existing_database();
     catalog_ = schema_.get_uncertified_catalog();
     catalog_version_ = catalog_->get_version();
     update_search_path();
@@ -96,12 +106,24 @@ void StatementEnvironment::attach_transaction(Transaction& transaction) {
   certify_skipped_schemas();
 }
 
+<<<<<<< HEAD
 void StatementEnvironment::detach_transaction() {
   context_.transaction = nullptr;
   if (search_paths_.size() > 1) [[unlikely]] {
     context_.search_path = search_paths_.at(search_path_key_);
     std::erase_if(search_paths_,
                   [&](const auto& entry) { return entry.first != search_path_key_; });
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// DROP DATABASE can miss a session that logs in meanwhile, or whose node it cannot reach.
+void StatementEnvironment::require_existing_database() {
+  const Catalog& catalog = *schema_.get_uncertified_catalog();
+  if (context_.database_oid != 0 && catalog.find_database(context_.database_oid) == nullptr) {
+    if (const TransactionClient* client = context_.transaction->get_client()) {
+      engine_.sessions.terminate_session(client->get_process_id());
+    }
+    std::ignore = catalog.get_database();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 }
 
@@ -114,8 +136,16 @@ void StatementEnvironment::update_search_path() {
   const Oid role_oid = context_.defining_role_oid != 0 ? context_.defining_role_oid
                                                        : settings_->get_current_role_oid();
   context_.resolution_epoch = 0;
+<<<<<<< HEAD
   std::vector<std::string> schema_names;
   search_path_key_.clear();
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  search_path_.clear();
+  search_path_key_.clear();
+=======
+  search_path_.clear();
+  search_path_key_ = encode(context_.database_oid) + '\0';
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   skipped_schema_oids_.clear();
   const auto add_schema = [&](std::string_view name) {
     search_path_key_.append(schema_names.emplace_back(name)).push_back('\0');
@@ -130,8 +160,7 @@ void StatementEnvironment::update_search_path() {
     }
     const std::string_view name = entry == "$user" ? get_role_name(role_oid) : entry;
     const Schema* schema = catalog_ ? catalog_->find_schema(name) : nullptr;
-    if (schema != nullptr &&
-        !has_privilege(*catalog_, role_oid, schema->access, Privilege::usage)) {
+    if (schema != nullptr && !has_privilege(*catalog_, role_oid, *schema, Privilege::usage)) {
       skipped_schema_oids_.push_back(schema->oid);
     } else if (!is_temporary_schema_name(name)) {
       add_schema(name);
@@ -161,8 +190,8 @@ void StatementEnvironment::certify_skipped_schemas() {
   for (const Oid oid : skipped_schema_oids_) {
     if (const Schema* schema =
             context_.transaction != nullptr ? context_.catalog->find_schema(oid) : nullptr) {
-      std::ignore = has_privilege(*context_.catalog, settings_->get_current_role_oid(),
-                                  schema->access, Privilege::usage);
+      std::ignore = has_privilege(*context_.catalog, settings_->get_current_role_oid(), *schema,
+                                  Privilege::usage);
     }
   }
 }

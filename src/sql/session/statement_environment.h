@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/session/client_channel.h"
 #include "sql/session/engine_state.h"
 #include "sql/session/prepared/client_types.h"
 #include "sql/session/prepared/compiled_statement.h"
@@ -50,7 +51,8 @@ class StatementEnvironment {
 
   [[nodiscard]] bool has_current_plan(const CompiledStatement& statement) const {
     return statement.plan && statement.catalog_version == catalog_version_ &&
-           statement.search_path_key == search_path_key_;
+           statement.search_path_key == search_path_key_ &&
+           statement.plan->serves_role(context_.role_oid);
   }
   // Gives `statement` a current plan, inferring its parameter and result types anew.
   void plan_statement(StatementPointer& statement, bool allows_parameters = true);
@@ -79,11 +81,19 @@ class StatementEnvironment {
   [[nodiscard]] Engine::State& get_engine() { return engine_; }
   [[nodiscard]] EngineShard& get_shard() { return shard_; }
 
+<<<<<<< HEAD
   ClientTypes client_types;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // Receives the client_encoding of the settings. Null in a replay.
+  ClientChannel* client_channel = nullptr;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
  private:
   // Makes the transaction depend on the privileges whose absence shortened the search path.
   void certify_skipped_schemas();
+  // Ends the session and throws 57P04 otherwise.
+  void require_existing_database();
   void replan_with_fixed_types(StatementPointer& statement, bool infers_parameter_types);
   StatementPointer find_or_create_plan(const CompiledStatement& source,
                                        std::span<const Type> type_hints, bool allows_parameters);
@@ -93,7 +103,13 @@ class StatementEnvironment {
   std::shared_ptr<const Settings> settings_;
   std::uint64_t catalog_version_ = 0;
   std::shared_ptr<const std::string> temporary_schema_name_;
+<<<<<<< HEAD
   // The names of the search path, each followed by a zero byte.
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  // The names of search_path_, each followed by a zero byte.
+=======
+  // The database and the names of search_path_, each followed by a zero byte.
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::string search_path_key_;
   // The schemas of the setting on which the current role lacks USAGE.
   std::vector<Oid> skipped_schema_oids_;

@@ -6,11 +6,15 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/ddl/ddl_context.h"
+#include "sql/ddl/temporary_objects.h"
 #include "sql/ddl/utility.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/audit/audit_events.h"
 #include "sql/session/cursor_commands.h"
+#include "sql/session/database_sessions.h"
 #include "sql/session/error_mapping.h"
+#include "sql/session/notifications/notification_commands.h"
 #include "sql/session/prepared/binary_copy_check.h"
 #include "sql/session/prepared/prepare_commands.h"
 #include "sql/session/prepared/statement_types.h"
@@ -58,6 +62,15 @@ class SessionUtilityClient final : public UtilityClient {
   bool is_relation_in_use(Oid relation_oid) override {
     return session_.portals.is_relation_in_use(relation_oid);
   }
+  std::size_t count_database_sessions(Oid database_oid, bool terminates_sessions) override {
+    return sql::count_database_sessions(session_, database_oid, terminates_sessions);
+  }
+  void preserve_settings(absl::FunctionRef<void()> run) override {
+    TransactionSettings& settings = session_.transaction.get_settings();
+    const TransactionSettings::Checkpoint checkpoint = settings.create_checkpoint();
+    run();
+    settings.roll_back_to(checkpoint);
+  }
   void edit_role_settings(std::map<std::string, std::string>& settings,
                           const PgQuery__VariableSetStmt& command) override {
     apply_to_role_settings(session_, command, settings);
@@ -88,7 +101,7 @@ EffectSet get_declared_effects(const CompiledStatement& statement) {
     case StatementKind::transaction_control:
     case StatementKind::set:
     case StatementKind::show:
-    case StatementKind::unlisten:
+    case StatementKind::notification:
     case StatementKind::call:
     case StatementKind::do_block:
       return {};
@@ -158,7 +171,8 @@ void run_utility(SessionState& session, Portal& portal) {
   run_in_portal(session, portal, [&] {
     session.transaction.mark_snapshot_used(is_query);
     // A schema change takes no lock that would keep its tables as they are.
-    if (session.effects.contains(Effect::schema_change)) {
+    if (get_utility_effects(node).contains(Effect::schema_change) &&
+        !targets_temporary_relations(environment.get_context(), node)) {
       environment.get_context().transaction->keep_snapshot();
     }
     // As at the commit, the reads of the triggers are part of the writes that queued them.
@@ -169,11 +183,23 @@ void run_utility(SessionState& session, Portal& portal) {
       revalidate_portal(session, portal);
     }
     SessionUtilityClient client(session);
+<<<<<<< HEAD
     tag = execute_utility_statement(
         portal.statement->parsed, environment.get_context(), client,
         {.is_only_statement = is_only_statement,
          .parameter_types = portal.statement->list_client_parameter_types(),
          .parameters = portal.parameters});
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    tag = execute_utility_statement(portal.statement->parsed, environment.get_context(), client,
+                                    {.is_only_statement = is_only_statement,
+                                     .parameter_types = portal.statement->get_parameter_types(),
+                                     .parameters = portal.parameters});
+=======
+    tag = execute_audited_statement(session, portal.statement->parsed, client,
+                                    {.is_only_statement = is_only_statement,
+                                     .parameter_types = portal.statement->get_parameter_types(),
+                                     .parameters = portal.parameters});
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   });
   if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) {
     record_locked_tables(session, *node.lock_stmt);
@@ -259,8 +285,7 @@ std::string run_session_command(SessionState& session, const CompiledStatement& 
     case StatementKind::discard:
       return run_discard_command(session, *node.discard_stmt);
     default:
-      // LISTEN is refused, so there is nothing to undo.
-      return "UNLISTEN";
+      return run_notification_command(session, node);
   }
 }
 
@@ -335,8 +360,7 @@ void complete_online_change(SessionState& session) {
       session.environment.get_context().is_in_block |=
           node.node_case == PG_QUERY__NODE__NODE_INDEX_STMT;
       SessionUtilityClient client(session, /*sends_notices=*/false);
-      std::ignore =
-          execute_utility_statement(parsed, session.environment.get_context(), client, {});
+      std::ignore = execute_audited_statement(session, parsed, client, {});
     });
   } catch (...) {
     session.retract_command_complete();
@@ -351,13 +375,15 @@ std::string run_nested_utility(SessionState& session, const ParsedStatement& sta
   const StatementFrame frame(*context.transaction, nullptr);
   if (get_utility_effects(*statement.node).contains(Effect::schema_change)) {
     session.record_effect(Effect::schema_change);
-    context.transaction->keep_snapshot();
+    if (!targets_temporary_relations(context, *statement.node)) {
+      context.transaction->keep_snapshot();
+    }
   }
   const ScopedAssignment pinned_snapshot(context.can_refresh_snapshot, false);
   // A handler may roll the statement back, so no part of it can commit separately.
   const ScopedAssignment has_savepoints(context.has_savepoints, true);
   SessionUtilityClient client(session);
-  return execute_utility_statement(statement, context, client, options);
+  return execute_audited_statement(session, statement, client, options);
 }
 
 void run_portal(SessionState& session, Portal& portal, std::uint32_t max_row_count) {

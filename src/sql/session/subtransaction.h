@@ -49,6 +49,7 @@ class Subtransaction {
   std::uint32_t type_change_count_;
   // The portals that the session had ever created.
   std::uint64_t portal_count_;
+  std::uint32_t listen_command_count_;
 };
 
 // The savepoints of a block. Methods that take a name throw 3B001. Not thread-safe.

@@ -3,22 +3,50 @@
 #include "sql/ddl/temporary_objects.h"
 #include "sql/ddl/transient_routines.h"
 #include "sql/parser/nodes.h"
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/session/audit/audit_events.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
+#include "sql/session/notifications/session_listener.h"
 #include "sql/session/prepared/statement_types.h"
+#include "sql/session/replication/feed_session.h"
 #include "sql/session/settings/setting_commands.h"
+<<<<<<< HEAD
 #include "sql/types/scoped_assignment.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/access_counters.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 namespace quorate::sql {
 namespace {
 
 void finish_transaction(SessionState& session, bool is_committed) {
+  if (session.transaction.is_active()) {
+    count_access(nullptr, session.environment.get_context().database_oid,
+                 is_committed ? AccessCounter::commits : AccessCounter::rollbacks);
+  }
+  if (session.online_change || session.effects.contains(Effect::schema_change) ||
+      session.effects.contains(Effect::separate_commit) ||
+      session.effects.contains(Effect::sequence_assignment)) [[unlikely]] {
+    session.transaction.record_separate_commits();
+  }
+  session.audit_event_keys.clear();
   // The rollback of an implicit transaction may precede its rerun.
   if (is_committed || session.transaction.is_in_block()) {
     release_described_catalog(session);
   }
   session.portals.finish_transaction(is_committed);
   session.transaction.finish_transaction(is_committed);
+  if (session.listener) [[unlikely]] {
+    session.listener->finish_transaction(is_committed);
+  }
+  if (session.feed) [[unlikely]] {
+    session.feed->finish_transaction();
+  }
   session.savepoints.clear();
   session.replay_log.clear_entries();
   session.online_change = nullptr;
@@ -132,8 +160,18 @@ void commit_transaction(SessionState& session) {
       }
       omit_transient_routines(*session.transaction.find_attempt(), context);
     }
+<<<<<<< HEAD
     const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
                                         find_routine_lock_timeout(session));
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    if (!session.audit_event_keys.empty()) [[unlikely]] {
+      stamp_audit_events(session);
+    }
+    if (session.listener) [[unlikely]] {
+      session.listener->prepare_commit();
+    }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);

@@ -1,1 +1,1 @@
-quorate_add_module(quorate_sql_planner)
+quorate_add_module(quorate_sql_feed quorate_sql_planner)

@@ -9,6 +9,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include "sql/catalog/token_classes.h"
 #include "sql/functions/postgresql_functions.h"
 #include "sql/system/information_schema.h"
 #include "sql/types/range.h"
@@ -45,13 +46,20 @@ char get_kind_code(const FunctionDefinition& definition) {
   return "fafw"[static_cast<int>(definition.kind)];
 }
 
+// A function with several output columns is a generator, even if it returns exactly one row.
+bool is_set_returning(const FunctionDefinition& definition) {
+  return definition.kind == FunctionKind::set_returning &&
+         definition.name != "pg_create_logical_replication_slot" &&
+         definition.name != "pg_replication_slot_advance";
+}
+
 void scan_function(SystemScan& scan, const BuiltinFunction& function) {
   const auto& [entry, definition] = function;
   const std::vector<BuiltinParameter> parameters = function.list_parameters();
   const auto inputs = std::span(parameters).first(entry.parameter_oids.size());
   const bool has_modes = !parameters.empty() && parameters.back().mode != 'i';
   const bool has_names = !parameters.empty() && !parameters.back().name.empty();
-  const bool returns_set = definition.kind == FunctionKind::set_returning;
+  const bool returns_set = is_set_returning(definition);
   const auto get_oid = [](const BuiltinParameter& parameter) { return parameter.type.oid; };
   scan.emit_row(
       {entry.oid, entry.name, internal_language_oid, Value::from_double(returns_set ? 1000 : 0),
@@ -134,6 +142,10 @@ bool is_implemented(const postgresql::OperatorClassEntry& entry) {
 }
 
 void scan_operator_classes(SystemScan& scan) {
+  for (const TokenClass& entry : token_classes) {
+    scan.emit_row({entry.oid, get_token_method_oid(entry.method), entry.name,
+                   entry.get_family_oid(), entry.type.oid, entry.is_default});
+  }
   for (const postgresql::OperatorClassEntry& entry : postgresql::list_operator_classes()) {
     if (is_implemented(entry)) {
       scan.emit_row({entry.oid, btree_access_method_oid, entry.name, entry.family_oid,
@@ -143,6 +155,9 @@ void scan_operator_classes(SystemScan& scan) {
 }
 
 void scan_operator_families(SystemScan& scan) {
+  for (const TokenClass& entry : token_classes) {
+    scan.emit_row({entry.get_family_oid(), get_token_method_oid(entry.method), entry.name});
+  }
   std::set<Oid> family_oids;
   for (const postgresql::OperatorClassEntry& entry : postgresql::list_operator_classes()) {
     if (is_implemented(entry) && family_oids.insert(entry.family_oid).second) {
@@ -227,8 +242,7 @@ std::string BuiltinFunction::format_parameters(bool includes_defaults) const {
 }
 
 std::string BuiltinFunction::format_result() const {
-  return (definition.kind == FunctionKind::set_returning ? "SETOF " : "") +
-         format_type({entry.result_oid});
+  return (is_set_returning(definition) ? "SETOF " : "") + format_type({entry.result_oid});
 }
 
 std::vector<SystemRowSource> list_builtin_sources() {
@@ -265,15 +279,15 @@ std::vector<SystemRowSource> list_builtin_sources() {
        "amopmethod, amopsortfamily=0",
        scan_index_operators},
       {"information_schema.routines",
-       "specific_catalog=quorate, specific_schema=pg_catalog, specific_name, "
-       "routine_catalog=quorate, routine_schema=pg_catalog, routine_name, routine_type, "
+       "specific_catalog=CURRENT, specific_schema=pg_catalog, specific_name, "
+       "routine_catalog=CURRENT, routine_schema=pg_catalog, routine_name, routine_type, "
        "dtd_identifier=0, routine_body=EXTERNAL, external_language=INTERNAL, "
        "parameter_style=GENERAL, is_deterministic, sql_data_access=MODIFIES, is_null_call, "
        "schema_level_routine=YES, max_dynamic_result_sets=0, security_type=INVOKER, as_locator=NO, "
        "is_udt_dependent=NO",
        scan_each_function<scan_routine>},
       {"information_schema.parameters",
-       "specific_catalog=quorate, specific_schema=pg_catalog, specific_name, ordinal_position, "
+       "specific_catalog=CURRENT, specific_schema=pg_catalog, specific_name, ordinal_position, "
        "parameter_mode, is_result=NO, as_locator=NO, parameter_name, dtd_identifier, "
        "parameter_default",
        scan_each_function<scan_parameters>},

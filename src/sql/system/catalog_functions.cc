@@ -9,11 +9,14 @@
 #include "sql/system/builtin_tables.h"
 #include "sql/system/expression_nodes.h"
 #include "sql/system/function_arguments.h"
+#include "sql/system/partition_tables.h"
 #include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
+#include "sql/types/text_encoding.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -39,10 +42,11 @@ Value get_index_definition(const FunctionCall& call) {
   if (key_number == 0) {
     return Value::from_string(format_index_definition(*table, index, get_context(call), is_pretty));
   }
+  const std::vector<IndexKey> keys = list_index_attributes(*table, index);
   return Value::from_string(
-      key_number > index.keys.size()
+      key_number > keys.size()
           ? ""
-          : format_index_key(*table, index.keys[key_number - 1], get_context(call), is_pretty));
+          : format_index_key(*table, keys[key_number - 1], get_context(call), is_pretty));
 }
 
 Value get_constraint_definition(const FunctionCall& call) {
@@ -57,7 +61,7 @@ Value get_constraint_definition(const FunctionCall& call) {
 
 Value get_view_definition(const FunctionCall& call) {
   const Relation* view = get_catalog(call).find_relation(resolve_oid(call, 0, types::regclass));
-  return view != nullptr && view->kind == RelationKind::view
+  return view != nullptr && !view->view_query.empty()
              ? Value::from_string(
                    format_view_definition(*view, get_context(call), get_optional_bool(call, 1)))
              : Value();
@@ -66,7 +70,7 @@ Value get_view_definition(const FunctionCall& call) {
 Value get_rule_definition(const FunctionCall& call) {
   // The OID of a view's rule follows the view's.
   const Relation* view = get_catalog(call).find_relation(get_oid(call, 0) - 1);
-  return view != nullptr && view->kind == RelationKind::view
+  return view != nullptr && !view->view_query.empty()
              ? Value::from_string(
                    format_view_rule(*view, get_context(call), get_optional_bool(call, 1)))
              : Value();
@@ -174,13 +178,14 @@ std::unique_ptr<RowGenerator> number_elements(const FunctionCall& call) {
 }
 
 Value estimate_database_size(const FunctionCall& call) {
-  if (call[0].get_kind() == ValueKind::integer && get_oid(call, 0) != database_oid) {
+  const Database* database = find_database_argument(call, 0);
+  if (database == nullptr) {
     return {};
   }
-  if (call[0].get_kind() != ValueKind::integer && call.get_string(0) != database_name) {
-    throw_sql_error(SqlState::invalid_catalog_name, "database \"{}\" does not exist",
-                    call.get_string(0));
-  }
+  StatementContext& context = get_context(call);
+  require_privilege(*context.catalog, context.role_oid, *database, Privilege::connect);
+  const Catalog catalog = context.catalog->select_database(database->oid);
+  const ScopedAssignment selected_catalog(context.catalog, &catalog);
   std::int64_t byte_count = 0;
   for (const auto& [oid, relation] : get_catalog(call).get_relations()) {
     const Value argument = Value::from_integer(oid);
@@ -251,19 +256,20 @@ void register_routine_functions(FunctionRegistry& registry) {
 // Clients call these on rows of the empty system tables, or to learn that a feature is absent.
 void register_absent_feature_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
-  for (const char* name : {"pg_get_partkeydef", "pg_get_statisticsobjdef_columns"}) {
-    registry.add_function(name, {types::oid, types::boolean}, types::text, return_null,
-                          stable_with_option);
-  }
-  registry.add_function("shobj_description", {types::oid, types::name}, types::text, return_null,
-                        stable_options);
+  registry.add_function("pg_get_statisticsobjdef_columns", {types::oid, types::boolean},
+                        types::text, return_null, stable_with_option);
+  registry.add_function(
+      "shobj_description", {types::oid, types::name}, types::text,
+      [](const FunctionCall& call) {
+        const Database* database = get_catalog(call).find_database(get_oid(call, 0));
+        return database != nullptr && call.get_string(1) == "pg_database"
+                   ? make_nullable_text(database->comment)
+                   : Value();
+      },
+      stable_options);
   registry.add_function(
       "pg_relation_is_publishable", {types::regclass}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, stable_options);
-  registry.add_set_returning_function(
-      "pg_partition_ancestors", {types::regclass}, {{"relid", types::regclass}},
-      [](const FunctionCall&) -> std::unique_ptr<RowGenerator> { return make_list_generator({}); },
-      stable_options);
 }
 
 }  // namespace
@@ -273,6 +279,7 @@ void register_catalog_functions(FunctionRegistry& registry) {
       types::text;
   register_sequence_functions(registry);
   register_privilege_functions(registry);
+  register_partition_functions(registry);
   register_absent_feature_functions(registry);
   register_routine_functions(registry);
   registry.add_version_4_definitions(register_introspection_functions);
@@ -305,11 +312,21 @@ void register_catalog_functions(FunctionRegistry& registry) {
       "col_description", {oid, int4}, text,
       [](const FunctionCall& call) { return find_comment(call, call.get_integer(1)); },
       stable_options);
+  registry
+      .add_function(
+          "pg_char_to_encoding", {name}, int4,
+          [](const FunctionCall& call) {
+            const TextEncoding* encoding = find_encoding(call.get_string(0));
+            return Value::from_integer(encoding != nullptr ? encoding->number : -1);
+          },
+          stable_options)
+      .needs_version_4 = true;
   registry.add_function(
       "pg_encoding_to_char", {int4}, name,
       [](const FunctionCall& call) {
-        constexpr std::int64_t utf8_encoding = 6;
-        return Value::from_string(call.get_integer(0) == utf8_encoding ? "UTF8" : "");
+        const auto number = static_cast<std::size_t>(call.get_integer(0));
+        return Value::from_string(number < list_encodings().size() ? list_encodings()[number].name
+                                                                   : "");
       },
       stable_options);
   registry.add_function("pg_table_size", {regclass}, int8, estimate_relation_size<true, false>,

@@ -8,6 +8,9 @@
 #include "sql/catalog/domain.h"
 #include "sql/definitions/definition_site.h"
 #include "sql/definitions/definition_text.h"
+#include "sql/definitions/sql_printer.h"
+#include "sql/definitions/stored_definition.h"
+#include "sql/system/partition_tables.h"
 
 namespace quorate::sql {
 namespace {
@@ -20,6 +23,22 @@ std::string encode_node(const StoredDefinition& definition, std::optional<Type> 
 
 std::optional<std::string> format_own_definition(const Relation& relation, std::string_view node,
                                                  StatementContext& context, bool is_pretty) {
+  if (relation.parent_oid != 0 && node == encode(relation.oid)) {
+    return format_partition_bound(relation, context);
+  }
+  for (const Policy& policy : relation.policies) {
+    for (const StoredDefinition* query : {&policy.using_query, &policy.check_query}) {
+      if (!query->empty() && encode_node(*query, types::boolean) == node) {
+        return print_policy_condition(*load_query(*query, context), context,
+                                      is_pretty ? SqlStyle::pretty : SqlStyle::parenthesized);
+      }
+    }
+  }
+  for (const auto& [oid, member] : relation.feed.members) {
+    if (!member.filter.empty() && encode_node(member.filter, types::boolean) == node) {
+      return format_expression(relation, member.filter, types::boolean, context, is_pretty);
+    }
+  }
   std::optional<std::string> text;
   visit_definitions(relation, [&](const StoredDefinition& candidate, const DefinitionSite& site) {
     if (!text && site.kind != DefinitionSite::Kind::view &&
@@ -74,6 +93,11 @@ Value make_node_tree(std::span<const IndexKey> keys) {
     }
   }
   return parts.empty() ? Value() : Value::from_string(absl::StrJoin(parts, ","));
+}
+
+Value make_bound_node_tree(const Relation& table) {
+  return table.parent_oid != 0 ? Value::from_string(absl::Base64Escape(encode(table.oid)))
+                               : Value();
 }
 
 Value format_node_tree(std::string_view node_tree, Oid relation_oid, StatementContext& context,

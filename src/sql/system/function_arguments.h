@@ -38,4 +38,12 @@ void register_privilege_functions(FunctionRegistry& registry);
 // From cluster version 4 on.
 void register_introspection_functions(FunctionRegistry& registry);
 
+// The argument is a name or an OID. Null for an unknown OID.
+[[nodiscard]] inline const Database* find_database_argument(const FunctionCall& call,
+                                                            std::size_t index) {
+  return call[index].get_kind() == ValueKind::integer
+             ? get_catalog(call).find_database(get_oid(call, index))
+             : &get_catalog(call).resolve_database(call.get_string(index));
+}
+
 }  // namespace quorate::sql

@@ -13,6 +13,7 @@
 #include "sql/system/system_tables.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
+#include "sql/types/collation.h"
 #include "sql/types/interval.h"
 
 namespace quorate::sql {
@@ -154,7 +155,7 @@ void scan_view_inputs(SystemScan& scan, const Relation& view) {
 void scan_schemas(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.get_schemas()) {
     if (is_listed_schema(oid) &&
-        has_privilege(scan.catalog, scan.context.role_oid, schema->access, Privilege::usage)) {
+        has_privilege(scan.catalog, scan.context.role_oid, *schema, Privilege::usage)) {
       scan.emit_row({schema->name, scan.get_role_name(schema->access.owner)});
     }
   }
@@ -165,7 +166,7 @@ void scan_tables(SystemScan& scan, const Relation& relation) {
     const unsigned command_mask = get_write_command_mask(scan.context, relation);
     scan.emit_row({scan.get_schema_name(relation), relation.name,
                    is_temporary_schema(scan.catalog, relation.schema_oid) ? "LOCAL TEMPORARY"
-                   : get_kind_code(relation) == 'r'                       ? "BASE TABLE"
+                   : get_kind_code(relation) != 'v'                       ? "BASE TABLE"
                                                                           : "VIEW",
                    format_yes_no((command_mask & insert_command_bit) != 0)});
   }
@@ -199,7 +200,8 @@ void scan_sequences(SystemScan& scan, const Relation& relation) {
 template <void (*scan_constraint)(SystemScan&, const Relation&, const Constraint&)>
 void scan_each_constraint(SystemScan& scan, const Relation& table) {
   for (const Constraint& constraint : table.constraints) {
-    if (constraint.kind != ConstraintKind::not_null && is_shown(scan, table)) {
+    if (constraint.kind != ConstraintKind::exclusion &&
+        constraint.kind != ConstraintKind::not_null && is_shown(scan, table)) {
       scan_constraint(scan, table, constraint);
     }
   }
@@ -330,7 +332,8 @@ unsigned get_write_command_mask(StatementContext& context, const Relation& relat
 }
 
 bool is_shown(const SystemScan& scan, const Relation& relation) {
-  return !relation.sequence && relation.kind != RelationKind::composite_type &&
+  return !relation.sequence && !relation.is_materialized_view() &&
+         relation.kind != RelationKind::composite_type &&
          !is_other_temporary_schema(scan.get_schema_name(relation), scan.context.search_path) &&
          std::ranges::any_of(privilege_names, [&](const PrivilegeName& name) {
            return has_privilege(scan.catalog, scan.context.role_oid, relation.access,
@@ -384,7 +387,8 @@ void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefi
     return oid >= first_user_oid ? scan.catalog.find_type_name(oid) : std::nullopt;
   };
   const std::optional<CatalogName> domain = find_name(is_domain_type(type) ? type.domain_oid : 0);
-  scan.set_column("domain_catalog", make_nullable_text(domain ? database_name : ""));
+  scan.set_column("domain_catalog",
+                  make_nullable_text(domain ? scan.catalog.get_database().name : ""));
   scan.set_column(
       "domain_schema",
       make_nullable_text(domain ? scan.catalog.get_schema(domain->schema_oid).name : ""));
@@ -393,7 +397,7 @@ void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefi
   scan.set_column("data_type", is_array                 ? "ARRAY"
                                : type.is_user_defined() ? "USER-DEFINED"
                                                         : get_descriptor(type).sql_name);
-  scan.set_column(name_prefix + "_catalog", database_name);
+  scan.set_column(name_prefix + "_catalog", scan.catalog.get_database().name);
   scan.set_column(name_prefix + "_schema",
                   name ? scan.catalog.get_schema(name->schema_oid).name : "pg_catalog");
   scan.set_column(name_prefix + "_name", name ? (is_array ? "_" : "") + std::string(name->name)
@@ -401,6 +405,11 @@ void set_type_columns(SystemScan& scan, Type type, const std::string& name_prefi
 }
 
 void set_dimension_columns(SystemScan& scan, Type type) {
+  const CollationId collation = get_implicit_collation(type);
+  scan.set_column("collation_catalog",
+                  collation ? Value::from_string(scan.catalog.get_database().name) : Value());
+  scan.set_column("collation_schema", collation ? Value::from_string("pg_catalog") : Value());
+  scan.set_column("collation_name", collation ? Value::from_string(collation.get_name()) : Value());
   const TypeDimensions dimensions = get_type_dimensions(type);
   scan.set_column("character_maximum_length", dimensions.character_length);
   scan.set_column("character_octet_length", dimensions.octet_length);
@@ -413,67 +422,67 @@ void set_dimension_columns(SystemScan& scan, Type type) {
 
 std::vector<SystemRowSource> list_information_schema_sources() {
   constexpr std::string_view view_input_columns =
-      "view_catalog=quorate, view_schema, view_name, table_catalog=quorate, table_schema, "
+      "view_catalog=CURRENT, view_schema, view_name, table_catalog=CURRENT, table_schema, "
       "table_name";
   return {
-      {"information_schema.schemata", "catalog_name=quorate, schema_name, schema_owner",
+      {"information_schema.schemata", "catalog_name=CURRENT, schema_name, schema_owner",
        scan_schemas},
       {"information_schema.tables",
-       "table_catalog=quorate, table_schema, table_name, table_type, is_insertable_into, "
+       "table_catalog=CURRENT, table_schema, table_name, table_type, is_insertable_into, "
        "is_typed=NO",
        nullptr, scan_tables},
       {"information_schema.columns",
-       "table_catalog=quorate, table_schema, table_name, column_name, ordinal_position, "
+       "table_catalog=CURRENT, table_schema, table_name, column_name, ordinal_position, "
        "column_default, is_nullable, dtd_identifier, is_self_referencing=NO, is_identity, "
        "is_generated, generation_expression, is_updatable",
        nullptr, scan_columns},
       {"information_schema.views",
-       "table_catalog=quorate, table_schema, table_name, view_definition, check_option=NONE, "
+       "table_catalog=CURRENT, table_schema, table_name, view_definition, check_option=NONE, "
        "is_updatable, is_insertable_into, is_trigger_updatable, is_trigger_deletable, "
        "is_trigger_insertable_into",
        nullptr, scan_views},
       {"information_schema.sequences",
-       "sequence_catalog=quorate, sequence_schema, sequence_name, data_type, numeric_precision, "
+       "sequence_catalog=CURRENT, sequence_schema, sequence_name, data_type, numeric_precision, "
        "numeric_precision_radix=2, numeric_scale=0, start_value, minimum_value, maximum_value, "
        "increment, cycle_option",
        nullptr, scan_sequences},
       {"information_schema.table_constraints",
-       "constraint_catalog=quorate, constraint_schema, constraint_name, table_catalog=quorate, "
+       "constraint_catalog=CURRENT, constraint_schema, constraint_name, table_catalog=CURRENT, "
        "table_schema, table_name, constraint_type, is_deferrable, initially_deferred, "
        "enforced=YES, nulls_distinct",
        nullptr, scan_with_not_null_constraints<scan_table_constraint>},
       {"information_schema.key_column_usage",
-       "constraint_catalog=quorate, constraint_schema, constraint_name, table_catalog=quorate, "
+       "constraint_catalog=CURRENT, constraint_schema, constraint_name, table_catalog=CURRENT, "
        "table_schema, table_name, column_name, ordinal_position, position_in_unique_constraint",
        nullptr, scan_each_constraint<scan_key_columns>},
       {"information_schema.constraint_column_usage",
-       "table_catalog=quorate, table_schema, table_name, column_name, constraint_catalog=quorate, "
+       "table_catalog=CURRENT, table_schema, table_name, column_name, constraint_catalog=CURRENT, "
        "constraint_schema, constraint_name",
        nullptr, scan_each_constraint<scan_used_columns>},
       {"information_schema.referential_constraints",
-       "constraint_catalog=quorate, constraint_schema, constraint_name, "
-       "unique_constraint_catalog=quorate, unique_constraint_schema, unique_constraint_name, "
+       "constraint_catalog=CURRENT, constraint_schema, constraint_name, "
+       "unique_constraint_catalog=CURRENT, unique_constraint_schema, unique_constraint_name, "
        "match_option, update_rule, delete_rule",
        nullptr, scan_each_constraint<scan_foreign_key>},
       {"information_schema.check_constraints",
-       "constraint_catalog=quorate, constraint_schema, constraint_name, check_clause", nullptr,
+       "constraint_catalog=CURRENT, constraint_schema, constraint_name, check_clause", nullptr,
        scan_with_not_null_constraints<scan_check>},
       {"information_schema.constraint_table_usage",
-       "table_catalog=quorate, table_schema, table_name, constraint_catalog=quorate, "
+       "table_catalog=CURRENT, table_schema, table_name, constraint_catalog=CURRENT, "
        "constraint_schema, constraint_name",
        nullptr, scan_each_constraint<scan_used_table>},
       {"information_schema.column_udt_usage",
-       "table_catalog=quorate, table_schema, table_name, column_name", nullptr,
+       "table_catalog=CURRENT, table_schema, table_name, column_name", nullptr,
        scan_each_column<scan_column_type>},
       {"information_schema.data_type_privileges",
-       "object_catalog=quorate, object_schema, object_name, object_type=TABLE, dtd_identifier",
+       "object_catalog=CURRENT, object_schema, object_name, object_type=TABLE, dtd_identifier",
        nullptr, scan_each_column<scan_type_descriptor>},
       {"information_schema.element_types",
-       "object_catalog=quorate, object_schema, object_name, object_type=TABLE, "
+       "object_catalog=CURRENT, object_schema, object_name, object_type=TABLE, "
        "collection_type_identifier, dtd_identifier",
        nullptr, scan_each_column<scan_element_type>},
       {"information_schema.column_column_usage",
-       "table_catalog=quorate, table_schema, table_name, column_name, dependent_column", nullptr,
+       "table_catalog=CURRENT, table_schema, table_name, column_name, dependent_column", nullptr,
        scan_generation_inputs},
       {"information_schema.view_table_usage", view_input_columns, nullptr, scan_view_inputs<false>},
       {"information_schema.view_column_usage", view_input_columns, nullptr, scan_view_inputs<true>},

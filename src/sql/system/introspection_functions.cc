@@ -77,8 +77,14 @@ Value get_key_property(const Call& call) {
   const Relation* table = get_catalog(call).find_table_of_index(get_oid(call, 0));
   const Index* index = table != nullptr ? table->find_index(get_oid(call, 0)) : nullptr;
   if (index == nullptr || call.get_integer(1) < 1 ||
-      call.get_integer(1) > std::ssize(index->keys)) {
+      call.get_integer(1) > std::ssize(index->keys) + std::ssize(index->included_columns)) {
     return {};
+  }
+  if (call.get_integer(1) > std::ssize(index->keys)) {
+    const std::string_view name = call.get_string(2);
+    return name == "returnable" || name == "orderable" || name == "distance_orderable"
+               ? Value::from_bool(name == "returnable")
+               : Value();
   }
   const KeyOrder order = index->keys[call.get_integer(1) - 1].order;
   const std::map<std::string_view, bool> properties = {{"asc", !order.is_descending},
@@ -91,7 +97,9 @@ Value get_key_property(const Call& call) {
                                                        {"search_array", true},
                                                        {"search_nulls", true}};
   const auto property = properties.find(call.get_string(2));
-  return property != properties.end() ? Value::from_bool(property->second) : Value();
+  return property != properties.end()
+             ? Value::from_bool(property->second && index->token_method.empty())
+             : Value();
 }
 
 // The arguments are (relation, [column,] includes_triggers).
@@ -193,6 +201,18 @@ void register_introspection_functions(FunctionRegistry& registry) {
   registry.add_function(
       "pg_tablespace_location", {oid}, text, [](const Call&) { return Value::from_string(""); },
       stable_options);
+  for (const Type type : {types::oid, types::text}) {
+    registry.add_function(
+        "row_security_active", {type}, types::boolean,
+        [](const Call& call) {
+          const Relation* table =
+              get_catalog(call).find_relation(resolve_oid(call, 0, types::regclass));
+          return Value::from_bool(
+              table != nullptr &&
+              is_row_security_active(get_catalog(call), get_context(call).role_oid, *table));
+        },
+        stable_options);
+  }
   registry.add_function(
       "getdatabaseencoding", {}, name, [](const Call&) { return Value::from_string("UTF8"); },
       stable_options);

@@ -7,10 +7,16 @@
 #include "sql/catalog/domain.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
+<<<<<<< HEAD
 #include "sql/catalog/routine.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/catalog/token_classes.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/definitions/stored_definition.h"
 #include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
+#include "sql/types/collation.h"
 #include "sql/types/postgresql_objects.h"
 #include "sql/types/range.h"
 #include "sql/types/text.h"
@@ -42,15 +48,37 @@ void scan_zone_abbreviations(SystemScan& scan) {
   }
 }
 
+void scan_databases(SystemScan& scan) {
+  for (const auto& [oid, database] : scan.catalog.get_databases()) {
+    const AccessControl& access = database->access;
+    const Value access_list =
+        encode(access.grants) == encode(Database().access.grants) ? Value()
+        : access.grants.empty()
+            ? Value::from_array({Value::from_string(format_access_item(
+                  scan.catalog, access.owner, access.owner, all_database_privileges))})
+            : make_access_list(scan.catalog, access, all_database_privileges);
+    const std::string_view collation_name = database->locale.default_collation.get_name();
+    const bool is_icu = database->locale.default_collation.has_linguistic_order();
+    scan.set_column("datlocprovider", is_icu ? 'i' : 'c');
+    scan.set_column("datcollate", database->get_locale_name("lc_collate"));
+    scan.set_column("datctype", database->get_locale_name("lc_ctype"));
+    scan.set_column("daticulocale", is_icu ? Value::from_string(collation_name.substr(
+                                                 0, collation_name.rfind(icu_collation_suffix)))
+                                           : Value());
+    scan.emit_row(
+        {oid, database->name, access.owner, database->is_template, database->allows_connections,
+         database->connection_limit ? std::int64_t{*database->connection_limit} : -1, access_list});
+  }
+}
+
 void scan_schemas(SystemScan& scan) {
   for (const auto& [oid, schema] : scan.catalog.get_schemas()) {
     if (!is_listed_schema(oid)) {
       continue;
     }
     // pg_dump would emit the grants of a system schema.
-    const bool is_system = oid < first_user_oid && oid != public_schema_oid;
     scan.emit_row({oid, schema->name, schema->access.owner,
-                   is_system
+                   is_system_schema(oid)
                        ? Value()
                        : make_access_list(scan.catalog, schema->access, all_schema_privileges)});
   }
@@ -117,11 +145,17 @@ void scan_extensions(SystemScan& scan) {
   constexpr Oid plpgsql_extension_oid = 13559;
   bool needs_uuid = false;
   bool needs_citext = false;
+  bool needs_trigrams = false;
+  bool needs_btree_gist = false;
   const auto check_type = [&](Type type) {
     needs_citext |= get_scalar_type(type).is(types::citext);
   };
   const auto check_node = [&](const ResolvedExpression& node, std::size_t /*depth*/) {
     check_type(node.type);
+    if (node.call != nullptr && node.get_overload().routine_oid == 0 && !node.arguments.empty() &&
+        node.arguments[0]->type.is(types::text)) {
+      needs_trigrams |= is_trigram_function(node.get_overload().name);
+    }
     const auto overloads =
         postgresql::list_overloads(node.call != nullptr ? node.get_overload().name : "");
     needs_uuid |= !overloads.empty() &&
@@ -155,7 +189,17 @@ void scan_extensions(SystemScan& scan) {
   for (const auto& entry : scan.catalog.get_relations()) {
     const Relation& relation = *entry.second;
     std::ranges::for_each(relation.columns, check_type, &Column::type);
+<<<<<<< HEAD
     std::ranges::for_each(relation.triggers, check_expression, &Trigger::condition);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    for (const Index& index : relation.indexes) {
+      needs_trigrams |= std::ranges::any_of(index.keys, [](const IndexKey& key) {
+        return key.operator_class.ends_with("_trgm_ops");
+      });
+    }
+    needs_btree_gist |= std::ranges::any_of(relation.indexes, &Index::is_declared_as_gist);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     visit_definitions(
         relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
           const LoadedDefinition loaded = load_definition(relation, definition, site, scan.context);
@@ -167,6 +211,12 @@ void scan_extensions(SystemScan& scan) {
         });
   }
   scan.emit_row({plpgsql_extension_oid, "plpgsql", "1.0"});
+  if (needs_trigrams) {
+    scan.emit_row({INT32_MAX - 2, trigram_extension.name, trigram_extension.version});
+  }
+  if (needs_btree_gist) {
+    scan.emit_row({INT32_MAX - 9, btree_gist_extension.name, btree_gist_extension.version});
+  }
   if (needs_citext) {
     scan.emit_row({INT32_MAX - 1, citext_extension.name, citext_extension.version});
   }
@@ -176,10 +226,17 @@ void scan_extensions(SystemScan& scan) {
 }
 
 void scan_collations(SystemScan& scan) {
-  constexpr std::pair<Oid, const char*> collations[] = {
-      {100, "default"}, {950, "C"}, {951, "POSIX"}, {962, "ucs_basic"}};
-  for (const auto& [oid, name] : collations) {
+  for (const auto& [oid, name, icu_locale] : list_collations()) {
+    const bool is_icu = !icu_locale.empty();
+    const Value locale = is_icu || name == "default"
+                             ? Value()
+                             : Value::from_string(name == "ucs_basic" ? "C" : name);
     scan.set_column("oid", oid);
+    scan.set_column("collprovider", is_icu ? 'i' : locale.is_null() ? 'd' : 'c');
+    scan.set_column("collencoding", name == "ucs_basic" || name == "C.utf8" ? 6 : -1);
+    scan.set_column("collcollate", locale);
+    scan.set_column("collctype", locale);
+    scan.set_column("colliculocale", is_icu ? Value::from_string(icu_locale) : Value());
     scan.emit_row({name});
   }
 }
@@ -232,11 +289,16 @@ std::vector<SystemRowSource> list_object_sources() {
       {"pg_enum", "oid, enumtypid, enumsortorder, enumlabel", scan_enum_labels},
       {"pg_description", "objoid, classoid, objsubid, description", scan_comments},
       {"pg_database",
-       "oid, datname, datdba, encoding=6, datlocprovider=c, datistemplate=f, datallowconn=t, "
-       "datconnlimit=-1, datfrozenxid=0, datminmxid=0, dattablespace=1663, datcollate=C, "
-       "datctype=C",
+       "oid, datname, datdba, encoding=6, datistemplate, datallowconn, "
+       "datconnlimit, datfrozenxid=0, datminmxid=0, dattablespace=1663, datacl",
+       scan_databases},
+      {"pg_shdescription", "objoid, classoid, description",
        [](SystemScan& scan) {
-         scan.emit_row({database_oid, database_name, administrator_role_oid});
+         for (const auto& [oid, database] : scan.catalog.get_databases()) {
+           if (!database->comment.empty()) {
+             scan.emit_row({oid, pg_database_oid, database->comment});
+           }
+         }
        }},
       {"pg_tablespace", "oid=1663, spcname=pg_default, spcowner=10", emit_constant_row},
       {"pg_am", "oid, amname, amhandler, amtype",
@@ -244,24 +306,26 @@ std::vector<SystemRowSource> list_object_sources() {
          scan.emit_row(
              {heap_access_method_oid, "heap", get_function_oid("heap_tableam_handler"), 't'});
          scan.emit_row({btree_access_method_oid, "btree", get_function_oid("bthandler"), 'i'});
+         for (const std::string name : {"gist", "gin"}) {
+           scan.emit_row(
+               {get_token_method_oid(name), name, get_function_oid(name + "handler"), 'i'});
+         }
        }},
-      {"pg_collation",
-       "collname, collnamespace=11, collowner=10, collprovider=c, collisdeterministic=t, "
-       "collencoding=-1, collcollate=C, collctype=C",
+      {"pg_collation", "collname, collnamespace=11, collowner=10, collisdeterministic=t",
        scan_collations},
       {"information_schema.collations",
-       "collation_catalog=quorate, collation_schema=pg_catalog, collation_name, pad_attribute=NO "
+       "collation_catalog=CURRENT, collation_schema=pg_catalog, collation_name, pad_attribute=NO "
        "PAD",
        scan_collations},
       {"information_schema.collation_character_set_applicability",
-       "collation_catalog=quorate, collation_schema=pg_catalog, collation_name, "
+       "collation_catalog=CURRENT, collation_schema=pg_catalog, collation_name, "
        "character_set_name=UTF8",
        scan_collations},
       {"information_schema.character_sets",
        "character_set_name=UTF8, character_repertoire=UCS, form_of_use=UTF8, "
-       "default_collate_catalog=quorate, default_collate_schema=pg_catalog, default_collate_name=C",
+       "default_collate_catalog=CURRENT, default_collate_schema=pg_catalog, default_collate_name=C",
        emit_constant_row},
-      {"information_schema.information_schema_catalog_name", "catalog_name=quorate",
+      {"information_schema.information_schema_catalog_name", "catalog_name=CURRENT",
        emit_constant_row},
       {"pg_language",
        "oid, lanname, lanowner=10, lanispl, lanpltrusted, lanplcallfoid=0, laninline=0, "

@@ -80,11 +80,15 @@ Value has_any_privilege(const FunctionCall& call, const auto* descriptor,
   }
   const Catalog& catalog = get_catalog(call);
   return test_privileges(call, [&](const std::string& keyword, bool needs_grant_option) {
-    const PrivilegeName* name =
-        std::ranges::find(privilege_names, keyword, &PrivilegeName::keyword);
-    if (name == std::end(privilege_names) ||
-        (combine_privileges(name->privilege) & valid_privileges) == 0) {
+    const PrivilegeName* name = find_privilege(keyword);
+    if (name == nullptr || (combine_privileges(name->privilege) & valid_privileges) == 0) {
       return std::optional<bool>();
+    }
+    if constexpr (std::is_same_v<decltype(descriptor), const Schema*>) {
+      if (!needs_grant_option) {
+        return std::optional(
+            has_privilege(catalog, get_tested_role(call), *descriptor, name->privilege));
+      }
     }
     // Only an owner grants.
     return std::optional(
@@ -180,17 +184,14 @@ bool is_known_object(const FunctionCall& call, std::string_view kind,
     return is_oid ? object.first == key.get_integer() : object.second == key.get_string();
   });
   if (!is_known && !is_oid) {
-    throw_sql_error(
-        kind == "database" ? SqlState::invalid_catalog_name : SqlState::undefined_object,
-        "{} \"{}\" does not exist", kind, key.get_string());
+    throw_sql_error(SqlState::undefined_object, "{} \"{}\" does not exist", kind, key.get_string());
   }
   return is_known;
 }
 
 Value has_database_privilege(const FunctionCall& call) {
-  return is_known_object(call, "database", {{database_oid, database_name}})
-             ? has_fixed_privilege(call, {"connect", "create", "temp", "temporary"})
-             : Value();
+  return has_any_privilege(call, find_database_argument(call, call.get_argument_count() - 2),
+                           all_database_privileges);
 }
 
 Value has_tablespace_privilege(const FunctionCall& call) {

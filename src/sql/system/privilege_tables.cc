@@ -39,7 +39,7 @@ void emit_grants(SystemScan& scan, const AccessControl& access, std::uint16_t li
 }
 
 bool has_table_privileges(const Relation& relation) {
-  return get_kind_code(relation) == 'r' || get_kind_code(relation) == 'v';
+  return get_kind_code(relation) == 'r' || relation.partitioning || get_kind_code(relation) == 'v';
 }
 
 template <bool includes_public>
@@ -71,11 +71,11 @@ void scan_sequence_usage(SystemScan& scan, const Relation& relation) {
 }  // namespace
 
 std::vector<SystemRowSource> list_privilege_sources() {
-  constexpr std::string_view table = "table_catalog=quorate, table_schema, table_name";
+  constexpr std::string_view table = "table_catalog=CURRENT, table_schema, table_name";
   constexpr std::string_view column =
-      "table_catalog=quorate, table_schema, table_name, column_name";
+      "table_catalog=CURRENT, table_schema, table_name, column_name";
   constexpr std::string_view sequence =
-      "object_catalog=quorate, object_schema, object_name, object_type=SEQUENCE";
+      "object_catalog=CURRENT, object_schema, object_name, object_type=SEQUENCE";
   return {
       {"information_schema.table_privileges", table, nullptr, scan_table_privileges<true>},
       {"information_schema.role_table_grants", table, nullptr, scan_table_privileges<false>},

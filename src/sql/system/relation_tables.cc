@@ -6,7 +6,9 @@
 
 #include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/published_tables.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/catalog/token_classes.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/stored_definition.h"
@@ -14,8 +16,11 @@
 #include "sql/system/routine_tables.h"
 #include "sql/system/statistics_tables.h"
 #include "sql/system/system_tables.h"
+#include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/sequences.h"
+#include "sql/types/postgresql_objects.h"
+#include "sql/types/row_locator.h"
 
 namespace quorate::sql {
 namespace {
@@ -54,33 +59,59 @@ void scan_classes(SystemScan& scan, const Relation& relation) {
   std::vector<Value> options;
   options.reserve(relation.options.size());
   for (const auto& [name, value] : relation.options) {
-    options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+    if (name != "skip_expiry") {
+      options.push_back(Value::from_string(fmt::format("{}={}", name, value)));
+    }
+  }
+  if (const std::string names = format_expiry_publications(scan.catalog, relation);
+      !names.empty()) {
+    options.push_back(Value::from_string("skip_expiry=" + names));
   }
   int column_count = 0;
   visit_numbered_columns(relation, [&](const Column&, int number) { column_count = number; });
   const std::optional<double> row_count = find_row_count(relation, scan.context);
   scan.set_column("reltype", is_composite_type(relation.get_row_type()) ? relation.oid : 0);
   scan.set_column("relpersistence", static_cast<char>(get_persistence(scan.catalog, relation)));
+  scan.set_column("relispopulated", !relation.is_unpopulated);
+  scan.set_column("relispartition", relation.parent_oid != 0);
+  scan.set_column("relpartbound", make_bound_node_tree(relation));
+  scan.set_column("relhassubclass",
+                  relation.partitioning && !relation.partitioning->partitions.empty());
+  scan.set_column("relrowsecurity", relation.has_row_security);
+  scan.set_column("relforcerowsecurity", relation.forces_row_security);
   scan.set_column("reltuples", Value::from_double(static_cast<float>(row_count.value_or(-1))));
   scan.emit_row(
       {relation.oid, relation.name, relation.schema_oid, relation.access.owner,
-       is_table ? heap_access_method_oid : 0, !list_named_indexes(relation).empty(),
-       get_kind_code(relation), column_count,
+       is_table && !relation.partitioning ? heap_access_method_oid : 0,
+       !list_named_indexes(relation).empty(), get_kind_code(relation), column_count,
        std::ranges::count(relation.constraints, ConstraintKind::check, &Constraint::kind),
-       relation.kind == RelationKind::view, has_triggers(relation), is_table ? 'd' : 'n',
+       !relation.view_query.empty(), has_triggers(relation),
+       is_table ? static_cast<char>(relation.feed.identity) : 'n',
        relation.kind == RelationKind::virtual_table
            ? Value()
            : make_access_list(scan.catalog, relation.access, get_all_privileges(relation)),
        make_nullable_array(std::move(options))});
   for (const Index& index : list_named_indexes(relation)) {
     scan.set_column("reltype", 0);
+    scan.set_column("relispartition", index.parent_oid != 0);
+    scan.set_column("relpartbound", Value());
+    scan.set_column("relrowsecurity", false);
+    scan.set_column("relforcerowsecurity", false);
+    scan.set_column("relispopulated", true);
     scan.emit_row({index.oid, index.name, relation.schema_oid, relation.access.owner,
-                   btree_access_method_oid, false, 'i', index.keys.size(), 0, false, false, 'n',
-                   Value(), Value()});
+                   index.is_declared_as_gist    ? get_token_method_oid("gist")
+                   : index.token_method.empty() ? btree_access_method_oid
+                                                : get_token_method_oid(index.token_method),
+                   false, relation.partitioning ? 'I' : 'i',
+                   index.keys.size() + index.included_columns.size(), 0, false, false, 'n', Value(),
+                   Value()});
   }
 }
 
-void emit_attribute(SystemScan& scan, Oid class_oid, std::int64_t number, const Column& column) {
+void emit_attribute(SystemScan& scan, Oid class_oid, std::int64_t number, const Column& column,
+                    bool is_inherited = false) {
+  scan.set_column("attislocal", !is_inherited);
+  scan.set_column("attinhcount", is_inherited ? 1 : 0);
   const bool is_dropped = !column.is_visible();
   const char identity = column.generation == ColumnGeneration::identity_always ? 'a' : 'd';
   scan.emit_row({class_oid,
@@ -95,19 +126,25 @@ void emit_attribute(SystemScan& scan, Oid class_oid, std::int64_t number, const 
 }
 
 void scan_attributes(SystemScan& scan, const Relation& relation) {
-  if (get_kind_code(relation) == 'r') {
+  if (get_kind_code(relation) == 'r' || relation.kind == RelationKind::table) {
     constexpr int table_oid_number = -6;
     emit_attribute(scan, relation.oid, table_oid_number,
                    {.name = "tableoid", .type = types::oid, .is_not_null = true});
+    if (!relation.indexes.empty()) {
+      emit_attribute(scan, relation.oid, -1,
+                     {.name = "ctid", .type = types::tid, .is_not_null = true});
+    }
   }
   visit_numbered_columns(relation, [&](const Column& column, int number) {
-    emit_attribute(scan, relation.oid, number, column);
+    emit_attribute(scan, relation.oid, number, column,
+                   relation.parent_oid != 0 && column.is_visible());
   });
   for (const Index& index : list_named_indexes(relation)) {
     const std::vector<std::string> names = relation.list_key_names(index);
+    const std::vector<IndexKey> keys = list_index_attributes(relation, index);
     for (std::size_t key_index = 0; key_index < names.size(); ++key_index) {
       emit_attribute(scan, index.oid, static_cast<std::int64_t>(key_index) + 1,
-                     {.name = names[key_index], .type = index.keys[key_index].type});
+                     {.name = names[key_index], .type = keys[key_index].type});
     }
   }
 }
@@ -122,6 +159,17 @@ void scan_defaults(SystemScan& scan, const Relation& relation) {
   }
 }
 
+Oid find_key_class(const Index& index, const IndexKey& key) {
+  if (!index.token_method.empty()) {
+    return get_token_class(index, key).oid;
+  }
+  return key.operator_class.empty()
+             ? find_operator_class(key.type)
+             : std::ranges::find(postgresql::list_operator_classes(), key.operator_class,
+                                 &postgresql::OperatorClassEntry::name)
+                   ->oid;
+}
+
 void scan_indexes(SystemScan& scan, const Relation& table) {
   const Constraint* primary_key = table.find_primary_key();
   for (const Index& index : list_named_indexes(table)) {
@@ -129,16 +177,22 @@ void scan_indexes(SystemScan& scan, const Relation& table) {
     std::vector<Value> collations;
     std::vector<Value> operator_classes;
     std::vector<Value> options;
-    for (const IndexKey& key : index.keys) {
+    for (const IndexKey& key : index.list_declared_keys()) {
       numbers.push_back(Value::from_integer(key.column ? *key.column + 1 : 0));
       collations.push_back(Value::from_integer(get_type_collation(key.type)));
-      operator_classes.push_back(Value::from_integer(find_operator_class(key.type)));
+      operator_classes.push_back(Value::from_integer(find_key_class(index, key)));
       options.push_back(
           Value::from_integer((key.order.is_descending ? 1 : 0) + (key.order.nulls_first ? 2 : 0)));
     }
-    scan.emit_row({index.oid, table.oid, index.keys.size(), index.keys.size(), index.is_unique,
-                   !index.has_distinct_nulls,
-                   primary_key != nullptr && primary_key->index_oid == index.oid, index.is_ready,
+    scan.set_column("indisreplident", index.oid == table.feed.identity_index_oid);
+    for (const ColumnIndex column : index.included_columns) {
+      numbers.push_back(Value::from_integer(column + 1));
+    }
+    scan.set_column("indisexclusion", !index.exclusion_elements.empty());
+    scan.emit_row({index.oid, table.oid, index.keys.size() + index.included_columns.size(),
+                   index.keys.size(), index.is_unique, !index.has_distinct_nulls,
+                   primary_key != nullptr && primary_key->index_oid == index.oid,
+                   is_complete_index(scan.catalog, table, index),
                    Value::from_array(std::move(numbers), 0),
                    Value::from_array(std::move(collations), 0),
                    Value::from_array(std::move(operator_classes), 0),
@@ -155,21 +209,32 @@ void scan_constraints(SystemScan& scan, const Relation& table) {
     const bool is_foreign = constraint.kind == ConstraintKind::foreign_key;
     // It may yet fail. pg_dump leaves out a constraint that appears to be inherited.
     const bool is_being_added = constraint.pending_validation == PendingValidation::drop_on_failure;
+    Oid parent_oid = constraint.parent_oid;
+    if (const Oid index_oid =
+            constraint.has_own_index() ? table.find_index(constraint.index_oid)->parent_oid : 0) {
+      const Constraint* key =
+          scan.catalog.get_relation(table.parent_oid).find_constraint_of_index(index_oid);
+      parent_oid = key != nullptr ? key->oid : 0;
+    }
+    scan.set_column("coninhcount", parent_oid != 0 ? 1 : 0);
     const auto get_action_code = [&](ReferentialAction action) {
       return is_foreign ? "arcnd"[static_cast<int>(action)] : ' ';
     };
     scan.emit_row({constraint.oid, constraint.name, table.schema_oid,
-                   "pucf"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
+                   "pucf x"[static_cast<int>(constraint.kind)], constraint.is_deferrable,
                    constraint.is_initially_deferred,
                    constraint.has_own_index() ? table.find_index(constraint.index_oid)->is_ready
                                               : constraint.is_validated,
-                   table.oid, constraint.index_oid, is_being_added ? constraint.oid : Oid{0},
+                   table.oid, constraint.index_oid,
+                   is_being_added                             ? constraint.oid
+                   : constraint.kind == ConstraintKind::check ? 0
+                                                              : parent_oid,
                    constraint.referenced_table_oid, get_action_code(constraint.update_action),
                    get_action_code(constraint.delete_action),
                    !is_foreign                ? ' '
                    : constraint.is_match_full ? 'f'
                                               : 's',
-                   !is_being_added,
+                   !is_being_added && parent_oid == 0,
                    constraint.kind != ConstraintKind::check || constraint.is_no_inherit,
                    make_column_numbers(constraint.columns),
                    make_column_numbers(constraint.referenced_columns),
@@ -199,6 +264,8 @@ std::optional<ObjectAddress> find_definition_address(const Relation& relation,
       return ObjectAddress(pg_rewrite_oid, make_view_rule_oid(relation));
     case DefinitionSite::Kind::constraint:
       return ObjectAddress(pg_constraint_oid, site.element);
+    case DefinitionSite::Kind::partition_key:
+      return ObjectAddress(pg_class_oid, relation.oid);
     case DefinitionSite::Kind::index:
       return ObjectAddress(pg_class_oid, site.element);
     case DefinitionSite::Kind::column:
@@ -270,6 +337,7 @@ void scan_object_dependencies(SystemScan& scan) {
       scan.context, [&](const DefinitionSite& site, const ObjectReference& used) {
         using enum DefinitionSite::Kind;
         const Oid class_oid = site.kind == trigger   ? pg_trigger_oid
+                              : site.kind == policy  ? pg_policy_oid
                               : site.kind == routine ? pg_proc_oid
                               : site.kind == domain  ? pg_type_oid
                                                      : pg_constraint_oid;
@@ -310,11 +378,19 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
     scan.emit_row({pg_class_oid, oid, 0, pg_class_oid, table.oid, column + 1,
                    is_identity_sequence(scan.catalog, relation) ? 'i' : 'a'});
   }
-  if (relation.kind == RelationKind::view) {
+  if (!relation.view_query.empty()) {
     scan.emit_row({pg_rewrite_oid, make_view_rule_oid(relation), 0, pg_class_oid, oid, 0, 'i'});
+  }
+  if (relation.parent_oid != 0) {
+    scan.emit_row({pg_class_oid, oid, 0, pg_class_oid, relation.parent_oid, 0, 'a'});
   }
   scan_definition_dependencies(scan, relation);
   for (const Index& index : list_named_indexes(relation)) {
+    if (index.parent_oid != 0) {
+      const ObjectAddress part = find_object_address(scan.catalog, index.oid).value();
+      const ObjectAddress parent = find_object_address(scan.catalog, index.parent_oid).value();
+      scan.emit_row({part.first, part.second, 0, parent.first, parent.second, 0, 'P'});
+    }
     if (const Constraint* constraint = relation.find_constraint_of_index(index.oid)) {
       scan.emit_row({pg_class_oid, index.oid, 0, pg_constraint_oid, constraint->oid, 0, 'i'});
     } else {
@@ -339,13 +415,14 @@ void scan_sequences(SystemScan& scan, const Relation& relation) {
 }
 
 void scan_view_rules(SystemScan& scan, const Relation& relation) {
-  if (relation.kind == RelationKind::view) {
+  if (!relation.view_query.empty()) {
     scan.emit_row({make_view_rule_oid(relation), relation.oid});
   }
 }
 
 void scan_table_summaries(SystemScan& scan, const Relation& relation) {
-  if (get_kind_code(relation) == 'r') {
+  if (get_kind_code(relation) == 'r' || relation.partitioning) {
+    scan.set_column("rowsecurity", relation.has_row_security);
     scan.emit_row({scan.get_schema_name(relation), relation.name,
                    scan.get_role_name(relation.access.owner), !list_named_indexes(relation).empty(),
                    has_triggers(relation)});
@@ -358,6 +435,14 @@ void scan_view_summaries(SystemScan& scan, const Relation& relation) {
         {scan.get_schema_name(relation), relation.name, scan.get_role_name(relation.access.owner),
          relation.kind == RelationKind::view ? Cell(format_view_definition(relation, scan.context))
                                              : std::nullopt});
+  }
+}
+
+void scan_materialized_views(SystemScan& scan, const Relation& view) {
+  if (view.is_materialized_view()) {
+    scan.emit_row({scan.get_schema_name(view), view.name, scan.get_role_name(view.access.owner),
+                   !list_named_indexes(view).empty(), !view.is_unpopulated,
+                   format_view_definition(view, scan.context)});
   }
 }
 
@@ -403,7 +488,7 @@ std::vector<SystemRowSource> list_relation_sources() {
       {"pg_index",
        "indexrelid, indrelid, indnatts, indnkeyatts, indisunique, indnullsnotdistinct, "
        "indisprimary, indisexclusion=f, indimmediate=t, indisclustered=f, indisvalid, "
-       "indcheckxmin=f, indisready=t, indislive=t, indisreplident=f, indkey, indcollation, "
+       "indcheckxmin=f, indisready=t, indislive=t, indkey, indcollation, "
        "indclass, indoption, indexprs, indpred",
        nullptr, scan_indexes},
       {"pg_constraint",
@@ -422,6 +507,8 @@ std::vector<SystemRowSource> list_relation_sources() {
        "schemaname, tablename, tableowner, hasindexes, hasrules=f, hastriggers, rowsecurity=f",
        nullptr, scan_table_summaries},
       {"pg_views", "schemaname, viewname, viewowner, definition", nullptr, scan_view_summaries},
+      {"pg_matviews", "schemaname, matviewname, matviewowner, hasindexes, ispopulated, definition",
+       nullptr, scan_materialized_views},
       {"pg_indexes", "schemaname, tablename, indexname, indexdef", nullptr, scan_index_summaries},
       {"pg_sequences",
        "schemaname, sequencename, sequenceowner, data_type, start_value, min_value, max_value, "

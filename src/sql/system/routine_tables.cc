@@ -36,6 +36,15 @@ Value make_routine_access_list(const Catalog& catalog, const AccessControl& acce
              : make_access_list(catalog, access, privileges);
 }
 
+void scan_aggregate_row(SystemScan& scan, const Routine& routine) {
+  if (const auto& aggregate = routine.aggregate) {
+    scan.emit_row({routine.oid, aggregate->transition_oid, aggregate->final_oid,
+                   aggregate->combine_oid, aggregate->has_final_arguments,
+                   aggregate->final_modification, aggregate->state_type.get_declared_oid(),
+                   aggregate->initial_state});
+  }
+}
+
 void scan_procedure_row(SystemScan& scan, const Routine& routine) {
   std::vector<Value> input_types;
   std::vector<Value> all_types;
@@ -77,11 +86,15 @@ void scan_procedure_row(SystemScan& scan, const Routine& routine) {
                  routine.name,
                  routine.schema_oid,
                  routine.access.owner,
-                 routine.language == RoutineLanguage::sql ? sql_language_oid : plpgsql_language_oid,
+                 routine.aggregate                          ? internal_language_oid
+                 : routine.language == RoutineLanguage::sql ? sql_language_oid
+                                                            : plpgsql_language_oid,
                  parse_estimate(routine.cost, 100),
                  parse_estimate(routine.row_count, routine.returns_set ? 1000 : 0),
                  variadic_oid,
-                 routine.is_procedure ? 'p' : 'f',
+                 routine.is_procedure ? 'p'
+                 : routine.aggregate  ? 'a'
+                                      : 'f',
                  routine.is_security_definer,
                  routine.is_leakproof,
                  routine.is_strict,
@@ -112,7 +125,7 @@ bool has_owner_privileges(const SystemScan& scan, const AccessControl& access) {
 // Returns false if the standard hides the routine from the current role.
 bool set_name_columns(SystemScan& scan, const Routine& routine) {
   for (const std::string prefix : {"specific", "routine"}) {
-    scan.set_column(prefix + "_catalog", database_name);
+    scan.set_column(prefix + "_catalog", scan.catalog.get_database().name);
     scan.set_column(prefix + "_schema", scan.catalog.get_schema(routine.schema_oid).name);
   }
   scan.set_column("specific_name", format_specific_name(routine));
@@ -316,9 +329,15 @@ std::vector<SystemRowSource> list_routine_sources() {
   constexpr std::string_view grant_columns =
       "grantor, grantee, privilege_type=EXECUTE, is_grantable";
   constexpr std::string_view descriptor_columns =
-      "object_catalog=quorate, object_schema, object_name, object_type=ROUTINE, dtd_identifier";
-  constexpr std::string_view table_columns = "table_catalog=quorate, table_schema, table_name";
+      "object_catalog=CURRENT, object_schema, object_name, object_type=ROUTINE, dtd_identifier";
+  constexpr std::string_view table_columns = "table_catalog=CURRENT, table_schema, table_name";
   return {
+      {"pg_aggregate",
+       "aggfnoid, aggkind=n, aggnumdirectargs=0, aggtransfn, aggfinalfn, aggcombinefn, "
+       "aggserialfn=0, aggdeserialfn=0, aggmtransfn=0, aggminvtransfn=0, aggmfinalfn=0, "
+       "aggfinalextra, aggmfinalextra=f, aggfinalmodify, aggmfinalmodify=r, aggsortop=0, "
+       "aggtranstype, aggtransspace=0, aggmtranstype=0, aggmtransspace=0, agginitval",
+       scan_each_routine<scan_aggregate_row>},
       {"pg_proc",
        "oid, proname, pronamespace, proowner, prolang, procost, prorows, provariadic, "
        "prosupport=0, "
@@ -357,7 +376,7 @@ std::vector<SystemRowSource> list_routine_sources() {
       {"information_schema.routine_column_usage", table_columns,
        scan_each_routine<scan_used_relations<UsedObjectKind::column>>},
       {"information_schema.routine_sequence_usage",
-       "sequence_catalog=quorate, sequence_schema, sequence_name",
+       "sequence_catalog=CURRENT, sequence_schema, sequence_name",
        scan_each_routine<scan_used_relations<UsedObjectKind::sequence>>},
       {"information_schema.view_routine_usage", table_columns, nullptr, scan_view_routines},
   };

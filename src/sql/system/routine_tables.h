@@ -14,6 +14,7 @@ namespace quorate::sql {
 inline constexpr Oid pg_trigger_oid = 2620;
 
 [[nodiscard]] std::vector<SystemRowSource> list_routine_sources();
+[[nodiscard]] std::vector<SystemRowSource> list_text_search_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_trigger_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_user_type_sources();
 

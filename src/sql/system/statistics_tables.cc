@@ -1,5 +1,5 @@
-// pg_stats, and the views pg_stat_* and pg_statio_* of relations. Accesses are not counted per
-// relation, so those columns are NULL.
+// pg_stats, and the views pg_stat_* and pg_statio_* of relations. Blocks are not counted per
+// relation, nor anything per transaction, so those columns are NULL.
 
 #include "sql/system/statistics_tables.h"
 
@@ -8,6 +8,7 @@
 
 #include "sql/statistics/statistics_service.h"
 #include "sql/system/system_tables.h"
+#include "sql/table/access_counters.h"
 
 namespace quorate::sql {
 namespace {
@@ -76,6 +77,35 @@ void scan_table_of_kind(SystemScan& scan, const Relation& relation) {
   }
 }
 
+template <bool includes_system_tables>
+void scan_table_accesses(SystemScan& scan) {
+  const AccessCountMap all_counts = collect_access_counts();
+  for (const auto& [oid, table] : scan.catalog.get_relations()) {
+    if (!is_listed_schema(table->schema_oid) ||
+        (!includes_system_tables && table->kind != RelationKind::table)) {
+      continue;
+    }
+    const AccessCounts counts = sum_table_counts(all_counts, *table);
+    for (const auto& [name, counter] : table_counter_columns) {
+      scan.set_column(name, counts[counter]);
+    }
+    scan_table(scan, *table);
+  }
+}
+
+void scan_index_accesses(SystemScan& scan) {
+  const AccessCountMap all_counts = collect_access_counts();
+  for (const auto& [oid, table] : scan.catalog.get_relations()) {
+    for (const Index& index : list_named_indexes(*table)) {
+      const AccessCounts counts = find_access_counts(all_counts, index.oid);
+      scan.set_column("idx_scan", counts[AccessCounter::scans]);
+      scan.set_column("idx_tup_read", counts[AccessCounter::scanned_rows]);
+      scan.set_column("idx_tup_fetch", counts[AccessCounter::scanned_rows]);
+      scan.emit_row({oid, scan.get_schema_name(*table), table->name, index.oid, index.name});
+    }
+  }
+}
+
 }  // namespace
 
 std::optional<double> find_row_count(const Relation& relation, const StatementContext& context) {
@@ -92,8 +122,14 @@ std::vector<SystemRowSource> list_statistics_sources() {
   return {
       {"pg_stats", "schemaname, tablename, attname, inherited=f, null_frac, n_distinct", nullptr,
        scan_column_statistics},
-      {"pg_stat_all_tables", relation, nullptr, scan_table},
-      {"pg_stat_user_tables", relation, nullptr, scan_user_table},
+      // A node has no such process, but exporters require the row.
+      {"pg_stat_bgwriter",
+       "checkpoints_timed=0, checkpoints_req=0, checkpoint_write_time=0, checkpoint_sync_time=0, "
+       "buffers_checkpoint=0, buffers_clean=0, maxwritten_clean=0, buffers_backend=0, "
+       "buffers_backend_fsync=0, buffers_alloc=0, stats_reset=epoch",
+       emit_constant_row},
+      {"pg_stat_all_tables", relation, scan_table_accesses<true>},
+      {"pg_stat_user_tables", relation, scan_table_accesses<false>},
       {"pg_stat_sys_tables", relation, nullptr, scan_system_table},
       {"pg_stat_xact_all_tables", relation, nullptr, scan_table},
       {"pg_stat_xact_user_tables", relation, nullptr, scan_user_table},
@@ -101,8 +137,8 @@ std::vector<SystemRowSource> list_statistics_sources() {
       {"pg_statio_all_tables", relation, nullptr, scan_table},
       {"pg_statio_user_tables", relation, nullptr, scan_user_table},
       {"pg_statio_sys_tables", relation, nullptr, scan_system_table},
-      {"pg_stat_all_indexes", index, nullptr, scan_indexes},
-      {"pg_stat_user_indexes", index, nullptr, scan_indexes},
+      {"pg_stat_all_indexes", index, scan_index_accesses},
+      {"pg_stat_user_indexes", index, scan_index_accesses},
       {"pg_statio_all_indexes", index, nullptr, scan_indexes},
       {"pg_statio_user_indexes", index, nullptr, scan_indexes},
       {"pg_statio_all_sequences", relation, nullptr, scan_sequence},

@@ -5,8 +5,11 @@
 #include "common/assert.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
+#include "sql/system/feed_tables.h"
+#include "sql/system/partition_tables.h"
 #include "sql/system/routine_tables.h"
 #include "sql/types/access_item.h"
+#include "sql/types/collation.h"
 #include "sql/types/postgresql_objects.h"
 
 namespace quorate::sql {
@@ -46,13 +49,17 @@ std::vector<SystemRowSource> list_all_sources() {
   std::vector<SystemRowSource> sources;
   for (const auto list_sources : {
            list_builtin_sources,
+           list_feed_sources,
            list_information_schema_sources,
            list_object_sources,
+           list_partition_sources,
+           list_policy_sources,
            list_privilege_sources,
            list_relation_sources,
            list_role_sources,
            list_routine_sources,
            list_statistics_sources,
+           list_text_search_sources,
            list_trigger_sources,
            list_user_type_sources,
        }) {
@@ -71,6 +78,8 @@ char get_kind_code(const Relation& relation) {
     return relation.oid < first_system_view_oid || relation.name.starts_with("sql_") ? 'r' : 'v';
   }
   return relation.kind == RelationKind::composite_type ? 'c'
+         : relation.is_materialized_view()             ? 'm'
+         : relation.partitioning                       ? 'p'
          : relation.sequence                           ? 'S'
          : relation.kind == RelationKind::view         ? 'v'
                                                        : 'r';
@@ -79,6 +88,14 @@ char get_kind_code(const Relation& relation) {
 std::span<const Index> list_named_indexes(const Relation& relation) {
   const bool has_row_id = !relation.indexes.empty() && relation.indexes[0].oid == 0;
   return std::span(relation.indexes).subspan(has_row_id ? 1 : 0);
+}
+
+std::vector<IndexKey> list_index_attributes(const Relation& table, const Index& index) {
+  std::vector<IndexKey> keys = index.list_declared_keys();
+  for (const ColumnIndex column : index.included_columns) {
+    keys.push_back({.column = column, .type = table.columns[column].type});
+  }
+  return keys;
 }
 
 void visit_numbered_columns(const Relation& relation,
@@ -122,11 +139,9 @@ Value make_access_list(const Catalog& catalog, const AccessControl& access,
 }
 
 Oid get_type_collation(Type type) {
-  constexpr Oid default_collation_oid = 100;
-  constexpr Oid c_collation_oid = 950;
-  return get_scalar_type(type).is(types::name) ? c_collation_oid
-         : is_collatable_type(type)            ? default_collation_oid
-                                               : 0;
+  const CollationEntry* entry =
+      is_collatable_type(type) ? find_collation(get_implicit_collation(type).get_name()) : nullptr;
+  return entry != nullptr ? entry->oid : 0;
 }
 
 char get_type_alignment(Type type) {
@@ -169,6 +184,8 @@ Oid find_operator_class(Type type) {
 
 void visit_comments(const Catalog& catalog,
                     absl::FunctionRef<void(Oid, Oid, int, const std::string&)> visitor) {
+  constexpr Oid pg_subscription_oid = 6100;
+  constexpr Oid pg_publication_oid = 6104;
   const auto visit_object = [&](const auto& object, Oid class_oid) {
     if (!object.comment.empty()) {
       visitor(object.oid, class_oid, 0, object.comment);
@@ -177,7 +194,16 @@ void visit_comments(const Catalog& catalog,
   for (const auto& [oid, schema] : catalog.get_schemas()) {
     visit_object(*schema, pg_namespace_oid);
   }
+  for (const Publication& publication : catalog.get_database().publications) {
+    visit_object(publication, pg_publication_oid);
+  }
+  for (const Subscription& subscription : catalog.get_database().subscriptions) {
+    visit_object(subscription, pg_subscription_oid);
+  }
   for (const auto& [oid, relation] : catalog.get_relations()) {
+    for (const Policy& policy : relation->policies) {
+      visit_object(policy, pg_policy_oid);
+    }
     for (const Trigger& trigger : relation->triggers) {
       visit_object(trigger, pg_trigger_oid);
     }

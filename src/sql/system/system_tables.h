@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "sql/catalog/catalog.h"
+#include "sql/catalog/database.h"
 #include "sql/catalog/privileges.h"
 #include "sql/context/statement_context.h"
 
@@ -20,12 +21,14 @@ namespace quorate::sql {
 inline constexpr Oid pg_type_oid = 1247;
 inline constexpr Oid pg_proc_oid = 1255;
 inline constexpr Oid pg_authid_oid = 1260;
+inline constexpr Oid pg_database_oid = 1262;
 inline constexpr Oid pg_class_oid = 1259;
 inline constexpr Oid pg_attrdef_oid = 2604;
 inline constexpr Oid pg_constraint_oid = 2606;
 inline constexpr Oid pg_namespace_oid = 2615;
 inline constexpr Oid pg_rewrite_oid = 2618;
 inline constexpr Oid pg_extension_oid = 3079;
+inline constexpr Oid pg_policy_oid = 3256;
 inline constexpr Oid heap_access_method_oid = 2;
 inline constexpr Oid btree_access_method_oid = 403;
 inline constexpr Oid default_tablespace_oid = 1663;
@@ -97,7 +100,8 @@ class SystemScan {
 struct SystemRowSource {
   // "pg_class" or "information_schema.tables".
   std::string_view table_name;
-  // "name, name=constant", with the constant in text form. The other columns are NULL.
+  // "name, name=constant", with the constant in text form, or CURRENT for the name of the
+  // database. The other columns are NULL.
   std::string_view columns;
   void (*scan_rows)(SystemScan& scan) = nullptr;
   // Called for each relation outside the schema quorate, after scan_rows.
@@ -107,6 +111,7 @@ struct SystemRowSource {
 [[nodiscard]] std::vector<SystemRowSource> list_builtin_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_information_schema_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_object_sources();
+[[nodiscard]] std::vector<SystemRowSource> list_policy_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_privilege_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_relation_sources();
 [[nodiscard]] std::vector<SystemRowSource> list_role_sources();
@@ -125,6 +130,9 @@ void emit_constant_row(SystemScan& scan);
 [[nodiscard]] char get_kind_code(const Relation& relation);
 // Without the clustered index on a row identifier.
 [[nodiscard]] std::span<const Index> list_named_indexes(const Relation& relation);
+// The keys in their written order, then the included columns.
+[[nodiscard]] std::vector<IndexKey> list_index_attributes(const Relation& table,
+                                                          const Index& index);
 // Calls `visitor` with each column that pg_attribute lists, and its number there.
 void visit_numbered_columns(const Relation& relation,
                             absl::FunctionRef<void(const Column&, int number)> visitor);

@@ -10,6 +10,7 @@ namespace {
 
 void scan_triggers(SystemScan& scan, const Relation& relation) {
   for (const Trigger& trigger : relation.triggers) {
+    scan.set_column("tgparentid", trigger.parent_oid);
     std::vector<Value> column_numbers;
     column_numbers.reserve(trigger.columns.size());
     for (const ColumnIndex column : trigger.columns) {
@@ -106,13 +107,13 @@ std::vector<SystemRowSource> list_trigger_sources() {
        "confmatchtype= , conislocal=t, coninhcount=0, connoinherit=t",
        nullptr, scan_constraint_triggers},
       {"information_schema.triggers",
-       "trigger_catalog=quorate, trigger_schema, trigger_name, event_manipulation, "
-       "event_object_catalog=quorate, event_object_schema, event_object_table, action_order, "
+       "trigger_catalog=CURRENT, trigger_schema, trigger_name, event_manipulation, "
+       "event_object_catalog=CURRENT, event_object_schema, event_object_table, action_order, "
        "action_condition, action_statement, action_orientation, action_timing, "
        "action_reference_old_table, action_reference_new_table",
        nullptr, scan_standard_triggers},
       {"information_schema.triggered_update_columns",
-       "trigger_catalog=quorate, trigger_schema, trigger_name, event_object_catalog=quorate, "
+       "trigger_catalog=CURRENT, trigger_schema, trigger_name, event_object_catalog=CURRENT, "
        "event_object_schema, event_object_table, event_object_column",
        nullptr, scan_trigger_columns},
   };

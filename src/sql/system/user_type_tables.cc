@@ -35,7 +35,8 @@ void scan_standard_domains(SystemScan& scan) {
   for (const auto& [oid, domain] : scan.catalog.get_domains()) {
     set_type_columns(scan, domain->base_type);
     set_dimension_columns(scan, domain->base_type);
-    scan.emit_row({database_name, scan.catalog.get_schema(domain->schema_oid).name, domain->name,
+    scan.emit_row({scan.catalog.get_database().name,
+                   scan.catalog.get_schema(domain->schema_oid).name, domain->name,
                    format_default(*domain, scan.context)});
   }
 }
@@ -90,7 +91,7 @@ Value get_other_constraint_definition(const FunctionCall& call) {
 
 std::vector<SystemRowSource> list_user_type_sources() {
   constexpr std::string_view constraint_columns =
-      "constraint_catalog=quorate, constraint_schema, constraint_name";
+      "constraint_catalog=CURRENT, constraint_schema, constraint_name";
   return {
       {"pg_constraint",
        "oid, conname, connamespace, contype=c, condeferrable=f, condeferred=f, convalidated, "
@@ -104,7 +105,7 @@ std::vector<SystemRowSource> list_user_type_sources() {
       {"information_schema.domain_constraints", constraint_columns, scan_standard_constraints},
       {"information_schema.check_constraints", constraint_columns, scan_standard_constraints},
       {"information_schema.column_domain_usage",
-       "table_catalog=quorate, table_schema, table_name, column_name", nullptr,
+       "table_catalog=CURRENT, table_schema, table_name, column_name", nullptr,
        [](SystemScan& scan, const Relation& relation) {
          for (const Column& column : relation.columns) {
            if (is_domain_type(column.type) && is_shown(scan, relation)) {
@@ -114,12 +115,12 @@ std::vector<SystemRowSource> list_user_type_sources() {
          }
        }},
       {"information_schema.attributes",
-       "udt_catalog=quorate, udt_schema, udt_name, attribute_name, ordinal_position, "
+       "udt_catalog=CURRENT, udt_schema, udt_name, attribute_name, ordinal_position, "
        "dtd_identifier, "
        "is_nullable=YES, is_derived_reference_attribute=NO",
        nullptr, scan_attributes},
       {"information_schema.user_defined_types",
-       "user_defined_type_catalog=quorate, user_defined_type_schema, user_defined_type_name, "
+       "user_defined_type_catalog=CURRENT, user_defined_type_schema, user_defined_type_name, "
        "user_defined_type_category=STRUCTURED, is_instantiable=YES",
        nullptr,
        [](SystemScan& scan, const Relation& type) {

@@ -5,10 +5,13 @@
 #include <absl/strings/str_split.h>
 
 #include "common/assert.h"
+#include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/schema_session.h"
 #include "sql/catalog/version_3_system_tables.h"
 #include "sql/system/system_tables.h"
 #include "sql/types/postgresql_objects.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -63,6 +66,8 @@ void scan_source(const SystemRowSource& source, const Relation& table, Statement
     QUORATE_ASSERT(column, "system table {} has no column \"{}\"", table.name, name);
     if (constant.empty()) {
       computed_columns.push_back(*column);
+    } else if (constant == "CURRENT") {
+      constant_row[*column] = Value::from_string(context.catalog->get_database().name);
     } else {
       constant_row[*column] =
           parse_text_value(constant == "''" ? "" : constant, table.columns[*column].type, {});
@@ -81,6 +86,24 @@ void scan_source(const SystemRowSource& source, const Relation& table, Statement
   }
 }
 
+// The header stands for every object, so the look-ups that follow its read add nothing but
+// conflicts with other sessions' temporary objects.
+class ListingObserver final : public CatalogObserver {
+ public:
+  explicit ListingObserver(const Catalog& outer_catalog) : outer_catalog_(outer_catalog) {}
+
+  void record_read(std::string_view key) override {
+    if (!has_read_header_) {
+      has_read_header_ = key == catalog_header_key;
+      outer_catalog_.repeat_reads(std::array{std::string(key)});
+    }
+  }
+
+ private:
+  const Catalog& outer_catalog_;
+  bool has_read_header_ = false;
+};
+
 Relation make_system_table(const postgresql::RelationEntry& entry,
                            std::vector<SystemRowSource> sources) {
   std::vector<RecordField> columns;
@@ -96,7 +119,13 @@ Relation make_system_table(const postgresql::RelationEntry& entry,
   std::erase_if(sources, [&](const SystemRowSource& source) { return source.table_name != name; });
   table.row_producer = [sources, name = table.name, schema_oid = table.schema_oid](
                            StatementContext& context, SystemScan::RowConsumer consume_row) {
-    const Catalog& catalog = *context.catalog;
+    ListingObserver observer(*context.catalog);
+    const Catalog catalog(*context.catalog, &observer);
+    const ScopedAssignment observed_catalog(context.catalog, &catalog);
+    // Within a schema change, the outer catalog is the plan's copy, which reports no look-up.
+    if (context.catalog_edit_id != 0) {
+      SchemaSession::from_context(context).get_observer().record_read(catalog_header_key);
+    }
     const Relation& scanned_table = catalog.get_relation(catalog.find_class_oid(schema_oid, name));
     for (const SystemRowSource& source : sources) {
       scan_source(source, scanned_table, context, consume_row);
@@ -166,6 +195,7 @@ std::shared_ptr<const Catalog> make_system_catalog(std::vector<Relation> tables)
     catalog->put_descriptor(
         std::make_shared<const Schema>(Schema{oid, name, grant_to_public(Privilege::usage)}));
   }
+  add_predefined_roles(*catalog);
   const auto put_table = [&](Relation table, Oid new_oid) {
     const Oid old_oid = find_version_3_table_oid(table.name);
     const Oid oid = table.oid = old_oid != 0 ? old_oid : new_oid;

@@ -7,9 +7,11 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/expression/plan_node.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/index_cursor.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/index_text_rules.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/table_keys.h"
 #include "sql/table/violations.h"
@@ -38,10 +40,41 @@ bool are_columns_equal(std::span<const Value> left, std::span<const Value> right
       columns, [&](ColumnIndex column) { return are_values_equal(left[column], right[column]); });
 }
 
+// The referenced table, or its partition that would have the key. Null if there is none.
+const Relation* locate_parent(const ForeignKey& foreign_key, auto get_value,
+                              Transaction& transaction) {
+  const Relation* table = foreign_key.parent;
+  while (table != nullptr && table->partitioning) {
+    const std::vector<ColumnIndex>& columns = foreign_key.constraint->referenced_columns;
+    Row partition_key;
+    for (const IndexKey& key : table->partitioning->keys) {
+      partition_key.push_back(get_value(static_cast<std::size_t>(
+          std::ranges::find(columns, map_column(*table, *key.column, *foreign_key.parent)) -
+          columns.begin())));
+    }
+    table = foreign_key.partition_catalog->find_relation(
+        find_partition(*table->partitioning, partition_key));
+    if (table != nullptr) {
+      transaction.certify_key(make_descriptor_key(table->oid));
+    }
+  }
+  return table;
+}
+
 // `get_value` maps an index into the constraint's columns to a value that is not NULL.
 bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction& transaction,
                      ReadIntent intent) {
-  const Index& index = *foreign_key.parent_index;
+  const Relation* table = locate_parent(foreign_key, get_value, transaction);
+  if (table == nullptr) {
+    return false;
+  }
+  const Index& index = table == foreign_key.parent
+                           ? *foreign_key.parent_index
+                           : *find_partition_index(*foreign_key.partition_catalog, *table,
+                                                   foreign_key.parent_index->oid);
+  if (has_foreign_text_rules(index)) [[unlikely]] {
+    throw make_foreign_text_rules_error(index);
+  }
   std::string key = make_storage_prefix(index.storage_id);
   for (std::size_t key_index = 0; key_index < index.keys.size(); ++key_index) {
     append_key(key, get_value(foreign_key.parent_key_order[key_index]),
@@ -54,7 +87,7 @@ bool contains_parent(const ForeignKey& foreign_key, auto get_value, Transaction&
   if (intent != ReadIntent::existence) {
     return transaction.contains(key, mode);
   }
-  const StorageId row_storage_id = foreign_key.parent->get_clustered_index().storage_id;
+  const StorageId row_storage_id = table->get_clustered_index().storage_id;
   const bool is_clustered = index.storage_id == row_storage_id;
   std::string clustered_key;
   if (!(is_clustered ? transaction.contains(key, mode)
@@ -165,8 +198,19 @@ class ChildFinder {
         }
         order.push_back(static_cast<std::size_t>(found - columns.begin()));
       }
+<<<<<<< HEAD
       if (!index.is_ready || !index.predicate.empty() || order.size() <= prefix_order_.size()) {
         continue;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+      if (index.is_ready && index.predicate.empty() && order.size() > prefix_order_.size()) {
+        prefix_order_ = std::move(order);
+        best_index = &index;
+=======
+      if (index.is_ready && index.predicate.empty() && index.token_method.empty() &&
+          !has_foreign_text_rules(index) && order.size() > prefix_order_.size()) {
+        prefix_order_ = std::move(order);
+        best_index = &index;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       }
       std::optional<IndexEntryEncoder> encoder;
       if (index.has_expressions() &&
@@ -315,22 +359,41 @@ EventQueue defer_events(EventQueue events, StatementModifications& statement,
   return due_events;
 }
 
+struct DeclaredConstraint {
+  const Relation* table = nullptr;
+  const Constraint* constraint = nullptr;
+};
+
+// For a partition's foreign key, that of the partitioned table from which it is inherited.
+DeclaredConstraint resolve_root_constraint(const ForeignKey& foreign_key, const Catalog& catalog) {
+  DeclaredConstraint root{foreign_key.child, foreign_key.constraint};
+  while (root.constraint->parent_oid != 0) {
+    root.table = &catalog.get_relation(root.table->parent_oid);
+    root.constraint = root.table->find_constraint(root.constraint->parent_oid);
+  }
+  return root;
+}
+
 // Applies one constraint's CASCADE, SET NULL or SET DEFAULT to referencing rows.
 class ActionRunner {
  public:
   ActionRunner(const ForeignKey& foreign_key, ReferentialAction action,
                StatementModifications& statement, StatementContext& context)
       : action_(action),
+        statement_(statement),
         context_(context),
         finder_(foreign_key, context),
         child_plan_(
             create_write_plan(*foreign_key.child, ModificationCause::referential_action, context)),
         pipeline_(*child_plan_, statement, context),
-        defaults_(*foreign_key.child,
-                  action == ReferentialAction::set_default
-                      ? std::span(foreign_key.constraint->columns)
-                      : std::span<const ColumnIndex>(),
-                  context) {}
+        root_(resolve_root_constraint(foreign_key, *context.catalog)),
+        defaults_(*root_.table,
+                  action == ReferentialAction::set_default ? std::span(root_.constraint->columns)
+                                                           : std::span<const ColumnIndex>(),
+                  context),
+        uses_root_triggers_(
+            foreign_key.constraint->parent_oid != 0 &&
+            (has_statement_trigger(*root_.table) || has_statement_trigger(*foreign_key.child))) {}
 
   void run_action(const ForeignKeyEvent& event) {
     // The defaults and checks are the owner's code, which must not get the caller's privileges.
@@ -339,24 +402,76 @@ class ActionRunner {
     const Constraint& constraint = *event.foreign_key->constraint;
     const bool deletes =
         action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted;
-    pipeline_.begin_operation(deletes ? TriggerEvent::remove : TriggerEvent::update,
-                              constraint.columns);
+    const TriggerEvent operation = deletes ? TriggerEvent::remove : TriggerEvent::update;
+    if (uses_root_triggers_) {
+      open_root_pipeline(operation);
+    } else {
+      pipeline_.begin_operation(operation, constraint.columns);
+    }
     finder_.visit_children(event.key, context_, [&](const Row& row) {
       if (constraint.pending_validation == PendingValidation::drop_on_failure) {
         retry_after_pending_change(context_, *event.foreign_key->child, constraint.oid);
       }
-      if (deletes) {
-        pipeline_.delete_row(row);
+      if (!deletes) {
+        update_row(row, make_updated_row(event, row));
+      } else if (uses_root_triggers_) {
+        root_pipeline_->delete_row(make_root_row(row));
       } else {
-        Row new_row = make_updated_row(event, row);
-        pipeline_.update_row(row, new_row);
+        pipeline_.delete_row(row);
       }
       return true;
     });
     pipeline_.end_operations();
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    if (root_pipeline_) {
+      root_pipeline_->end_operations();
+      root_pipeline_.reset();
+    }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
  private:
+  static bool has_statement_trigger(const Relation& table) {
+    return !std::ranges::all_of(table.triggers, &Trigger::is_for_each_row);
+  }
+
+  ModificationPipeline& open_root_pipeline(TriggerEvent operation) {
+    if (root_plan_ == nullptr) {
+      root_plan_ = create_write_plan(*root_.table, ModificationCause::referential_action, context_);
+    }
+    if (!root_pipeline_) {
+      root_pipeline_.emplace(*root_plan_, statement_, context_)
+          .begin_operation(operation, root_.constraint->columns);
+    }
+    return *root_pipeline_;
+  }
+
+  [[nodiscard]] Row make_root_row(const Row& leaf_row) const {
+    const Relation& leaf = *child_plan_->table;
+    Row row(count_row_slots(*root_.table));
+    for (const auto& [root_column, leaf_column] : map_columns(*root_.table, leaf)) {
+      row[root_column] = leaf_row[leaf_column];
+    }
+    const auto fields = std::span(row).subspan(root_.table->columns.size());
+    fields[PartitionFields::table_oid] = Value::from_integer(leaf.oid);
+    fields[PartitionFields::row_id] =
+        child_plan_->row_id_column ? leaf_row[*child_plan_->row_id_column] : Value();
+    return row;
+  }
+
+  void update_row(const Row& old_row, Row new_row) {
+    if (uses_root_triggers_ ||
+        (root_.table->oid != child_plan_->table->oid &&
+         !child_plan_->partition_constraint->is_satisfied(new_row, *context_.evaluation))) {
+      Row root_row = make_root_row(new_row);
+      open_root_pipeline(TriggerEvent::update).update_row(make_root_row(old_row), root_row);
+    } else {
+      pipeline_.update_row(old_row, new_row);
+    }
+  }
+
   Row make_updated_row(const ForeignKeyEvent& event, Row row) const {
     const ForeignKey& foreign_key = *event.foreign_key;
     const Constraint& constraint = *foreign_key.constraint;
@@ -369,16 +484,31 @@ class ActionRunner {
                              foreign_key.child->columns[column].type, CastContext::assignment)
                     .apply(event.new_key[index], *context_.evaluation);
     }
-    defaults_.complete_row(row, *context_.evaluation);
+    if (action_ == ReferentialAction::set_default) {
+      const ScopedAssignment owner(context_.role_oid, root_.table->access.owner);
+      Row root_row(root_.table->columns.size());
+      defaults_.complete_row(root_row, *context_.evaluation);
+      for (std::size_t index = 0; index < constraint.columns.size(); ++index) {
+        row[constraint.columns[index]] = root_row[root_.constraint->columns[index]];
+      }
+    }
     return row;
   }
 
   ReferentialAction action_;
+  StatementModifications& statement_;
   StatementContext& context_;
   ChildFinder finder_;
   std::shared_ptr<const WritePlan> child_plan_;
   ModificationPipeline pipeline_;
+  DeclaredConstraint root_;
+  // Those of root_.table: a partition's own defaults do not apply.
   ColumnDefaults defaults_;
+  // The statement triggers of root_.table fire instead of the partition's.
+  bool uses_root_triggers_;
+  // Only for those triggers, and for rows that leave their partition.
+  std::shared_ptr<const WritePlan> root_plan_;
+  std::optional<ModificationPipeline> root_pipeline_;
 };
 
 }  // namespace
@@ -388,7 +518,9 @@ ForeignKey::ForeignKey(const Catalog& catalog, const Relation& child_table,
     : child(&child_table),
       constraint(&definition),
       parent(&catalog.get_relation(definition.referenced_table_oid)),
-      parent_index(parent->find_index(definition.index_oid)) {
+      parent_index(parent->find_index(definition.index_oid)),
+      referenced_columns(definition.referenced_columns),
+      partition_catalog(parent->partitioning ? catalog.make_shared_copy() : nullptr) {
   const std::vector<ColumnIndex>& columns = definition.referenced_columns;
   for (const IndexKey& key : parent_index->keys) {
     parent_key_order.push_back(
@@ -406,13 +538,24 @@ std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog, const
   return foreign_keys;
 }
 
-std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog, const Relation& table) {
+std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog, const Relation& table,
+                                                   const Relation* last_ancestor) {
   std::vector<ForeignKey> foreign_keys;
-  for (const Oid child_oid : table.referencing_table_oids) {
-    const Relation& child = catalog.get_relation(child_oid);
-    for (const Constraint& constraint : child.constraints) {
-      if (constraint.referenced_table_oid == table.oid) {
-        foreign_keys.emplace_back(catalog, child, constraint);
+  for (const Relation* parent = &table;
+       parent != nullptr && (last_ancestor == nullptr || parent->oid != last_ancestor->oid);
+       parent = catalog.find_relation(parent->parent_oid)) {
+    for (const Oid child_oid : parent->referencing_table_oids) {
+      const Relation& child = catalog.get_relation(child_oid);
+      for (const Constraint& constraint : child.constraints) {
+        // The rows of a partitioned child are in its partitions, which have copies of the
+        // constraint.
+        if (constraint.referenced_table_oid != parent->oid || child.partitioning) {
+          continue;
+        }
+        for (ColumnIndex& column :
+             foreign_keys.emplace_back(catalog, child, constraint).referenced_columns) {
+          column = parent == &table ? column : map_column(*parent, column, table);
+        }
       }
     }
   }
@@ -483,7 +626,7 @@ std::optional<ForeignKeyEvent> make_child_event(const ForeignKey& foreign_key,
 
 std::optional<ForeignKeyEvent> make_parent_event(const ForeignKey& foreign_key,
                                                  const RowChange& change) {
-  const std::vector<ColumnIndex>& columns = foreign_key.constraint->referenced_columns;
+  const std::vector<ColumnIndex>& columns = foreign_key.referenced_columns;
   const bool is_deleted = change.new_row.empty();
   // A key that only changes its representation, such as from 1.0 to 1.00, cascades too.
   const auto is_unchanged = [&change](ColumnIndex column) {

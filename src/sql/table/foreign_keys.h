@@ -27,6 +27,10 @@ struct ForeignKey {
   const Index* parent_index;
   // Per key of parent_index, the index into constraint->columns.
   std::vector<std::size_t> parent_key_order;
+  // In the table whose changes are checked, which may be a partition of `parent`.
+  std::vector<ColumnIndex> referenced_columns;
+  // Set if `parent` is partitioned.
+  std::shared_ptr<const Catalog> partition_catalog;
 };
 
 struct RowChange {
@@ -41,8 +45,9 @@ struct RowChange {
 
 [[nodiscard]] std::vector<ForeignKey> list_outgoing_foreign_keys(const Catalog& catalog,
                                                                  const Relation& table);
-[[nodiscard]] std::vector<ForeignKey> list_incoming_foreign_keys(const Catalog& catalog,
-                                                                 const Relation& table);
+// Also those that reference its ancestors, up to before `last_ancestor`.
+[[nodiscard]] std::vector<ForeignKey> list_incoming_foreign_keys(
+    const Catalog& catalog, const Relation& table, const Relation* last_ancestor = nullptr);
 
 // Whether `child_row` satisfies the constraint. Reads the parent with `intent`.
 [[nodiscard]] bool is_reference_satisfied(const ForeignKey& foreign_key,

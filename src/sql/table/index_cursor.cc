@@ -34,7 +34,7 @@ ScanLayout::ScanLayout(const Relation& table, const Index& index,
       decoder_(table, needed_columns),
       is_clustered_(index.storage_id == table.get_clustered_index().storage_id),
       has_columns_(!needed_columns.empty() || may_have_stale_entries),
-      is_covering_(!may_have_stale_entries),
+      is_covering_(!may_have_stale_entries && index.token_method.empty()),
       may_have_stale_entries_(may_have_stale_entries) {
   if (is_clustered_) {
     return;

@@ -5,12 +5,21 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+<<<<<<< HEAD
 #include "sql/catalog/maintenance_scope.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/catalog/database_locale.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/expression/expression.h"
+#include "sql/functions/collated_functions.h"
+#include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
+#include "sql/table/owner_scope.h"
 #include "sql/table/row_codec.h"
+#include "sql/table/token_index.h"
 #include "sql/types/comparison.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
@@ -20,6 +29,11 @@ namespace quorate::sql {
 std::string_view get_clustered_key(const Index& index, std::string_view entry_key,
                                    std::string_view entry_value) {
   std::string_view remaining = strip_storage_prefix(entry_key);
+  if (!index.token_method.empty()) {
+    skip_key(remaining);
+    skip_key(remaining);
+    return remaining;
+  }
   for (const IndexKey& key : index.keys) {
     skip_key(remaining, key.order);
   }
@@ -31,7 +45,13 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
     : table_(&table),
       index_(&index),
       has_expressions_(index.has_expressions()),
+<<<<<<< HEAD
       is_unverified_(context.catalog->is_index_unverified(index.oid)) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {
+=======
+      has_foreign_text_rules_(has_foreign_text_rules(index)) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // A call that fails is not folded, which would use this host's rules.
   context.evaluation->pin_zone_rules = [](const TimeZone& zone) {
     if (zone.find_rules() != nullptr) {
@@ -43,6 +63,7 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                    std::optional<Type> target_type) {
     StandaloneExpression expression =
         bind_table_expression(definition, context, table, target_type);
+    calls_routine_ |= expression.root->calls_routine;
     depends_on_settings_ |= expression.volatility != Volatility::immutable;
     calls_routine_ |= expression.root->calls_routine;
     columns_.insert(columns_.end(), expression.column_positions.begin(),
@@ -60,21 +81,65 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
   if (!index.predicate.empty()) {
     predicate_ = bind_expression(index.predicate, types::boolean);
   }
+  if (has_tokens_) {
+    character_rules_ = get_database_locale(context.catalog, &table).character_rules;
+  }
   std::ranges::sort(columns_);
   columns_.erase(std::unique(columns_.begin(), columns_.end()), columns_.end());
 }
 
-EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value> row,
-                                        std::string_view clustered_key,
-                                        EvaluationContext& context) const {
+inline bool IndexEntryEncoder::begin_entries(std::span<const Value> row,
+                                             EvaluationContext& context) const {
+  if (has_foreign_text_rules_) [[unlikely]] {
+    throw make_foreign_text_rules_error(*index_);
+  }
   if (has_expressions_) {
     context.pin_zone_rules = [this, &context](TimeZone& zone) {
       pin_index_zone(*context.get_service<SchemaSession>().get_context().transaction,
                      index_->storage_id, zone);
     };
   }
+  return !predicate_ || evaluate_definition(*predicate_, row, context).is_true();
+}
+
+std::vector<std::string> IndexEntryEncoder::list_token_keys(std::span<const Value> row,
+                                                            std::string_view clustered_key,
+                                                            EvaluationContext& context) const {
   const absl::Cleanup use_host_rules = [&] { context.pin_zone_rules = nullptr; };
-  if (predicate_ && !predicate_->evaluate(row, context).is_true()) {
+  if (!begin_entries(row, context)) {
+    return {};
+  }
+  const EvaluationScope scope(context);
+  std::vector<std::string> keys;
+  std::string key;
+  StepCounter steps;
+  for (std::size_t position = 0; position < index_->keys.size(); ++position) {
+    if (const Value value = evaluate_key(position, row, context); !value.is_null()) {
+      visit_tokens(get_token_class(*index_, index_->keys[position]).kind, value, character_rules_,
+                   [&](std::string_view token) {
+                     steps.count_step();
+                     assign_token_prefix(key, *index_, position, token);
+                     keys.push_back(key.append(clustered_key));
+                   });
+    }
+  }
+  std::ranges::sort(keys, [&](const std::string& left, const std::string& right) {
+    steps.count_step();
+    return left < right;
+  });
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
+}
+
+EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value> row,
+                                        std::string_view clustered_key,
+                                        EvaluationContext& context) const {
+  if (has_tokens_) [[unlikely]] {
+    throw_sql_error(SqlState::internal_error, "index \"{}\" has several entries per row",
+                    index_->name);
+  }
+  const absl::Cleanup use_host_rules = [&] { context.pin_zone_rules = nullptr; };
+  if (!begin_entries(row, context)) {
     return EntryKind::absent;
   }
   key.clear();
@@ -124,15 +189,35 @@ std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {
       zones.push_back(std::move(*zone));
     }
   };
+  visit_expression_parts(add_zone);
+  return zones;
+}
+
+bool IndexEntryEncoder::calls_text_libraries() const {
+  bool is_found = false;
+  visit_expression_parts([&](const Expression& part) {
+    is_found |= part.calls_routine || may_use_text_libraries(part.function);
+  });
+  return is_found;
+}
+
+void IndexEntryEncoder::visit_expression_parts(
+    absl::FunctionRef<void(const Expression&)> visitor) const {
   for (const StandaloneExpression& expression : key_expressions_) {
     if (expression.root != nullptr) {
-      visit_expression(*expression.root, add_zone);
+      visit_expression(*expression.root, visitor);
     }
   }
   if (predicate_) {
-    visit_expression(*predicate_->root, add_zone);
+    visit_expression(*predicate_->root, visitor);
   }
-  return zones;
+}
+
+bool IndexEntryEncoder::calls_routine() const {
+  const auto has_call = [](const StandaloneExpression& expression) {
+    return expression.root != nullptr && expression.root->calls_routine;
+  };
+  return std::ranges::any_of(key_expressions_, has_call) || (predicate_ && has_call(*predicate_));
 }
 
 bool IndexEntryEncoder::is_affected(std::span<const Value> old_row,
@@ -158,7 +243,21 @@ std::string IndexEntryEncoder::describe_key(std::span<const Value> row,
 Value IndexEntryEncoder::evaluate_key(std::size_t key_index, std::span<const Value> row,
                                       EvaluationContext& context) const {
   const std::optional<ColumnIndex> column = index_->keys[key_index].column;
-  return column ? row[*column] : key_expressions_[key_index].evaluate(row, context);
+  return column ? row[*column] : evaluate_definition(key_expressions_[key_index], row, context);
+}
+
+Value IndexEntryEncoder::evaluate_definition(const StandaloneExpression& expression,
+                                             std::span<const Value> row,
+                                             EvaluationContext& context) const {
+  std::optional<OwnerScope> owner;
+  if (calls_routine_) [[unlikely]] {
+    // In a schema change or without a session. A write runs them as its own role, as in PostgreSQL.
+    if (StatementContext& statement = context.get_service<SchemaSession>().get_context();
+        statement.catalog_edit_id != 0 || statement.database_oid == 0) {
+      owner.emplace(statement, *table_);
+    }
+  }
+  return expression.evaluate(row, context);
 }
 
 }  // namespace quorate::sql

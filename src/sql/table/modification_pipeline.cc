@@ -2,8 +2,14 @@
 
 #include <algorithm>
 
+<<<<<<< HEAD
 #include <absl/cleanup/cleanup.h>
 
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/access_counters.h"
+#include "sql/table/partition_router.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -67,16 +73,53 @@ void StatementModifications::finish_statement(StatementContext& context) {
   }
 }
 
+ModificationPipeline::ModificationPipeline(const WritePlan& plan, StatementModifications& statement,
+                                           StatementContext& context)
+    : plan_(plan), statement_(statement), context_(context), writer_(plan, context) {
+  if (plan.table->partitioning) [[unlikely]] {
+    router_ = std::make_unique<PartitionRouter>(*this);
+  }
+}
+
+ModificationPipeline::~ModificationPipeline() = default;
+
+void ModificationPipeline::retain_row(std::span<const Value> row) {
+  if (router_ != nullptr) [[unlikely]] {
+    const auto [pipeline, leaf_row] = router_->locate_row(row);
+    return pipeline.retain_row(leaf_row);
+  }
+  writer_.retain_row(row);
+}
+
+bool ModificationPipeline::is_modified_by_statement(std::span<const Value> row) {
+  if (router_ != nullptr) [[unlikely]] {
+    const auto [pipeline, leaf_row] = router_->locate_row(row);
+    return pipeline.is_modified_by_statement(leaf_row);
+  }
+  return writer_.is_modified_by_statement(row);
+}
+
+inline void ModificationPipeline::prepare_new_row(std::span<Value> row) {
+  if (check_policies) [[unlikely]] {
+    if (plan_.generated_columns) {
+      plan_.generated_columns->complete_row(row, *context_.evaluation);
+    }
+    check_policies();
+  }
+  prepare_row(plan_, row, context_);
+}
+
 void ModificationPipeline::begin_operation(TriggerEvent event,
                                            std::span<const ColumnIndex> updated_columns) {
+  if (event == TriggerEvent::update && (plan_.triggers != nullptr || router_ != nullptr)) {
+    updated_columns_.assign(updated_columns.begin(), updated_columns.end());
+  }
   if (plan_.triggers == nullptr) {
     return;
   }
-  if (event == TriggerEvent::update) {
-    updated_columns_.assign(updated_columns.begin(), updated_columns.end());
-  }
   statement_.get_triggers(context_).begin_operation(plan_.triggers, event, updated_columns);
   begun_events_.push_back(event);
+<<<<<<< HEAD
 }
 
 void ModificationPipeline::end_operations() {
@@ -84,8 +127,12 @@ void ModificationPipeline::end_operations() {
   for (; !begun_events_.empty(); begun_events_.pop_back()) {
     statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
+<<<<<<< HEAD
 inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
                                                        std::span<Value> new_row) {
   return plan_.triggers == nullptr || call_before_triggers(old_row, new_row);
@@ -121,9 +168,36 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
     locks.record_unchanged_row(key, mode);
   }
   return false;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
+                                                       std::span<Value> new_row) {
+  return plan_.triggers == nullptr ||
+         statement_.get_triggers(context_).fire_row_triggers(
+             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
+=======
+void ModificationPipeline::end_operations() {
+  if (router_ != nullptr) [[unlikely]] {
+    router_->end_operations();
+  }
+  // Those of MERGE and of ON CONFLICT end in the reverse order of their start.
+  for (; !begun_events_.empty(); begun_events_.pop_back()) {
+    statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
+  }
+}
+
+bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
+                                                std::span<Value> new_row) {
+  return plan_.triggers == nullptr ||
+         statement_.get_triggers(context_).fire_row_triggers(
+             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {
+  if (router_ != nullptr) [[unlikely]] {
+    const auto [pipeline, leaf_row] = router_->locate_row(row);
+    return pipeline.is_repeated_row(leaf_row);
+  }
   if (!writer_.is_modified_by_statement(row)) {
     return false;
   }
@@ -168,10 +242,13 @@ void ModificationPipeline::require_current_row(std::span<const Value> old_row) {
 }
 
 bool ModificationPipeline::insert_row(std::span<Value> row) {
+  if (router_ != nullptr) [[unlikely]] {
+    return router_->insert_row(row);
+  }
   if (!fire_before_triggers({}, row)) {
     return false;
   }
-  prepare_row(plan_, row, context_);
+  prepare_new_row(row);
   writer_.insert_row(row);
   record_change({}, row);
   return true;
@@ -180,11 +257,20 @@ bool ModificationPipeline::insert_row(std::span<Value> row) {
 bool ModificationPipeline::try_insert_row(std::span<Value> row,
                                           std::span<const Index* const> arbiters,
                                           std::span<Value> existing_row) {
+  if (router_ != nullptr) [[unlikely]] {
+    return router_->try_insert_row(row, arbiters, existing_row);
+  }
   is_row_skipped_ = !fire_before_triggers({}, row);
   if (is_row_skipped_) {
     return false;
   }
-  prepare_row(plan_, row, context_);
+  prepare_new_row(row);
+  for (const ExclusionCheck& exclusion : plan_.exclusions) {
+    if ((arbiters.empty() || std::ranges::count(arbiters, &exclusion.get_index()) != 0) &&
+        exclusion.find_conflicting_row(row, {}, context_)) {
+      return false;
+    }
+  }
   const bool is_inserted = writer_.try_insert_row(row, arbiters, existing_row);
   if (is_inserted) {
     record_change({}, row);
@@ -193,23 +279,39 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
 }
 
 bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
+<<<<<<< HEAD
   if (plan_.triggers != nullptr) {
     require_current_row(old_row);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (router_ != nullptr) [[unlikely]] {
+    return router_->update_row(old_row, new_row);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   if (!fire_before_triggers(old_row, new_row)) {
     return false;
   }
-  prepare_row(plan_, new_row, context_);
+  store_update(old_row, new_row);
+  return true;
+}
+
+void ModificationPipeline::store_update(std::span<const Value> old_row, std::span<Value> new_row) {
+  prepare_new_row(new_row);
   require_current_row(old_row);
   writer_.update_row(old_row, new_row);
   statement_.own_write_end_ = context_.transaction->get_write_position();
   record_change(old_row, new_row);
-  return true;
 }
 
 bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
+<<<<<<< HEAD
   if (plan_.triggers != nullptr) {
     require_current_row(old_row);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (router_ != nullptr) [[unlikely]] {
+    return router_->delete_row(old_row);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   if (!fire_before_triggers(old_row, {})) {
     return false;
@@ -256,9 +358,25 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
            .constraint_name = check.constraint->name});
     }
   }
+  if (plan.partition_constraint) [[unlikely]] {
+    plan.partition_constraint->check_row(row, context);
+  }
 }
 
 void ModificationPipeline::record_change(std::span<const Value> old_row, std::span<Value> new_row) {
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  count_access(context_.catalog, plan_.table->oid,
+               old_row.empty()   ? AccessCounter::inserted_rows
+               : new_row.empty() ? AccessCounter::deleted_rows
+                                 : AccessCounter::updated_rows);
+  for (const ExclusionCheck& exclusion : plan_.exclusions) {
+    if (!new_row.empty()) {
+      exclusion.check_change(old_row, new_row, context_);
+    }
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   StatementTriggers::QueuedEventCounts trigger_counts;
   if (plan_.triggers != nullptr) [[unlikely]] {
     trigger_counts = statement_.get_triggers(context_).record_change(

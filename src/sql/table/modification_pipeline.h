@@ -10,8 +10,10 @@
 //
 // See journal/modification-pipeline.md.
 
+#include <map>
 #include <memory>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "sql/table/event_queue.h"
@@ -20,6 +22,9 @@
 #include "transaction/options.h"
 
 namespace quorate::sql {
+
+class PartitionRouter;
+enum class ModificationCause : std::uint8_t;
 
 // The rest of stage 1, and stage 2.
 void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& context);
@@ -31,9 +36,13 @@ class StatementModifications {
   void finish_statement(StatementContext& context);
 
   [[nodiscard]] StatementTriggers& get_triggers(StatementContext& context);
+<<<<<<< HEAD
   [[nodiscard]] bool has_deferrable_trigger_events() const {
     return triggers_ && triggers_->has_deferrable_events();
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // See StatementTriggers::end_operation().
   void end_operation(Oid relation_oid, TriggerEvent event,
                      std::span<const ColumnIndex> updated_columns, StatementContext& context);
@@ -43,11 +52,16 @@ class StatementModifications {
 
  private:
   friend class ModificationPipeline;
+  friend class PartitionRouter;
 
   void queue_trigger_events(std::size_t count, const StatementContext& context);
   // Call it before an update or a delete.
   void record_nested_writes(const Transaction& transaction);
 
+  // Those that PartitionRouter has created, by partition, routing table and cause. Events refer to
+  // them.
+  std::map<std::tuple<Oid, Oid, ModificationCause>, std::shared_ptr<const WritePlan>>
+      partition_plans_;
   // Null until a table with a foreign key or a trigger changes.
   std::unique_ptr<EventQueue> events_;
   std::unique_ptr<StatementTriggers> triggers_;
@@ -64,13 +78,25 @@ class ModificationPipeline {
  public:
   // All three must outlive the pipeline's use, and `plan` also the statement's events.
   ModificationPipeline(const WritePlan& plan, StatementModifications& statement,
-                       StatementContext& context)
-      : plan_(plan), statement_(statement), context_(context), writer_(plan, context) {}
+                       StatementContext& context);
+  ModificationPipeline(const ModificationPipeline&) = delete;
+  ModificationPipeline& operator=(const ModificationPipeline&) = delete;
+  ~ModificationPipeline();
+
+  // Optional. Tests the new row against the row security policies, between stages 1 and 2.
+  std::function<void()> check_policies;
 
   // Call it before the first change of each kind, even if there may be none.
   void begin_operation(TriggerEvent event, std::span<const ColumnIndex> updated_columns = {});
   // Call it after the last change. The pipeline may then begin other operations.
   void end_operations();
+<<<<<<< HEAD
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+
+  // For a caller that fires no statement triggers, in place of begin_operation().
+  void set_updated_columns(const std::vector<ColumnIndex>& columns) { updated_columns_ = columns; }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
   // routine has changed the row since it was read.
@@ -86,18 +112,21 @@ class ModificationPipeline {
   bool update_row(std::span<const Value> old_row, std::span<Value> new_row);
   bool delete_row(std::span<const Value> old_row);
   // For the conflicting row that ON CONFLICT DO UPDATE leaves unchanged.
-  void retain_row(std::span<const Value> row) { writer_.retain_row(row); }
+  void retain_row(std::span<const Value> row);
 
   // True if this statement has inserted, updated or deleted the row with the clustered key of
   // `row`. ON CONFLICT DO UPDATE then raises 21000.
-  [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row) {
-    return writer_.is_modified_by_statement(row);
-  }
+  [[nodiscard]] bool is_modified_by_statement(std::span<const Value> row);
   // The same for UPDATE and DELETE, which skip such a row. Throws 27000 if a routine has changed
   // it.
   [[nodiscard]] bool is_repeated_row(std::span<const Value> row);
 
  private:
+  friend class PartitionRouter;
+
+  void prepare_new_row(std::span<Value> row);
+  // An update after its BEFORE triggers.
+  void store_update(std::span<const Value> old_row, std::span<Value> new_row);
   [[nodiscard]] bool fire_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
   [[nodiscard]] bool call_before_triggers(std::span<const Value> old_row, std::span<Value> new_row);
   void require_current_row(std::span<const Value> old_row);
@@ -111,6 +140,10 @@ class ModificationPipeline {
   StatementContext& context_;
   RowWriter writer_;
   // Empty without triggers.
+  std::vector<TriggerEvent> begun_events_;
+  // Set for a partitioned table.
+  std::unique_ptr<PartitionRouter> router_;
+  // Empty without triggers or partitions.
   std::vector<ColumnIndex> updated_columns_;
   std::vector<TriggerEvent> begun_events_;
   bool is_row_skipped_ = false;

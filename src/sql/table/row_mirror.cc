@@ -44,7 +44,9 @@ Relation make_rewritten_table(const Relation& table) {
     }
     for (Index& index : new_table.indexes) {
       for (IndexKey& key : index.keys) {
-        key.type = key.column == rewrite->position ? rewrite->column.type : key.type;
+        if (key.column == rewrite->position) {
+          key.follow_column_type(table.columns[*key.column].type, rewrite->column.type);
+        }
       }
     }
   } else {
@@ -53,6 +55,8 @@ Relation make_rewritten_table(const Relation& table) {
     const auto primary_index =
         std::ranges::find(new_table.indexes, table.find_primary_key()->index_oid, &Index::oid);
     new_table.indexes.front() = *primary_index;
+    new_table.indexes.front().text_library_version.clear();
+    std::ranges::for_each(new_table.indexes.front().keys, [](IndexKey& key) { key.order = {}; });
     new_table.indexes.erase(primary_index);
   }
   for (Index& index : new_table.indexes) {
@@ -109,6 +113,14 @@ bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
   if (contains_duplicate(row, *context.transaction)) {
     return false;
   }
+  encode_copy(row, expiry, context, [&](const Mutation& put, bool /*is_row*/) {
+    context.transaction->put(put.key, put.value, put.expiry);
+  });
+  return true;
+}
+
+void RowMirror::encode_copy(std::span<const Value> row, WallTime expiry, StatementContext& context,
+                            absl::FunctionRef<void(const Mutation&, bool)> add_put) const {
   std::string row_key;
   encode_row_key(row_key, table_, row);
   Row copy;
@@ -121,15 +133,14 @@ bool RowMirror::put_row(std::span<const Value> row, WallTime expiry,
   }
   ValueBuffer buffer;
   encoder_.encode_value(buffer.bytes, row);
-  context.transaction->put(row_key, buffer.bytes, expiry);
+  add_put({MutationKind::put, row_key, buffer.bytes, expiry}, true);
   const std::string_view clustered_key = strip_storage_prefix(row_key);
   for (const IndexEntryEncoder& index : secondary_indexes_) {
-    const EntryKind kind = index.encode_key(buffer.bytes, row, clustered_key, *context.evaluation);
-    if (kind != EntryKind::absent) {
-      context.transaction->put(buffer.bytes, get_entry_value(kind, clustered_key), expiry);
-    }
+    index.visit_entries(buffer.bytes, row, clustered_key, *context.evaluation, [&](EntryKind kind) {
+      add_put({MutationKind::put, buffer.bytes, get_entry_value(kind, clustered_key), expiry},
+              false);
+    });
   }
-  return true;
 }
 
 // The entries are those of the stored copy: converting `row` again may fail or give another value.
@@ -148,10 +159,20 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   }
   std::string entry_key;
   for (const IndexEntryEncoder& index : secondary_indexes_) {
+<<<<<<< HEAD
     if (index.encode_existing_key(entry_key, copy, strip_storage_prefix(row_key),
                                   *context.evaluation) != EntryKind::absent) {
       context.transaction->remove(entry_key);
     }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    if (index.encode_key(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation) !=
+        EntryKind::absent) {
+      context.transaction->remove(entry_key);
+    }
+=======
+    index.visit_entries(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation,
+                        [&](EntryKind) { context.transaction->remove(entry_key); });
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 }
 

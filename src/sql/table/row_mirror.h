@@ -31,6 +31,10 @@ class RowMirror {
   [[nodiscard]] bool put_row(std::span<const Value> row, WallTime expiry,
                              StatementContext& context) const;
   void remove_row(std::span<const Value> row, StatementContext& context) const;
+  // Passes the puts of put_row() to `add_put`, with true for the row and false for an index entry.
+  // Does not look for a duplicate.
+  void encode_copy(std::span<const Value> row, WallTime expiry, StatementContext& context,
+                   absl::FunctionRef<void(const Mutation&, bool)> add_put) const;
   // Whether put_row() may write other index entries each time, and so must not repeat for a row.
   [[nodiscard]] bool is_volatile() const {
     return conversion_ && conversion_->expression.volatility == Volatility::volatile_call;

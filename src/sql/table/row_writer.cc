@@ -6,7 +6,12 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
+<<<<<<< HEAD
 #include "sql/catalog/schema_session.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/table/change_capture.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
@@ -77,15 +82,28 @@ void RowWriter::declare_indexes() const {
   dependencies_->require_table_lock(make_table_key(table.oid));
   for (const Index& index : table.indexes) {
     // The steps of an online build write entries without writing their rows.
-    const IndexLocking locking = index.is_ready && !index.is_unique ? IndexLocking::no_keys
-                                 : plan_->row_id_column && &index == &table.get_clustered_index()
-                                     ? IndexLocking::existing_keys
-                                     : IndexLocking::all_keys;
+    const IndexLocking locking =
+        index.is_ready && !index.is_unique && index.exclusion_elements.empty()
+            ? IndexLocking::no_keys
+        : plan_->row_id_column && &index == &table.get_clustered_index()
+            ? IndexLocking::existing_keys
+            : IndexLocking::all_keys;
     dependencies_->declare_index(make_storage_prefix(index.storage_id), locking);
     if (index.next_storage_id.value != 0) {
       dependencies_->declare_index(make_storage_prefix(index.next_storage_id),
                                    IndexLocking::all_keys);
     }
+  }
+}
+
+inline void RowWriter::capture_change(std::span<const Value> old_row,
+                                      std::span<const Value> new_row) {
+  if (plan_->capture != nullptr) {
+    if (!has_described_table_) {
+      plan_->capture->record_description(*context_);
+      has_described_table_ = true;
+    }
+    plan_->capture->record_change(old_row, new_row, *context_);
   }
 }
 
@@ -180,6 +198,10 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
   const WallTime expiry = compute_row_deadline(table.expiry, new_row, *context_);
   put_row(new_row, expiry);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {
+    if (index.has_tokens() && !is_moved && !table.expiry) [[unlikely]] {
+      update_token_entries(index, old_row, new_row, expiry);
+      continue;
+    }
     // An entry must expire with its row.
     if (is_moved || table.expiry || index.is_affected(old_row, new_row)) {
       remove_index_entry(index, old_row);
@@ -202,6 +224,7 @@ void RowWriter::update_row(std::span<const Value> old_row, std::span<const Value
     plan_->mirror->remove_row(old_row, *context_);
     put_mirrored_row(new_row, expiry);
   }
+  capture_change(old_row, new_row);
 }
 
 void RowWriter::delete_row(std::span<const Value> old_row) {
@@ -217,6 +240,7 @@ void RowWriter::delete_row(std::span<const Value> old_row) {
   if (plan_->mirror != nullptr) [[unlikely]] {
     plan_->mirror->remove_row(old_row, *context_);
   }
+  capture_change(old_row, {});
 }
 
 void RowWriter::retain_row(std::span<const Value> row) {
@@ -282,6 +306,7 @@ void RowWriter::write_new_row(std::span<const Value> row,
   if (plan_->mirror != nullptr) [[unlikely]] {
     put_mirrored_row(row, expiry);
   }
+  capture_change({}, row);
 }
 
 // The write-set shows only an update of row_key_, which FOR KEY SHARE would permit.
@@ -329,6 +354,7 @@ void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
 
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
+<<<<<<< HEAD
   EntryKind kind = EntryKind::absent;
   const auto encode_key = [&] {
     kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
@@ -341,6 +367,15 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
                  encode_key, is_function_error)) {
     remove_searched_entries(index.get_index());
   }
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
+=======
+  if (index.has_tokens()) [[unlikely]] {
+    return index.visit_entries(entry_key_, row, clustered_key, *context_->evaluation,
+                               [&](EntryKind) { context_->transaction->remove(entry_key_); });
+  }
+  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (kind == EntryKind::absent) {
     return;
   }
@@ -385,15 +420,36 @@ std::optional<std::string> RowWriter::find_duplicate_row(const IndexEntryEncoder
 void RowWriter::put_index_entry(const IndexEntryEncoder& index, std::span<const Value> row,
                                 WallTime expiry, bool is_known_unique) {
   const std::string_view clustered_key = strip_storage_prefix(row_key_);
-  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
-  if (kind == EntryKind::absent) {
+  index.visit_entries(entry_key_, row, clustered_key, *context_->evaluation, [&](EntryKind kind) {
+    if (kind == EntryKind::unique && !is_known_unique && find_duplicate_row(index, clustered_key)) {
+      context_->transaction->get_locks().record_conflicting_key(entry_key_);
+      throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
+    }
+    context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
+  });
+}
+
+void RowWriter::update_token_entries(const IndexEntryEncoder& index, std::span<const Value> old_row,
+                                     std::span<const Value> new_row, WallTime expiry) {
+  if (!index.is_affected(old_row, new_row)) {
     return;
   }
-  if (kind == EntryKind::unique && !is_known_unique && find_duplicate_row(index, clustered_key)) {
-    context_->transaction->get_locks().record_conflicting_key(entry_key_);
-    throw_duplicate_key(*plan_->table, index.get_index(), row, *context_);
+  const std::string_view clustered_key = strip_storage_prefix(row_key_);
+  const std::vector<std::string> old_keys =
+      index.list_token_keys(old_row, clustered_key, *context_->evaluation);
+  const std::vector<std::string> new_keys =
+      index.list_token_keys(new_row, clustered_key, *context_->evaluation);
+  for (const std::string& key : old_keys) {
+    if (!std::ranges::binary_search(new_keys, key)) {
+      context_->transaction->remove(key);
+    }
   }
-  context_->transaction->put(entry_key_, get_entry_value(kind, clustered_key), expiry);
+  for (const std::string& key : new_keys) {
+    // A build may not have reached the row.
+    if (!index.get_index().is_ready || !std::ranges::binary_search(old_keys, key)) {
+      context_->transaction->put(key, {}, expiry);
+    }
+  }
 }
 
 }  // namespace quorate::sql

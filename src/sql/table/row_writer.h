@@ -62,6 +62,8 @@ class RowWriter {
 
  private:
   void declare_indexes() const;
+  // For the change feed. `old_row` is empty for an insert, and `new_row` for a delete.
+  void capture_change(std::span<const Value> old_row, std::span<const Value> new_row);
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
@@ -72,6 +74,9 @@ class RowWriter {
   void require_unused_row_key(std::span<const Value> row);
   void put_row(std::span<const Value> row, WallTime expiry);
   void put_mirrored_row(std::span<const Value> row, WallTime expiry);
+  // Writes only the entries that differ.
+  void update_token_entries(const IndexEntryEncoder& index, std::span<const Value> old_row,
+                            std::span<const Value> new_row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
   // For an old row whose key the index's function can no longer compute.
   void remove_searched_entries(const Index& index);
@@ -86,6 +91,7 @@ class RowWriter {
   // Null unless the level is READ COMMITTED.
   WriteDependencies* dependencies_;
   KeyChange key_change_ = KeyChange::none;
+  bool has_described_table_ = false;
   std::size_t insert_count_ = 0;
   // See InheritedIndex::find_row().
   std::size_t scanned_row_count_ = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sql/table/change_capture.h"
+
 namespace quorate::sql {
 namespace {
 
@@ -16,10 +18,12 @@ bool is_becoming_not_null(const Relation& table, ColumnIndex column) {
 }  // namespace
 
 std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, ModificationCause cause,
-                                                   StatementContext& context) {
+                                                   StatementContext& context,
+                                                   const Relation* routing_table) {
   const bool changes_rows = cause != ModificationCause::rewrite;
   WritePlan plan{.catalog = context.catalog->make_shared_copy(),
                  .table = &table,
+                 .cause = cause,
                  .encoder = RowEncoder(table),
                  .decoder = RowDecoder(table, list_all_columns(table))};
   std::vector<ColumnIndex> generated_columns;
@@ -52,13 +56,28 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
                     [](const WritePlan::Check& check) { return check.constraint->name; });
   for (const Index& index : std::span(table.indexes).subspan(1)) {
     plan.secondary_indexes.emplace_back(table, index, context);
+    if (!index.exclusion_elements.empty()) {
+      plan.exclusions.emplace_back(table, index, context);
+    }
   }
   if (table.has_next_storage()) {
     plan.mirror = std::make_unique<const RowMirror>(table, context);
   }
   if (changes_rows) {
     plan.triggers = create_trigger_plan(table, context);
+    plan.capture = ChangeCapture::create(table, context);
   }
+  if (plan.triggers != nullptr && (table.partitioning || routing_table != nullptr)) {
+    auto triggers = std::make_shared<TriggerPlan>(*plan.triggers);
+    std::erase_if(triggers->triggers, [&](const TriggerPlan::BoundTrigger& bound) {
+      return bound.trigger->is_for_each_row == table.partitioning.has_value();
+    });
+    plan.triggers = std::move(triggers);
+  }
+  if (table.parent_oid != 0 && changes_rows) {
+    plan.partition_constraint.emplace(table, context);
+  }
+<<<<<<< HEAD
   // Listing a foreign key makes the writer depend on its other table.
   if (changes_rows && !(table.ignores_foreign_keys && table.enforced_foreign_key_oids.empty())) {
     plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
@@ -69,6 +88,17 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
     };
     std::erase_if(plan.outgoing_foreign_keys, is_disabled);
     std::erase_if(plan.incoming_foreign_keys, is_disabled);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  if (changes_rows && !table.ignores_foreign_keys) {
+    plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
+    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
+=======
+  if (changes_rows && !table.ignores_foreign_keys) {
+    if (!table.partitioning) {
+      plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
+    }
+    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table, routing_table);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   return std::make_shared<const WritePlan>(std::move(plan));
 }

@@ -6,12 +6,16 @@
 #include <vector>
 
 #include "sql/table/column_defaults.h"
+#include "sql/table/exclusion_check.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
+#include "sql/table/partitions.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/triggers.h"
 
 namespace quorate::sql {
+
+class ChangeCapture;
 
 // Why rows change, which selects the stages of ModificationPipeline.
 enum class ModificationCause : std::uint8_t {
@@ -35,29 +39,36 @@ struct WritePlan {
   // Keeps `table` alive.
   std::shared_ptr<const Catalog> catalog;
   const Relation* table;
+  ModificationCause cause;
 
   std::optional<ColumnDefaults> generated_columns;
 
   std::vector<ColumnIndex> not_null_columns;
   std::vector<Check> checks;
+  std::optional<PartitionConstraint> partition_constraint;
 
   RowEncoder encoder;
   RowDecoder decoder;
   std::optional<ColumnIndex> row_id_column;
   std::vector<IndexEntryEncoder> secondary_indexes;
   std::unique_ptr<const RowMirror> mirror;
+  std::vector<ExclusionCheck> exclusions;
 
   std::vector<ForeignKey> outgoing_foreign_keys;
   std::vector<ForeignKey> incoming_foreign_keys;
   // Null if none can fire.
   std::shared_ptr<const TriggerPlan> triggers;
+  // Null unless the table is published, or a subscription is copying it.
+  std::shared_ptr<const ChangeCapture> capture;
   // Those of a domain, if the cause can supply a NULL that no conversion has checked.
   std::vector<ColumnIndex> domain_columns;
 };
 
 // Binds the table's expressions. `table` belongs to context.catalog, or outlives the result.
-[[nodiscard]] std::shared_ptr<const WritePlan> create_write_plan(const Relation& table,
-                                                                 ModificationCause cause,
-                                                                 StatementContext& context);
+// `routing_table` is the ancestor through which the statement writes it, which fires the statement
+// triggers and enforces the foreign keys that reference it.
+[[nodiscard]] std::shared_ptr<const WritePlan> create_write_plan(
+    const Relation& table, ModificationCause cause, StatementContext& context,
+    const Relation* routing_table = nullptr);
 
 }  // namespace quorate::sql

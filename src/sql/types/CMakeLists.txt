@@ -11,4 +11,8 @@ quorate_add_module(
   absl::strings
   absl::time
   Boost::headers
+  ICU::i18n
+  ICU::uc
   nlohmann_json::nlohmann_json)
+set_source_files_properties(collation.cc PROPERTIES COMPILE_DEFINITIONS
+                                                    QUORATE_STEMMER_VERSION="${STEMMER_VERSION}")

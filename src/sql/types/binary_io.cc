@@ -13,6 +13,7 @@
 #include "sql/types/datetime.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/text_encoding.h"
 #include "sql/types/user_types.h"
 #include "sql/types/value_formats.h"
 #include "sql/types/value_io.h"
@@ -226,7 +227,7 @@ Value read_timestamp(std::string_view& input, Type, const Context&) {
 }
 
 Value read_text(std::string_view& input, Type type, const Context& context) {
-  return parse_text_value(std::exchange(input, {}), type.drop_typmod(), context);
+  return parse_client_text(std::exchange(input, {}), type.drop_typmod(), context);
 }
 
 template <typename Integer>
@@ -294,15 +295,16 @@ constexpr BinaryFormat interval{[](std::string_view& input, Type, const Context&
                                   write_integer<std::int32_t>(output, value.get_interval().months);
                                 }};
 
-constexpr BinaryFormat jsonb{[](std::string_view& input, Type type, const Context& context) {
-                               if (read_integer<char>(input) != jsonb_version) {
-                                 throw_invalid_binary("unsupported jsonb version number");
-                               }
-                               return read_text(input, type, context);
-                             },
-                             [](std::string& output, const Value& value, Type, const Context&) {
-                               (output += jsonb_version) += value.get_string();
-                             }};
+constexpr BinaryFormat jsonb{
+    [](std::string_view& input, Type type, const Context& context) {
+      if (read_integer<char>(input) != jsonb_version) {
+        throw_invalid_binary("unsupported jsonb version number");
+      }
+      return read_text(input, type, context);
+    },
+    [](std::string& output, const Value& value, Type type, const Context& context) {
+      append_client_text(output += jsonb_version, value, type, context);
+    }};
 
 constexpr BinaryFormat numeric{
     [](std::string_view& input, Type, const Context&) { return read_numeric(input); },
@@ -312,7 +314,7 @@ constexpr BinaryFormat numeric{
 
 constexpr BinaryFormat record{read_record, write_record};
 
-constexpr BinaryFormat same_as_text{read_text, append_text_value};
+constexpr BinaryFormat same_as_text{read_text, append_client_text};
 
 constexpr BinaryFormat int2 = integer_format<std::int16_t>;
 constexpr BinaryFormat int4 = integer_format<std::int32_t>;

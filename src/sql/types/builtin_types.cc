@@ -15,7 +15,9 @@
 #include "sql/types/point.h"
 #include "sql/types/postgresql_objects.h"
 #include "sql/types/range.h"
+#include "sql/types/row_locator.h"
 #include "sql/types/sql_error.h"
+#include "sql/types/text_search/types.h"
 #include "sql/types/type_modifiers.h"
 #include "sql/types/value_formats.h"
 
@@ -171,6 +173,9 @@ void add_address_types(DescriptorList& list) {
   const auto position =
       make_family(TypeCategory::user, ValueKind::string, text::log_position, binary::fixed_string);
   list.add_type(position, types::pg_lsn, "pg_lsn", "pg_lsn", 8, 3221);
+  const auto locator =
+      make_family(TypeCategory::user, ValueKind::string, text::row_locator, binary::row_locator);
+  list.add_type(locator, types::tid, "tid", "tid", 6, 1010);
 }
 
 void add_bit_types(DescriptorList& list) {
@@ -203,6 +208,20 @@ void add_other_version_4_types(DescriptorList& list) {
   const auto point =
       make_family(TypeCategory::geometric, ValueKind::string, text::point, binary::fixed_string);
   list.add_type(point, types::point, "point", "point", 16, 1017).is_comparable = false;
+}
+
+void add_text_search_types(DescriptorList& list) {
+  const auto vector =
+      make_family(TypeCategory::user, ValueKind::string, text::tsvector, binary::tsvector);
+  list.add_type(vector, types::tsvector, "tsvector", "tsvector", -1, 3643);
+  const auto query =
+      make_family(TypeCategory::user, ValueKind::search_query, text::tsquery, binary::tsquery);
+  list.add_type(query, types::tsquery, "tsquery", "tsquery", -1, 3645);
+  auto identifier =
+      make_family(TypeCategory::numeric, ValueKind::integer, text::search_object, binary::oid);
+  identifier.is_object_identifier = true;
+  list.add_type(identifier, types::regconfig, "regconfig", "regconfig", 4, 3735);
+  list.add_type(identifier, types::regdictionary, "regdictionary", "regdictionary", 4, 3770);
 }
 
 void add_routine_types(DescriptorList& list) {
@@ -269,7 +288,7 @@ class TypeTable {
     }
     const std::size_t version_3_count = list.descriptors.size();
     for (const auto add_types : {add_address_types, add_bit_types, add_other_version_4_types,
-                                 add_range_types, add_routine_types}) {
+                                 add_range_types, add_routine_types, add_text_search_types}) {
       add_types(list);
     }
     for (TypeDescriptor& descriptor : std::span(list.descriptors).subspan(version_3_count)) {

@@ -15,6 +15,7 @@
 #include "sql/types/sql_error.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"
+#include "sql/types/text_search/query.h"
 
 namespace quorate::sql {
 namespace {
@@ -96,6 +97,8 @@ int compare_values_by_kind(const Value& left, const Value& right) {
     case ValueKind::caseless_string:
       return convert_to_lower_case(left.get_string())
           .compare(convert_to_lower_case(right.get_string()));
+    case ValueKind::search_query:
+      return get_query_tree_bytes(left).compare(get_query_tree_bytes(right));
     case ValueKind::floating:
       return compare_floats(left.get_double(), right.get_double());
     case ValueKind::numeric:

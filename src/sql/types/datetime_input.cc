@@ -1,4 +1,4 @@
-// Text input of date, time, timestamp and timestamptz under DateStyle "ISO, MDY".
+// Text input of date, time, timestamp and timestamptz.
 
 #include <algorithm>
 #include <cmath>
@@ -44,6 +44,9 @@ class DatetimeParser {
       : text_(text), type_(type), is_time_only_(type.is(types::time)), context_(context) {}
 
   std::int64_t parse_value() {
+    if (!is_time_only_ && read_canonical_fields()) {
+      return build_date_or_timestamp();
+    }
     DatetimeTokenList token_list;
     require_syntax(token_list.split_text(text_, is_time_only_ || type_.is(types::date)
                                                     ? date_or_time_byte_limit
@@ -60,6 +63,46 @@ class DatetimeParser {
  private:
   // What a keyword has announced the next number to be.
   enum class Label : std::uint8_t { none, time, unsupported_field, invalid_field };
+
+  // Reads a valid "2027-01-09 10:05:06.25+01" without tokens, as dumps have it; the fraction and
+  // the offset are optional. Changes nothing and returns false for any other text.
+  bool read_canonical_fields() {
+    constexpr std::string_view pattern = "0000-00-00 00:00:00";
+    const auto matches = [](char expected, char actual) {
+      return expected == '0' ? is_digit(actual) : actual == expected;
+    };
+    if (!std::ranges::equal(pattern, text_.substr(0, pattern.size()), matches)) {
+      return false;
+    }
+    const auto read_pair = [this](std::size_t offset) {
+      return (text_[offset] - '0') * 10 + (text_[offset + 1] - '0');
+    };
+    const CalendarDate date{100 * read_pair(0) + read_pair(2), read_pair(5), read_pair(8)};
+    ClockTime time{read_pair(11), read_pair(14), read_pair(17)};
+    std::size_t offset = pattern.size();
+    if (offset + 1 < text_.size() && text_[offset] == '.' && is_digit(text_[offset + 1])) {
+      ++offset;
+      for (std::int64_t scale = microseconds_per_second / 10;
+           scale > 0 && offset < text_.size() && is_digit(text_[offset]); scale /= 10) {
+        time.microseconds += scale * (text_[offset++] - '0');
+      }
+    }
+    const std::string_view zone = text_.substr(offset);
+    const bool has_offset = zone.size() == 3 && (zone[0] == '+' || zone[0] == '-') &&
+                            is_digit(zone[1]) && is_digit(zone[2]) && read_pair(offset + 1) <= 15;
+    if ((!zone.empty() && !has_offset) || date.year == 0 || date.month < 1 || date.month > 12 ||
+        date.day < 1 || !is_valid_date(date) || time.hours > 23 || time.minutes > 59 ||
+        time.seconds > 59) {
+      return false;
+    }
+    date_ = date;
+    time_ = time;
+    if (has_offset) {
+      offset_seconds_ = (zone[0] == '-' ? -3600 : 3600) * read_pair(offset + 1);
+    }
+    fields_ = date_fields;
+    return true;
+  }
 
   [[noreturn]] void throw_invalid_syntax() const {
     const std::string type_name = type_.is(types::timestamp) ? "timestamp"
@@ -208,7 +251,7 @@ class DatetimeParser {
     time_.microseconds = std::llrint(*fraction * microseconds_per_second);
   }
 
-  // Assigns a number to the next date field, in month, day, year order unless a year comes first.
+  // Assigns a number to the next date field, in the order of DateStyle unless a year comes first.
   void parse_date_number(std::string_view token, bool has_month_name) {
     std::string_view fraction = token;
     const std::optional<int> number = consume_integer<int>(fraction);
@@ -219,17 +262,25 @@ class DatetimeParser {
     }
     const bool is_long = token.size() >= 3;
     const FieldSet known = fields_ & date_fields;
+    const DateOrder order = context_.get_settings().date_order;
     if (known == date_fields) {
       parse_compact_number(token, false);
     } else if (known == year_field && token.size() == 3 && *number >= 1 && *number <= 366) {
       day_of_year_ = *number;
       add_fields(month_field | day_field);
     } else if (known == (month_field | day_field) ||
-               (is_long && (known == 0 || (known == month_field && has_month_name)))) {
+               ((is_long || order == DateOrder::year_first) &&
+                (known == 0 || (known == month_field && has_month_name)))) {
       date_.year = *number;
       has_two_digit_year_ = !is_long;
       add_fields(year_field);
-    } else if (!has_fields(month_field)) {
+    } else if (known == (year_field | month_field) && has_month_name && is_long &&
+               has_two_digit_year_) {
+      // The first number was the day.
+      date_.day = static_cast<int>(std::exchange(date_.year, *number));
+      has_two_digit_year_ = false;
+      add_fields(day_field);
+    } else if (!has_fields(month_field) && (known != 0 || order != DateOrder::day_first)) {
       date_.month = *number;
       add_fields(month_field);
     } else {

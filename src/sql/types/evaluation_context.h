@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -21,6 +22,7 @@ namespace quorate::sql {
 
 class VolatileCallHandler;
 struct RoutineReference;
+struct TextEncoding;
 
 struct EnumLabel {
   std::string name;
@@ -67,12 +69,28 @@ class TypeCatalog {
   return WallTime(Duration(timestamp + 946'684'800'000'000));
 }
 
+// The second half of DateStyle: MDY, DMY or YMD.
+enum class DateOrder : std::uint8_t { month_first, day_first, year_first };
+
 // The session settings on which a value can depend. Every such setting belongs here, so that
 // ExpressionKind::with_default_settings covers it.
 struct ValueSettings {
   TimeZone time_zone;  // UTC by default.
   int extra_float_digits = 1;
   bool prints_iso_intervals = false;
+  DateOrder date_order = DateOrder::month_first;
+  // default_text_search_config. Zero for "english".
+  std::uint16_t search_configuration_oid = 0;
+  // Those of pg_trgm, for similarity, word_similarity and strict_word_similarity.
+  std::array<double, 3> similarity_thresholds = {0.3, 0.6, 0.5};
+  // Also that of text in the binary formats. Null for UTF-8.
+  const TextEncoding* client_encoding = nullptr;
+
+  // Whether a setting has a value that release 0.3 does not accept.
+  [[nodiscard]] bool needs_version_4() const {
+    return date_order != DateOrder::month_first || search_configuration_oid != 0 ||
+           similarity_thresholds != std::array{0.3, 0.6, 0.5} || client_encoding != nullptr;
+  }
 };
 
 // Everything outside its arguments that a function, cast or input routine may use. A session keeps

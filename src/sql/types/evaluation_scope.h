@@ -56,11 +56,11 @@ class EvaluationScope {
     visit(bytes);
   }
 
- private:
-  static const EvaluationContext* find_context() {
+  [[nodiscard]] static const EvaluationContext* find_context() {
     return static_cast<const EvaluationContext*>(fiber_local_pointer);
   }
 
+ private:
   void* outer_context_;
 };
 

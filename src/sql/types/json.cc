@@ -1,6 +1,8 @@
 #include "sql/types/json.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <iterator>
 
 #include <boost/json/basic_parser_impl.hpp>
@@ -208,12 +210,126 @@ class Normalizer {
   std::vector<Member> members_;
 };
 
+constexpr std::size_t block_size = 16;
+using Block = char __attribute__((vector_size(block_size)));
+
+Block load_block(const char* bytes) {
+  Block block;
+  std::memcpy(&block, bytes, sizeof(block));
+  return block;
+}
+
+// Bit i is set if element i of a comparison of blocks is true.
+unsigned make_bit_mask(auto comparison) {
+  using Bits = bool __attribute__((ext_vector_type(block_size)));
+  return std::bit_cast<std::uint16_t>(__builtin_convertvector(comparison, Bits));
+}
+
 // The offset just past the string that opens at `offset`.
 std::size_t find_string_end(std::string_view json, std::size_t offset) {
-  for (++offset; json[offset] != '"'; ++offset) {
+  for (++offset; offset + block_size <= json.size(); offset += block_size) {
+    const Block block = load_block(&json[offset]);
+    if (const unsigned matches = make_bit_mask((block == '"') | (block == '\\')); matches != 0) {
+      offset += std::countr_zero(matches);
+      break;
+    }
+  }
+  for (; json[offset] != '"'; ++offset) {
     offset += json[offset] == '\\' ? 1 : 0;
   }
   return offset + 1;
+}
+
+// Follows the brackets and strings inside the container that `json` starts with.
+struct StructureScanner {
+  // Stops at end_offset, one byte later if that is escaped, or just past the container.
+  void scan_until(std::size_t end_offset) {
+    while (offset < end_offset && depth > 0) {
+      const std::size_t size = std::min(block_size, end_offset - offset);
+      if (!try_scan_block(size)) {
+        scan_bytes(offset + size);
+      }
+    }
+  }
+
+  bool try_scan_block(std::size_t size) {
+    if (offset + block_size > json.size()) {
+      return false;
+    }
+    const Block block = load_block(&json[offset]);
+    if (make_bit_mask(block == '\\') != 0) {
+      return false;
+    }
+    // Each bit becomes the parity of the quotes up to it.
+    unsigned string_bits = make_bit_mask(block == '"') ^ (is_in_string ? 1U : 0U);
+    for (unsigned shift = 1; shift < block_size; shift *= 2) {
+      string_bits ^= string_bits << shift;
+    }
+    // Square brackets differ from braces only in this bit.
+    const Block folded = block | '\x20';
+    const unsigned opening_bits = make_bit_mask(folded == '{');
+    for (unsigned bits =
+             (opening_bits | make_bit_mask(folded == '}')) & ~string_bits & ((1U << size) - 1);
+         bits != 0; bits &= bits - 1) {
+      const int index = std::countr_zero(bits);
+      depth += (opening_bits >> index & 1U) != 0 ? 1 : -1;
+      if (depth == 0) {
+        size = index + 1;
+        break;
+      }
+    }
+    is_in_string = (string_bits >> (size - 1) & 1U) != 0;
+    offset += size;
+    return true;
+  }
+
+  void scan_bytes(std::size_t end_offset) {
+    while (offset < end_offset && depth > 0) {
+      const char character = json[offset++];
+      if (character == '"') {
+        is_in_string = !is_in_string;
+      } else if (is_in_string) {
+        offset += character == '\\' ? 1 : 0;
+      } else {
+        depth += static_cast<int>(character == '[' || character == '{') -
+                 static_cast<int>(character == ']' || character == '}');
+      }
+    }
+  }
+
+  std::string_view json;
+  std::size_t offset = 1;
+  int depth = 1;
+  bool is_in_string = false;
+};
+
+// As find_substring(), whose preparation takes longer than the search of a small document.
+// `prefix` is a quoted key, a colon and a space.
+std::size_t find_member_prefix(std::string_view json, std::string_view prefix, std::size_t offset) {
+  if (prefix.size() > 2 * block_size) {
+    return find_substring(json, prefix, offset);
+  }
+  const std::size_t colon_offset = prefix.size() - 2;
+  for (; offset + colon_offset + block_size <= json.size(); offset += block_size) {
+    const auto match_byte = [&](std::size_t index) {
+      return load_block(&json[offset + index]) == prefix[index];
+    };
+    // The key's first and last byte, and the colon.
+    for (unsigned bits =
+             make_bit_mask(match_byte(1) & match_byte(colon_offset - 2) & match_byte(colon_offset));
+         bits != 0; bits &= bits - 1) {
+      if (const std::size_t start = offset + std::countr_zero(bits);
+          json.substr(start).starts_with(prefix)) {
+        return start;
+      }
+    }
+  }
+  for (; offset + prefix.size() <= json.size(); ++offset) {
+    if (json[offset + colon_offset] == ':' && json.substr(offset).starts_with(prefix)) {
+      return offset;
+    }
+  }
+  return std::string_view::npos;
 }
 
 // Precondition: `input` continues at least to the bracket that closes the enclosing container.
@@ -224,17 +340,13 @@ std::string_view consume_value(std::string_view& input) {
     });
   }
   std::size_t offset = 0;
-  int depth = 0;
-  do {
-    const char character = input[offset];
-    if (character == '"') {
-      offset = find_string_end(input, offset);
-      continue;
-    }
-    depth += static_cast<int>(character == '[' || character == '{') -
-             static_cast<int>(character == ']' || character == '}');
-    ++offset;
-  } while (depth > 0);
+  if (input[0] == '"') {
+    offset = find_string_end(input, 0);
+  } else {
+    StructureScanner scanner{input};
+    scanner.scan_until(input.size());
+    offset = scanner.offset;
+  }
   const std::string_view value = input.substr(0, offset);
   input.remove_prefix(offset);
   return value;
@@ -381,22 +493,11 @@ std::optional<std::string_view> find_jsonb_member(std::string_view jsonb, std::s
   std::string prefix;
   append_json_string(prefix, key);
   prefix += ": ";
-  // The structure is known up to this offset, which is outside every string.
-  std::size_t scanned_size = 1;
-  int depth = 0;
-  for (std::size_t offset = find_substring(jsonb, prefix, 1); offset != std::string_view::npos;
-       offset = find_substring(jsonb, prefix, offset + 1)) {
-    // A quote after a space opens a string, unless punctuation follows it. Before the first nested
-    // object, every key is at the top level.
-    const bool is_top_level_key = scanned_size == 1 && jsonb[offset - 1] == ' ' &&
-                                  key.find_first_of(",:]}") != 0 &&
-                                  jsonb.substr(0, offset).find('{', 1) == std::string_view::npos;
-    while (!is_top_level_key && scanned_size < offset) {
-      const char character = jsonb[scanned_size];
-      depth += static_cast<int>(character == '{') - static_cast<int>(character == '}');
-      scanned_size = character == '"' ? find_string_end(jsonb, scanned_size) : scanned_size + 1;
-    }
-    if (is_top_level_key || (scanned_size == offset && depth == 0)) {
+  StructureScanner scanner{jsonb};
+  for (std::size_t offset = find_member_prefix(jsonb, prefix, 1); offset != std::string_view::npos;
+       offset = find_member_prefix(jsonb, prefix, offset + 1)) {
+    scanner.scan_until(offset);
+    if (!scanner.is_in_string && scanner.depth == 1) {
       std::string_view rest = jsonb.substr(offset + prefix.size());
       return consume_value(rest);
     }

@@ -6,10 +6,12 @@
 #include <optional>
 
 #include "common/codec.h"
+#include "sql/types/collation.h"
 #include "sql/types/interval.h"
 #include "sql/types/json.h"
 #include "sql/types/numeric.h"
 #include "sql/types/text.h"
+#include "sql/types/text_search/query.h"
 
 namespace quorate::sql {
 namespace {
@@ -56,6 +58,15 @@ void append_terminated_key(std::string& output, unsigned tag, std::string_view b
   output += '\0';
 }
 
+void append_text_key(std::string& output, unsigned tag, std::string_view text,
+                     CollationId collation) {
+  if (collation.has_linguistic_order()) [[unlikely]] {
+    append_terminated_key(output, tag, make_sort_key(text, collation));
+  } else {
+    append_terminated_key(output, tag, text);
+  }
+}
+
 void invert_bytes(std::string& output, std::size_t start_offset) {
   for (std::size_t offset = start_offset; offset < output.size(); ++offset) {
     output[offset] = static_cast<char>(~output[offset]);
@@ -91,11 +102,11 @@ void append_numeric_body(std::string& output, const Value& value) {
   }
 }
 
-void append_json_body(std::string& output, std::string_view json) {
+void append_json_body(std::string& output, std::string_view json, CollationId collation) {
   const JsonKind kind = get_json_kind(json);
   output += static_cast<char>(3 + static_cast<int>(kind));
   if (kind == JsonKind::string) {
-    append_terminated_key(output, string_tag, decode_json_string(json));
+    append_text_key(output, string_tag, decode_json_string(json), collation);
   } else if (kind == JsonKind::number) {
     append_numeric_body(output, parse_numeric(json));
   } else if (kind == JsonKind::boolean) {
@@ -105,9 +116,9 @@ void append_json_body(std::string& output, std::string_view json) {
     append_integer_key(output, std::ssize(children));
     for (const JsonChild& child : children) {
       if (kind == JsonKind::object) {
-        append_json_body(output, child.key);
+        append_json_body(output, child.key, collation);
       }
-      append_json_body(output, child.value);
+      append_json_body(output, child.value, collation);
     }
   }
 }
@@ -122,11 +133,14 @@ void append_dimensions(std::string& output, std::span<const ArrayDimension> dime
   }
 }
 
-std::string make_opaque_body(const Value& value) {
+std::string make_opaque_body(const Value& value, CollationId collation) {
   std::string body;
   switch (value.get_kind()) {
     case ValueKind::caseless_string:
-      return convert_to_lower_case(value.get_string());
+      body = convert_to_lower_case(value.get_string());
+      return collation.has_linguistic_order() ? make_sort_key(body, collation) : body;
+    case ValueKind::search_query:
+      return std::string(get_query_tree_bytes(value));
     case ValueKind::floating:
       append_float_body(body, value.get_double());
       break;
@@ -142,12 +156,14 @@ std::string make_opaque_body(const Value& value) {
     case ValueKind::jsonb:
       // PostgreSQL sorts an empty top-level array before every other value.
       if (value.get_string() != "[]") {
-        append_json_body(body, value.get_string());
+        append_json_body(body, value.get_string(), collation);
       }
       break;
     default:
-      for (const Value& element : value.get_elements()) {
-        append_key(body, element);
+      for (std::size_t index = 0; const Value& element : value.get_elements()) {
+        append_key(body, element,
+                   {.collation =
+                        collation ? get_element_collation(value, index++, collation) : collation});
       }
       body += '\0';
       if (value.is_multidimensional()) {
@@ -221,7 +237,8 @@ Value decode_string_body(std::string_view body, KeyOrder order) {
       throw DecodeError("key ends inside an escape sequence");
     }
   }
-  return Value::from_string(bytes);
+  return Value::from_string(std::string_view(bytes).substr(
+      order.collation.has_linguistic_order() ? bytes.find('\0') + 1 : 0));
 }
 
 }  // namespace
@@ -236,13 +253,13 @@ void append_key(std::string& output, const Value& value, KeyOrder order) {
       append_integer_key(output, value.get_integer());
       break;
     case ValueKind::string:
-      append_terminated_key(output, string_tag, value.get_string());
+      append_text_key(output, string_tag, value.get_string(), order.collation);
       break;
     case ValueKind::padded_string:
-      append_terminated_key(output, opaque_tag, trim_padding(value.get_string()));
+      append_text_key(output, opaque_tag, trim_padding(value.get_string()), order.collation);
       break;
     default:
-      append_terminated_key(output, opaque_tag, make_opaque_body(value));
+      append_terminated_key(output, opaque_tag, make_opaque_body(value, order.collation));
   }
   if (order.is_descending) {
     invert_bytes(output, start_offset);

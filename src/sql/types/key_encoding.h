@@ -17,6 +17,8 @@ namespace quorate::sql {
 struct KeyOrder {
   bool is_descending = false;
   bool nulls_first = false;
+  // If set, the order is that of compare_collated(). An IndexKey stores it separately.
+  CollationId collation;
 
   friend bool operator==(KeyOrder, KeyOrder) = default;
   void serialize(auto& archive) { archive(is_descending, nulls_first); }

@@ -60,7 +60,7 @@ void add_other_case(CodePointRanges& ranges) {
   }
 }
 
-CodePointRanges get_class_ranges(std::string_view name) {
+CodePointRanges get_ascii_class(std::string_view name) {
   // Each pair of bytes is one range.
   static constexpr std::pair<std::string_view, std::string_view> classes[] = {
       {"alnum", "09AZaz"},   {"alpha", "AZaz"},   {"ascii", "\0\x7f"sv},
@@ -89,7 +89,9 @@ RegexNode make_parent(Kind kind, RegexNode child) {
 
 class RegexParser {
  public:
-  RegexParser(std::string_view pattern, std::string_view flags) : input_(pattern) {
+  RegexParser(std::string_view pattern, std::string_view flags, RegexLocale locale)
+      : input_(pattern), locale_(locale) {
+    require_determinate_collation(locale.collation, "regular expression");
     for (const char flag : flags) {
       if (flag != 'g' && !apply_option(flag)) {
         throw_sql_error(SqlState::invalid_parameter_value,
@@ -110,10 +112,48 @@ class RegexParser {
     if (!input_.empty()) {
       throw_invalid_regex("parentheses () not balanced");
     }
-    return {std::move(root), capture_count_};
+    return {std::move(root), capture_count_, has_unicode_classes_};
   }
 
  private:
+  CodePointRanges get_class_ranges(std::string_view name) {
+    name = ignores_case_ && (name == "lower" || name == "upper") ? "alpha" : name;
+    const CodePointRanges* ranges = find_unicode_class(name, locale_.collation);
+    if (ranges == nullptr) {
+      return get_ascii_class(name);
+    }
+    if (locale_.is_text_ascii) {
+      return {ranges->begin(),
+              std::ranges::upper_bound(*ranges, std::pair(U'\x7F', max_code_point))};
+    }
+    has_unicode_classes_ = true;
+    // Such a class takes as much memory as this many other elements.
+    atom_count_ += ranges->size() / 16;
+    return *ranges;
+  }
+
+  // The automata know only the word characters of ASCII.
+  RegexNode make_unicode_word_constraint(RegexConstraint constraint) {
+    RegexNode alternation{.kind = Kind::alternation};
+    const auto add_alternative = [&](bool follows_word, bool precedes_word) {
+      RegexNode& sequence = alternation.children.emplace_back();
+      for (const bool looks_behind : {true, false}) {
+        RegexNode& test = sequence.children.emplace_back(make_parent(
+            Kind::lookaround, {.kind = Kind::characters, .ranges = get_class_ranges("word")}));
+        test.looks_behind = looks_behind;
+        test.is_negated = !(looks_behind ? follows_word : precedes_word);
+      }
+    };
+    const bool is_boundary = constraint != RegexConstraint::not_word_boundary;
+    if (constraint != RegexConstraint::word_end) {
+      add_alternative(false, is_boundary);
+    }
+    if (constraint != RegexConstraint::word_start) {
+      add_alternative(true, !is_boundary);
+    }
+    return alternation;
+  }
+
   bool consume_token(std::string_view token) {
     const bool is_present = input_.starts_with(token);
     input_.remove_prefix(is_present ? token.size() : 0);
@@ -285,6 +325,9 @@ class RegexParser {
       throw_invalid_regex("quantifier operand invalid");
     }
     if (const std::optional<RegexConstraint> constraint = consume_constraint()) {
+      if (*constraint >= RegexConstraint::word_start && !locale_.is_text_ascii) {
+        return make_unicode_word_constraint(*constraint);
+      }
       return {.kind = Kind::constraint, .constraint = *constraint};
     }
     if (consume_character(input_, '(')) {
@@ -475,7 +518,9 @@ class RegexParser {
   }
 
   [[nodiscard]] RegexNode make_characters(CodePointRanges ranges, bool is_negated) const {
-    if (ignores_case_) {
+    if (ignores_case_ && locale_.collation.has_unicode_rules()) {
+      add_unicode_cases(ranges);
+    } else if (ignores_case_) {
       add_other_case(ranges);
     }
     if (is_negated && is_newline_excluded_) {
@@ -487,6 +532,8 @@ class RegexParser {
   }
 
   std::string_view input_;
+  RegexLocale locale_;
+  bool has_unicode_classes_ = false;
   std::size_t capture_count_ = 0;
   std::size_t atom_count_ = 0;
   int lookaround_depth_ = 0;
@@ -508,8 +555,8 @@ RegexTraits combine_traits(RegexTraits first, RegexTraits second) {
           first.has_captures || second.has_captures};
 }
 
-ParsedRegex parse_regex(std::string_view pattern, std::string_view flags) {
-  return RegexParser(pattern, flags).parse_pattern();
+ParsedRegex parse_regex(std::string_view pattern, std::string_view flags, RegexLocale locale) {
+  return RegexParser(pattern, flags, locale).parse_pattern();
 }
 
 void throw_invalid_regex(std::string_view reason) {

@@ -8,13 +8,20 @@
 #include <utility>
 #include <vector>
 
+#include "sql/types/collation.h"
+
 namespace quorate::sql {
 
 inline constexpr char32_t max_code_point = 0x10FFFF;
 inline constexpr int unbounded_repetition = -1;
 
-// Inclusive, sorted and disjoint.
-using CodePointRanges = std::vector<std::pair<char32_t, char32_t>>;
+struct RegexLocale {
+  CollationId collation;
+  // The pattern is applied to ASCII text only, so its classes need no other characters.
+  bool is_text_ascii = true;
+
+  friend bool operator==(RegexLocale, RegexLocale) = default;
+};
 
 enum class RegexConstraint : std::uint8_t {
   text_start,
@@ -67,11 +74,13 @@ struct RegexNode {
 struct ParsedRegex {
   RegexNode root;
   std::size_t capture_count = 0;
+  bool has_unicode_classes = false;
 };
 
 // `flags` are the letters of the regexp_* functions; "g" is ignored. Throws 2201B for an invalid
 // pattern, and 0A000 for back-references and collating elements.
-[[nodiscard]] ParsedRegex parse_regex(std::string_view pattern, std::string_view flags);
+[[nodiscard]] ParsedRegex parse_regex(std::string_view pattern, std::string_view flags,
+                                      RegexLocale locale = {});
 
 [[noreturn]] void throw_invalid_regex(std::string_view reason);
 

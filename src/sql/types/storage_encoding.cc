@@ -28,6 +28,7 @@ enum Tag : std::uint8_t {
   // From cluster version 4 on.
   multidimensional_tag = 18,
   caseless_string_tag = 19,
+  search_query_tag = 20,
   // The low bits of these hold the integer or the size.
   small_integer_tag = 0x40,
   short_string_tag = 0x80,
@@ -185,6 +186,8 @@ Value decode_multidimensional_array(std::string_view body, int depth) {
       return Value::from_string(body, ValueKind::padded_string);
     case caseless_string_tag:
       return Value::from_string(body, ValueKind::caseless_string);
+    case search_query_tag:
+      return Value::from_string(body, ValueKind::search_query);
     case multidimensional_tag:
       return decode_multidimensional_array(body, depth);
     case jsonb_tag:
@@ -307,6 +310,8 @@ void append_stored_value(std::string& output, const Value& value) {
       return append_sized(output, padded_string_tag, value.get_string());
     case ValueKind::caseless_string:
       return append_sized(output, caseless_string_tag, value.get_string());
+    case ValueKind::search_query:
+      return append_sized(output, search_query_tag, value.get_string());
     case ValueKind::jsonb:
       return append_sized(output, jsonb_tag, value.get_string());
     case ValueKind::interval: {

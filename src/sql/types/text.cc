@@ -93,6 +93,10 @@ void validate_utf8(std::string_view text) {
       position += 8;
       continue;
     }
+    if (static_cast<signed char>(*position) > 0) {
+      ++position;
+      continue;
+    }
     const char* const start = position;
     const auto code_point = Utf8::decode(position, end);
     if (code_point == 0 || code_point == boost::locale::utf::illegal ||

@@ -11,6 +11,13 @@ namespace quorate::sql {
 
 // Throws 22021 for invalid UTF-8 or a zero byte.
 void validate_utf8(std::string_view text);
+[[nodiscard]] constexpr bool is_ascii_text(std::string_view text) {
+  unsigned char bits = 0;
+  for (const char byte : text) {
+    bits |= static_cast<unsigned char>(byte);
+  }
+  return bits < 0x80;
+}
 
 // The following take valid UTF-8.
 [[nodiscard]] std::size_t count_characters(std::string_view text);

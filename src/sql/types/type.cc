@@ -52,8 +52,9 @@ Type get_element_type(Type array_type) {
   const Oid element_oid = get_descriptor(array_type).element_oid;
   const Oid domain_oid = is_domain_type(array_type) ? 0 : get_defining_oid(array_type.domain_oid);
   return array_type.is_user_defined()
-             ? Type{array_type.oid - 1, array_type.typmod, element_oid, domain_oid}
-             : Type{element_oid, array_type.typmod, 0, domain_oid};
+             ? Type{array_type.oid - 1, array_type.typmod, static_cast<std::uint16_t>(element_oid),
+                    array_type.collation, domain_oid}
+             : Type{element_oid, array_type.typmod, 0, array_type.collation, domain_oid};
 }
 
 Type get_scalar_type(Type type) {
@@ -64,8 +65,12 @@ Type get_array_type(Type element_type) {
   if (const Oid array_oid = get_descriptor(element_type).array_oid; array_oid != 0) {
     const Oid domain_oid = is_domain_type(element_type) ? element_type.domain_oid + 1 : 0;
     return element_type.is_user_defined()
-               ? Type{element_type.oid + 1, element_type.typmod, array_oid, domain_oid}
-               : Type{array_oid, element_type.typmod, 0, domain_oid};
+               ? Type{element_type.oid + 1, element_type.typmod,
+                      static_cast<std::uint16_t>(array_oid), element_type.collation, domain_oid}
+               : Type{array_oid, element_type.typmod, 0, element_type.collation, domain_oid};
+  }
+  if (is_domain_type(element_type) && is_array_type(element_type)) {
+    throw_unsupported("an array of a domain over an array");
   }
   if (is_domain_type(element_type) && is_array_type(element_type)) {
     throw_unsupported("an array of a domain over an array");

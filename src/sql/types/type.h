@@ -6,6 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "sql/types/collation_id.h"
+
 namespace quorate::sql {
 
 class TypeCatalog;
@@ -39,7 +41,9 @@ struct Type {
   std::int32_t typmod = -1;
   // For a user-defined type, the TypeDescriptor by which its values behave, so that no use of a
   // value needs the catalog to classify it. Zero for other types.
-  Oid descriptor_oid = 0;
+  std::uint16_t descriptor_oid = 0;
+  // That of a column, a domain or an expression. Comparisons ignore it.
+  CollationId collation;
   // The OID of a domain, or of an array of it. The other fields are then those of its base type, or
   // of an array of that, so only a conversion to this type needs to know.
   Oid domain_oid = 0;
@@ -54,7 +58,7 @@ struct Type {
   [[nodiscard]] constexpr std::int32_t get_declared_typmod() const {
     return domain_oid != 0 ? -1 : typmod;
   }
-  // These three remove the domain.
+  // These three remove the domain and the collation.
   [[nodiscard]] constexpr Type get_base_type() const { return replace_typmod(typmod); }
   [[nodiscard]] constexpr Type replace_typmod(std::int32_t new_typmod) const {
     return {oid, new_typmod, descriptor_oid};
@@ -69,25 +73,31 @@ struct Type {
   // Earlier releases had only enums, with even OIDs, and stored no descriptor. Any other descriptor
   // is stored in the upper half of the OID, which those releases refuse.
   void serialize(auto& archive) {
-    const auto get_default_descriptor = [this]() -> Oid {
+    const auto get_default_descriptor = [this]() -> std::uint16_t {
       return is_user_defined() ? enum_descriptor_oid + oid % 2 : 0;
     };
     constexpr std::uint64_t domain_flag = std::uint64_t{1} << 48U;
+    constexpr std::uint64_t collation_flag = domain_flag << 1U;
     const std::uint64_t stored_descriptor =
         descriptor_oid == get_default_descriptor() ? 0 : descriptor_oid;
-    const std::uint64_t own_bits =
-        (domain_oid != 0 ? domain_flag : 0) | (stored_descriptor << 32U) | oid;
+    const std::uint64_t own_bits = (collation ? collation_flag : 0) |
+                                   (domain_oid != 0 ? domain_flag : 0) |
+                                   (stored_descriptor << 32U) | oid;
     std::uint64_t bits = own_bits;
     archive(bits, typmod);
     // Encoding must not write to a type, which threads may share.
     if (bits != own_bits) {
       oid = static_cast<Oid>(bits);
-      descriptor_oid = static_cast<Oid>((bits & ~domain_flag) >> 32U);
+      descriptor_oid = static_cast<std::uint16_t>(bits >> 32U);
       descriptor_oid = descriptor_oid != 0 ? descriptor_oid : get_default_descriptor();
       domain_oid = 0;
+      collation = {};
     }
     if ((bits & domain_flag) != 0) {
       archive(domain_oid);
+    }
+    if ((bits & collation_flag) != 0) {
+      archive(collation);
     }
   }
 };

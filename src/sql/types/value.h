@@ -39,6 +39,8 @@ enum class ValueKind : std::uint8_t {
   record,
   // citext: the case of ASCII letters does not take part in comparisons.
   caseless_string,
+  // tsquery: weights and prefix flags do not take part in comparisons.
+  search_query,
 };
 
 struct Interval {

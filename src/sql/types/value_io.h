@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "sql/types/evaluation_context.h"
+#include "sql/types/text_encoding.h"
 #include "sql/types/type.h"
 #include "sql/types/value.h"
 
@@ -22,6 +23,25 @@ void append_text_value(std::string& output, const Value& value, Type type,
                        const EvaluationContext& context);
 void append_binary_value(std::string& output, const Value& value, Type type,
                          const EvaluationContext& context);
+
+// As parse_text_value() and append_text_value(), in the session's client_encoding.
+[[nodiscard]] inline Value parse_client_text(std::string_view bytes, Type type,
+                                             const EvaluationContext& context) {
+  if (const TextEncoding* encoding = context.settings.client_encoding;
+      encoding != nullptr && !context.uses_default_settings) [[unlikely]] {
+    return parse_text_value(encoding->decode_text(bytes), type, context);
+  }
+  return parse_text_value(bytes, type, context);
+}
+inline void append_client_text(std::string& output, const Value& value, Type type,
+                               const EvaluationContext& context) {
+  const std::size_t offset = output.size();
+  append_text_value(output, value, type, context);
+  if (const TextEncoding* encoding = context.settings.client_encoding;
+      encoding != nullptr && !context.uses_default_settings) [[unlikely]] {
+    encoding->encode_suffix(output, offset);
+  }
+}
 
 // With a length prefix, which is -1 for NULL.
 void append_sized_binary_value(std::string& output, const Value& value, Type type,

@@ -62,7 +62,9 @@ class DeadlineVerifier {
         row_(table.columns.size()) {
     indexes_.reserve(encoders_.size());
     for (const IndexEntryEncoder& encoder : encoders_) {
-      indexes_.emplace_back(table, encoder, context);
+      if (!encoder.has_tokens()) {
+        indexes_.emplace_back(table, encoder, context);
+      }
     }
   }
 
@@ -77,6 +79,15 @@ class DeadlineVerifier {
     transaction_.put(row.get_key(), row.get_value(), deadline);
     std::string entry_key;
     std::string entry_value;
+    for (const IndexEntryEncoder& encoder : encoders_) {
+      if (encoder.has_tokens()) {
+        RowDecoder(decoder_.get_table(), encoder.get_columns())
+            .decode_row(row.get_key(), row.get_value(), row_);
+        encoder.visit_entries(entry_key, row_, strip_storage_prefix(row.get_key()),
+                              *context_.evaluation,
+                              [&](EntryKind) { transaction_.put(entry_key, {}, deadline); });
+      }
+    }
     for (InheritedIndex& index : indexes_) {
       const EntryKind kind = index.compute_entry(row.get_key(), row.get_value(), entry_key);
       if (kind != EntryKind::absent &&

@@ -80,9 +80,9 @@ class TableDatabase final : public Database {
     return absl::OkStatus();
   }
 
-  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+  absl::Status ingest(std::span<RowIterator* const> parts, const DiscardedRanges& discarded_ranges,
                       const StorageState& state) override {
-    absl::Status status = store_->ingest(rows, discarded_ranges, state);
+    absl::Status status = store_->ingest(parts, discarded_ranges, state);
     poll_backlog();
     // Merges are then behind for lack of space.
     if (absl::IsUnavailable(status) &&

@@ -1,6 +1,7 @@
 #include "storage/tables/table_store.h"
 
 #include <algorithm>
+#include <future>
 #include <utility>
 
 #include "common/status_macros.h"
@@ -146,11 +147,11 @@ void TableStore::delete_unused_files() {
   files_.delete_unused_files();
 }
 
-std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
-                                                  const DiscardedRanges& discarded_ranges,
-                                                  const StorageState& state) {
+std::vector<Extent> TableStore::write_flushed_part(RowIterator& rows, RunNumber run,
+                                                   const DiscardedRanges& discarded_ranges,
+                                                   const StorageState& state) {
   const std::shared_ptr<const Layout> layout = get_layout();
-  RunWriter writer = make_writer(options_.flush_pacer, ++last_run_, state, options_.max_file_size);
+  RunWriter writer = make_writer(options_.flush_pacer, run, state, options_.max_file_size);
   const Partition* partition = layout->get_partitions().data();
   while (const StoredRow* row = rows.read_next()) {
     if (!is_key_less(row->key, partition->range.end)) {
@@ -166,7 +167,25 @@ std::vector<Extent> TableStore::write_flushed_run(RowIterator& rows,
   return writer.finish_run();
 }
 
-absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+std::vector<Extent> TableStore::write_flushed_run(std::span<RowIterator* const> parts,
+                                                  const DiscardedRanges& discarded_ranges,
+                                                  const StorageState& state) {
+  const auto write_part = [&, run = ++last_run_](RowIterator* rows) {
+    return write_flushed_part(*rows, run, discarded_ranges, state);
+  };
+  std::vector<std::future<std::vector<Extent>>> later_parts;
+  for (RowIterator* rows : parts.subspan(1)) {
+    later_parts.push_back(std::async(std::launch::async, write_part, rows));
+  }
+  std::vector<Extent> extents = write_part(parts.front());
+  for (auto& part : later_parts) {
+    std::ranges::move(part.get(), std::back_inserter(extents));
+  }
+  return extents;
+}
+
+absl::Status TableStore::ingest(std::span<RowIterator* const> parts,
+                                const DiscardedRanges& discarded_ranges,
                                 const StorageState& state) {
   // A discard may free the space that merges are waiting for.
   if (compute_merge_debt(*get_layout()) >= 1 && !frees_space(*get_layout(), discarded_ranges)) {
@@ -174,7 +193,7 @@ absl::Status TableStore::ingest(RowIterator& rows, const DiscardedRanges& discar
     return failure_.ok() ? absl::UnavailableError("merges are behind") : failure_;
   }
   absl::Status status = catch_error([&] {
-    LayoutEdit edit{.added_extents = write_flushed_run(rows, discarded_ranges, state)};
+    LayoutEdit edit{.added_extents = write_flushed_run(parts, discarded_ranges, state)};
     for (const DiscardedRange& range : discarded_ranges.get_ranges()) {
       edit.removed_regions.push_back({range.begin, range.end});
     }

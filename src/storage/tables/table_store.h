@@ -71,7 +71,7 @@ class TableStore final : public SnapshotSource {
   ~TableStore() override;
 
   // See Database::ingest().
-  absl::Status ingest(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+  absl::Status ingest(std::span<RowIterator* const> parts, const DiscardedRanges& discarded_ranges,
                       const StorageState& state);
   [[nodiscard]] StorageState get_state() const { return get_flushed_state()->get_state(); }
   [[nodiscard]] std::shared_ptr<const Layout> get_layout() const {
@@ -111,7 +111,11 @@ class TableStore final : public SnapshotSource {
   [[nodiscard]] FormatVersion choose_format_version(const StorageState& state) const;
   [[nodiscard]] RunWriter make_writer(WritePacer* pacer, RunNumber run, const StorageState& state,
                                       std::uint64_t file_size);
-  std::vector<Extent> write_flushed_run(RowIterator& rows, const DiscardedRanges& discarded_ranges,
+  std::vector<Extent> write_flushed_part(RowIterator& rows, RunNumber run,
+                                         const DiscardedRanges& discarded_ranges,
+                                         const StorageState& state);
+  std::vector<Extent> write_flushed_run(std::span<RowIterator* const> parts,
+                                        const DiscardedRanges& discarded_ranges,
                                         const StorageState& state);
   std::vector<Extent> write_merged_run(const MergeStep& step);
   // These two require commit_mutex_.

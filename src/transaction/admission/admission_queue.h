@@ -47,7 +47,7 @@ class AdmissionQueue : public std::enable_shared_from_this<AdmissionQueue> {
                ? nullptr
                : acquire_bulk_permit(byte_count, client);
   }
-  // The same for a part of a large transaction, however small it is.
+  // The same for a part of a large transaction or one with many keys, however small it is.
   [[nodiscard]] AdmissionPermit acquire_bulk_permit(std::size_t byte_count,
                                                     TransactionClient* client);
   // The same for the entry that ends a staged commit. It is small, but takes a table of every

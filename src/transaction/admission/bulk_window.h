@@ -15,14 +15,21 @@ class BulkWindow {
  public:
   static constexpr std::size_t min_size = std::size_t{96} << 10U;
   static constexpr std::size_t max_size = std::size_t{8} << 20U;
-  static constexpr Duration target_queue_delay = std::chrono::milliseconds(10);
+  // The p99 of small commits rises by about twice this. See journal/admission.md.
+  static constexpr Duration target_queue_delay = std::chrono::milliseconds(4);
   // While no small commit would wait in the queue.
   static constexpr Duration idle_target_queue_delay = std::chrono::milliseconds(60);
 
   void set_has_small_commits(bool has_small_commits) { has_small_commits_ = has_small_commits; }
+<<<<<<< HEAD
   // Measures the base latency again if the routes of a commit may have become longer. See
   // ClusterLoad for the values.
   void update_routes(std::uint64_t view_id, Duration round_trip_sum, MonotonicTime current_time);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  // Returns to min_size and measures the base latency again, from later admissions only.
+  void restart_measurement(MonotonicTime current_time);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
   void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,
                       MonotonicTime current_time);
@@ -40,12 +47,17 @@ class BulkWindow {
   // The minimum latencies of the current and the previous period.
   std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};
   MonotonicTime period_start_time_;
+<<<<<<< HEAD
   // Write-sets that were admitted earlier are ignored.
   MonotonicTime measurement_start_time_;
   std::uint64_t view_id_ = 0;
   Duration round_trip_sum_{0};
   // When the base latency was measured.
   Duration base_round_trip_sum_{0};
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  MonotonicTime measurement_start_time_;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate

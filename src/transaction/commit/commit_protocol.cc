@@ -87,6 +87,9 @@ void CommitProtocol::handle_outcome(Outcome outcome) {
   }
   switch (phase_) {
     case Phase::staging:
+      if (outcome.kind == OutcomeKind::committed) {
+        staged_->record_fragment_entry(fragments_.front(), outcome.sequence_number);
+      }
       handle_fragment_outcome(outcome.kind);
       break;
     case Phase::submitting:
@@ -261,6 +264,9 @@ void CommitProtocol::handle_commit_outcome(Outcome outcome) {
     // The sequencer certified ranges that are wider than the keys.
     is_lock_due_ = ++staged_rejection_count_ >= max_staged_rejection_count;
     phase_ = Phase::revalidating;
+    if (is_lock_due_ && !options_.may_lock_keys) {
+      handle_conflict(std::move(outcome.verdict));
+    }
   }
 }
 

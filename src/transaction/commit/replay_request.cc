@@ -5,6 +5,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "transaction/workspace/log_record.h"
+
 namespace quorate {
 namespace {
 
@@ -17,6 +19,41 @@ MutationList decode_mutations(std::string_view mutations) {
     list.push_back(mutation);
   }
   return list;
+}
+
+// Appends the log records of both encodings, in the order of their commands.
+void merge_log_records(std::string& mutations, std::string_view replayed,
+                       std::string_view retained) {
+  const auto list_records = [](std::string_view source) {
+    MutationList list;
+    visit_log_records(source, [&](const Mutation& record) { list.push_back(record); });
+    return list;
+  };
+  const auto get_order = [](const Mutation& record) {
+    return decode<LogRecordKey>(record.key).order;
+  };
+  MutationList records;
+  std::ranges::merge(list_records(replayed), list_records(retained), std::back_inserter(records),
+                     {}, get_order, get_order);
+  for (const Mutation& record : records) {
+    append_mutation(mutations, record);
+  }
+}
+
+// A replay numbers only its own commands, so each record gets its position among those.
+void append_retained_records(std::string& mutations, const WriteBuffer& writes,
+                             const CommandList& replayed_commands) {
+  for (WriteBuffer::LogRecordReader records(writes);
+       const BufferedWrite* write = records.read_next();) {
+    auto key = decode<LogRecordKey>(write->mutation.key);
+    if (!std::ranges::binary_search(replayed_commands, key.get_command())) {
+      const auto earlier_count =
+          std::ranges::upper_bound(replayed_commands, key.get_last_command()) -
+          replayed_commands.begin();
+      key.order = 2 * static_cast<std::uint32_t>(earlier_count) + 1;
+      append_mutation(mutations, {MutationKind::log_record, encode(key), write->mutation.value});
+    }
+  }
 }
 
 bool has_conflict(std::string_view read_set, const MutationList& mutations) {
@@ -71,6 +108,9 @@ WriteSet make_retained_write_set(const Workspace& workspace, const CommandList& 
       append_mutation(retained.mutations, mutation);
     }
   }
+  if (workspace.writes.has_log_records()) {
+    append_retained_records(retained.mutations, workspace.writes, replayed_commands);
+  }
   return retained;
 }
 
@@ -82,7 +122,7 @@ std::optional<WriteSet> combine_write_sets(WriteSet replayed, const WriteSet& re
       has_conflict(replayed.read_set, retained_mutations)) {
     return std::nullopt;
   }
-  if (!retained_mutations.empty()) {
+  if (!retained.mutations.empty()) {
     MutationList merged(replayed_mutations.size() + retained_mutations.size());
     std::ranges::merge(replayed_mutations, retained_mutations, merged.begin(), is_key_less,
                        &Mutation::key, &Mutation::key);
@@ -90,6 +130,9 @@ std::optional<WriteSet> combine_write_sets(WriteSet replayed, const WriteSet& re
     mutations.reserve(replayed.mutations.size() + retained.mutations.size());
     for (const Mutation& mutation : merged) {
       append_mutation(mutations, mutation);
+    }
+    if (mutations.size() < replayed.mutations.size() + retained.mutations.size()) {
+      merge_log_records(mutations, replayed.mutations, retained.mutations);
     }
     replayed.mutations = std::move(mutations);
   }

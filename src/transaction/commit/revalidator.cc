@@ -29,7 +29,8 @@ Revalidator::Revalidator(const Workspace& workspace, const Storage& storage,
       sequence_number_(workspace.snapshot->get_sequence_number()),
       base_snapshot_(workspace.snapshot) {
   const std::uint64_t key_count = workspace_.writes.get_index().estimate_key_count();
-  if (key_count >= min_large_row_count && workspace_.own_entries.empty()) {
+  if (key_count >= min_large_row_count && workspace_.own_entries.empty() &&
+      workspace_.catalog_merger == nullptr) {
     remaining_log_size_ = key_count * log_size_per_key;
   }
 }

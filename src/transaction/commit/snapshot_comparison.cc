@@ -7,6 +7,7 @@
 
 #include "runtime/fiber.h"
 #include "transaction/errors.h"
+#include "transaction/schema_keys.h"
 #include "transaction/snapshot_reads.h"
 
 namespace quorate {
@@ -49,6 +50,13 @@ std::optional<Verdict> SnapshotComparison::find_conflict(const CertifiedRead& re
     return find_range_conflict({read.key, read.range_end});
   }
   const RowVersion version = read_row(later_, read.key, nullptr);
+  if (merging_workspace_ != nullptr && is_catalog_summary_key(read.key)) [[unlikely]] {
+    const bool is_compatible = read.key != catalog_header_key ||
+                               version == read_row(original_, read.key, nullptr) ||
+                               merging_workspace_->catalog_merger->can_merge_changes(
+                                   *merging_workspace_, original_, later_);
+    return is_compatible ? std::nullopt : std::optional(make_conflict(read.key, version));
+  }
   // A present row is unchanged if it is old enough, which saves the second read.
   const bool is_changed =
       version.is_present() ? std::ranges::count(ignored_entries_, version.sequence_number) == 0 &&
@@ -105,7 +113,7 @@ void SnapshotComparison::throw_if_conflict(const std::optional<Verdict>& verdict
 
 void SnapshotComparison::validate_keys(std::span<const std::string_view> keys) {
   for (const std::string_view key : keys) {
-    throw_if_conflict(find_conflict({.key = key}));
+    validate_key(key);
   }
 }
 

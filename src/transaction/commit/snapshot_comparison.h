@@ -17,10 +17,14 @@ class SnapshotComparison final : public CommitHistory {
  public:
   SnapshotComparison(const Snapshot& original, const Snapshot& later)
       : original_(original), later_(later) {}
-  // Ignores the separate commits of `workspace`, which must not change meanwhile.
+  // Both ignore the separate commits of `workspace`, which must not change meanwhile, and the
+  // schema changes that it can merge.
   SnapshotComparison(const Workspace& workspace, const Snapshot& later)
-      : original_(*workspace.snapshot),
+      : SnapshotComparison(workspace, *workspace.snapshot, later) {}
+  SnapshotComparison(const Workspace& workspace, const Snapshot& original, const Snapshot& later)
+      : original_(original),
         later_(later),
+        merging_workspace_(workspace.catalog_merger != nullptr ? &workspace : nullptr),
         ignored_entries_(workspace.own_entries),
         ignored_removals_(workspace.own_removed_keys) {}
 
@@ -30,6 +34,7 @@ class SnapshotComparison final : public CommitHistory {
   void validate_transaction(const ReadSet& reads, const WriteBuffer& writes);
   // The same for encoded reads.
   void validate_reads(std::string_view reads) { throw_if_conflict(find_first_conflict(reads)); }
+  void validate_key(std::string_view key) { throw_if_conflict(find_conflict({.key = key})); }
   // The keys and rows compared so far.
   [[nodiscard]] std::uint64_t get_compared_count() const { return compared_count_; }
 
@@ -41,6 +46,7 @@ class SnapshotComparison final : public CommitHistory {
 
   const Snapshot& original_;
   const Snapshot& later_;
+  const Workspace* merging_workspace_ = nullptr;
   std::span<const SequenceNumber> ignored_entries_;
   std::span<const std::string> ignored_removals_;
   std::uint64_t compared_count_ = 0;

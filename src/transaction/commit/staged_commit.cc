@@ -3,14 +3,26 @@
 #include <limits>
 
 #include "transaction/errors.h"
+#include "transaction/workspace/log_record.h"
 
 namespace quorate {
+namespace {
+
+// No cover lists this many keys exactly. All commits wait while the sequencer receives and
+// certifies its ranges, so it keeps only the largest gaps.
+constexpr std::size_t min_coarsely_covered_key_count = 65'536;
+constexpr std::size_t coarse_cover_size = std::size_t{16} << 10U;
+
+}  // namespace
 
 StagedCommit::StagedCommit(const Workspace& workspace, const StagingOptions& options)
     : workspace_(workspace),
       options_(options),
       builder_(options.stage_id, options.expiry, options.sizes),
       reader_(workspace.writes.get_index().read_entries()) {
+  if (workspace.writes.get_index().estimate_key_count() >= min_coarsely_covered_key_count) {
+    options_.cover_size = std::min(options_.cover_size, coarse_cover_size);
+  }
   workspace.writes.visit_discards([&](const Mutation& discard) { builder_.add_mutation(discard); });
 }
 
@@ -20,13 +32,65 @@ std::string StagedCommit::take_fragments() {
       written_keys_.append_key(entry->key, options_.cover_size);
       if (entry->latest_write != nullptr) {
         builder_.add_mutation(entry->get_mutation());
+        if (entry->latest_write->run_size != 0) {
+          add_bulk_puts();
+        }
       }
     } else {
       builder_.finish_block();
       has_read_all_writes_ = true;
     }
   }
-  return builder_.get_pending_size() > 0 ? builder_.take_fragments(options_.write_set_size) : "";
+  return builder_.get_pending_size() > 0 ? builder_.take_fragments(options_.write_set_size)
+                                         : take_log_record_fragment();
+}
+
+void StagedCommit::add_bulk_puts() {
+  const std::optional<RowSegment> puts = reader_.read_slice(builder_.get_free_block_size());
+  if (!puts) {
+    return;
+  }
+  builder_.extend_block(puts->get_encoded_puts(), puts->get_last_key());
+  // A key that joins the last interval covers the keys before it, so most need not be read.
+  for (std::size_t covered_count = 0, step = 1; covered_count < puts->get_count();) {
+    step = std::min(step, puts->get_count() - covered_count);
+    const std::string_view key = puts->get_key(covered_count + step - 1);
+    const bool is_merged = written_keys_.should_merge(key);
+    if (is_merged || step == 1) {
+      written_keys_.append_key(key, options_.cover_size);
+      covered_count += step;
+    }
+    step = is_merged ? 2 * step : std::max<std::size_t>(step / 4, 1);
+  }
+}
+
+std::string StagedCommit::take_log_record_fragment() {
+  while (record_buffer_.size() - taken_record_size_ < options_.write_set_size) {
+    const BufferedWrite* write = log_records_.read_next();
+    if (write == nullptr) {
+      break;
+    }
+    record_buffer_.erase(0, std::exchange(taken_record_size_, 0));
+    append_mutation(record_buffer_, write->mutation);
+    log_record_kinds_ |= get_kind_bit(decode<LogRecordKey>(write->mutation.key).kind);
+  }
+  const std::string_view fragment =
+      std::string_view(record_buffer_).substr(taken_record_size_, options_.write_set_size);
+  std::string mutations;
+  if (!fragment.empty()) {
+    const LogRecordKey key{LogRecordKind::fragment,
+                           static_cast<std::uint32_t>(log_record_entries_.size())};
+    append_mutation(mutations, {MutationKind::log_record, encode(key), fragment});
+    log_record_entries_.emplace_back();
+    taken_record_size_ += fragment.size();
+  }
+  return mutations;
+}
+
+void StagedCommit::record_fragment_entry(std::string_view mutations, SequenceNumber entry) {
+  visit_log_records(mutations, [&](const Mutation& fragment) {
+    log_record_entries_.at(decode<LogRecordKey>(fragment.key).order) = entry;
+  });
 }
 
 std::string StagedCommit::encode_fragment_discard() const {
@@ -41,8 +105,11 @@ WriteSet StagedCommit::make_write_set(SequenceNumber valid_sequence_number) cons
   workspace_.writes.verify_files();
   const WallTime earliest_expiry =
       std::min(options_.expiry, workspace_.reads.get_earliest_expiry());
-  WriteSet write_set{begin_read_set({valid_sequence_number, earliest_expiry}),
-                     encode(builder_.get_staged_mutations()), /*is_staged=*/true};
+  StagedMutations staged = builder_.get_staged_mutations();
+  staged.log_record_entries = log_record_entries_;
+  staged.log_record_kinds = log_record_kinds_;
+  WriteSet write_set{begin_read_set({valid_sequence_number, earliest_expiry}), encode(staged),
+                     /*is_staged=*/true};
   if (write_set.mutations.size() > max_direct_mutations_size) {
     throw TransactionLimitError(fmt::format("transaction's dropped key ranges exceed {} MiB",
                                             max_direct_mutations_size >> 20U));

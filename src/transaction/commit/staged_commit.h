@@ -35,6 +35,8 @@ class StagedCommit {
   [[nodiscard]] const StagingOptions& get_options() const { return options_; }
   // Returns the mutations that store the next fragments, or nothing after the last.
   [[nodiscard]] std::string take_fragments();
+  // `mutations` is a result of take_fragments() that has committed as `entry`.
+  void record_fragment_entry(std::string_view mutations, SequenceNumber entry);
   // Returns a mutation that removes every fragment.
   [[nodiscard]] std::string encode_fragment_discard() const;
 
@@ -49,12 +51,23 @@ class StagedCommit {
   void throw_if_fragments_expire_first() const;
 
  private:
+  // Fills the open block with the next puts, as far as they belong to a bulk insert.
+  void add_bulk_puts();
+  [[nodiscard]] std::string take_log_record_fragment();
+
   const Workspace& workspace_;
   StagingOptions options_;
   StagedMutationsBuilder builder_;
   KeyIntervalSet written_keys_;
   WriteIndex::Reader reader_;
   bool has_read_all_writes_ = false;
+  WriteBuffer::LogRecordReader log_records_{workspace_.writes};
+  // Encoded log records. Those before taken_record_size_ are in fragments.
+  std::string record_buffer_;
+  std::size_t taken_record_size_ = 0;
+  // See StagedMutations.
+  std::vector<SequenceNumber> log_record_entries_;
+  std::uint32_t log_record_kinds_ = 0;
 };
 
 }  // namespace quorate

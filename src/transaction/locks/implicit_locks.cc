@@ -18,6 +18,7 @@ constexpr int min_locking_abort_count = 2;
 constexpr int min_covering_abort_count = 4;
 constexpr std::size_t min_large_key_count = 1024;
 constexpr std::size_t max_compared_key_count = 16;
+constexpr std::size_t max_remembered_size = 2048;
 // Every node's applier indexes the intervals of a request in one step.
 constexpr std::size_t max_cover_size = std::size_t{64} << 10U;
 // A client that pauses between statements delays other writers by at most this much.
@@ -392,7 +393,7 @@ std::vector<LockMode> ImplicitLocks::choose_interval_modes(const ConflictHistory
   return std::ranges::count(modes, LockMode::share) > 0 ? modes : std::vector<LockMode>();
 }
 
-void ImplicitLocks::record_conflict(const ConflictError& conflict) {
+void ImplicitLocks::record_conflict(const ConflictError& conflict, bool is_at_commit) {
   SessionLocks* session = requester_.find_session();
   const bool is_client_retriable = kind_ == AttemptKind::client_retriable;
   // No lock prevents the expiry of a row, which has no key.
@@ -414,11 +415,22 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
     return !history_->interval_modes.empty() &&
            2 * get_attempt_duration() < get_lifetime(history_->attempt_duration);
   };
-  if (!history_ || (retry_lock_ && !retry_lock_->is_granted() && !has_given_way())) {
+  // No lock on the previous attempt's keys could have prevented this loss, as when a client draws
+  // new keys for each retry.
+  const auto is_unrelated = [&] {
+    return history_->certified_keys && !history_->certified_keys->contains(conflict.key) &&
+           !overlaps_range(*history_, find_read_interval(conflict.key).get_range());
+  };
+  transaction_.record_cursor_ranges();
+  if (!history_ || (retry_lock_ && !retry_lock_->is_granted() && !has_given_way()) ||
+      (is_row_key(conflict.key) && is_unrelated())) {
     history_ = std::make_unique<ConflictHistory>();
   }
-  transaction_.record_cursor_ranges();
   ConflictHistory& history = *history_;
+  history.certified_keys.reset();
+  if (is_at_commit && is_client_retriable && !is_large) {
+    history.certified_keys.emplace(cover_keys(), max_remembered_size);
+  }
   if (++history.abort_count >= min_covering_abort_count || is_large) {
     history.intervals = cover_keys();
   }
@@ -427,12 +439,21 @@ void ImplicitLocks::record_conflict(const ConflictError& conflict) {
     history.intervals.push_back(std::move(interval));
   };
   add_interval(find_read_interval(conflict.key));
-  // The verdict names one key, but the retry must lock before it reads any that is contended.
+  // The verdict names one key, but the retry must lock before it reads any that is contended. One
+  // that then lost on another of its rows would waste its turn.
   if (const WriteIndex& index = transaction_.writes.get_index();
       is_client_retriable && index.estimate_key_count() <= max_compared_key_count) {
     for (WriteIndex::Reader reader = index.read_entries(); const auto entry = reader.read_next();) {
-      if (is_row_key(entry->key) && transaction_.has_row_changed(entry->key)) {
-        add_interval(KeyInterval::from_read({.key = entry->key}));
+      if (!is_row_key(entry->key)) {
+        continue;
+      }
+      KeyInterval interval = KeyInterval::from_read({.key = entry->key});
+      if (transaction_.has_row_changed(entry->key)) {
+        add_interval(std::move(interval));
+      } else if (history.intervals.size() < max_compared_key_count &&
+                 !overlaps_range(history, {entry->key, {}}) &&
+                 read_row(*transaction_.snapshot, entry->key, nullptr).is_present()) {
+        history.intervals.insert(history.intervals.begin(), std::move(interval));
       }
     }
   }

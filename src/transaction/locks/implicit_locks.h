@@ -61,7 +61,7 @@ class ImplicitLocks {
   void release_retry_lock() { retry_lock_.reset(); }
 
   // Tells the next attempt what to lock.
-  void record_conflict(const ConflictError& conflict);
+  void record_conflict(const ConflictError& conflict, bool is_at_commit = false);
   void finish_commit();
 
   // The history that this attempt continues, or that it may yet turn out to continue.

@@ -92,6 +92,15 @@ void WriteDependencies::add_unchanged_key(std::string_view key) {
   }
 }
 
+void WriteDependencies::add_predecessor_search(KeyInterval range) {
+  constexpr std::size_t max_exact_count = 1024;
+  if (predecessor_searches_.size() < max_exact_count) {
+    predecessor_searches_.push_back(std::move(range));
+  } else {
+    add_guarded_search(std::move(range));
+  }
+}
+
 void WriteDependencies::require_lock(std::string_view key, LockMode mode) {
   if (add_missing_lock(key, mode) && !locks_existing_keys_) {
     locks_existing_keys_ = read_row(*transaction_.snapshot, key, nullptr).is_present();
@@ -123,7 +132,7 @@ void WriteDependencies::visit_writes(
        write = writes.load_write(write->previous_write)) {
     const Mutation& mutation = write->mutation;
     if (const IndexLocking locking = find_index(mutation.key).second;
-        locking != IndexLocking::no_keys && mutation.kind != MutationKind::discard_range &&
+        locking != IndexLocking::no_keys && mutation.kind <= MutationKind::remove &&
         is_row_key(mutation.key)) {
       visit(*write, locking);
     }
@@ -148,7 +157,7 @@ void WriteDependencies::require_write_locks(Statement& statement, std::size_t ma
       statement.written_versions.add_version(version);
     }
     if (!version.is_present() && (!locks_new_keys || locking == IndexLocking::existing_keys)) {
-      statement.has_unlocked_keys = true;
+      (locks_new_keys ? statement.has_generated_keys : statement.has_unlocked_keys) = true;
       return;
     }
     const bool is_removed =
@@ -189,8 +198,28 @@ bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max
   return !is_widened;
 }
 
+<<<<<<< HEAD
 bool WriteDependencies::make_request(Statement& statement, LockRequest& request) {
   if (const BufferedWrite* write = transaction_.writes.get_last_write();
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
+  const WriteBuffer& writes = transaction_.writes;
+  Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
+                      .start = std::exchange(start_, writes.get_position()),
+                      .existing_keys = existing_keys_.take_intervals(),
+                      .searches = searches_.take_intervals()};
+  if (const BufferedWrite* write = writes.get_last_write();
+=======
+WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
+  const WriteBuffer& writes = transaction_.writes;
+  Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
+                      .start = std::exchange(start_, writes.get_position()),
+                      .existing_keys = existing_keys_.take_intervals(),
+                      .searches = searches_.take_intervals(),
+                      .guarded_searches = guarded_searches_.take_intervals(),
+                      .predecessor_searches = std::exchange(predecessor_searches_, {})};
+  if (const BufferedWrite* write = writes.get_last_write();
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       write != nullptr && write->position >= statement.start.write_count) {
     statement.last_write = write;
   }
@@ -203,8 +232,17 @@ bool WriteDependencies::make_request(Statement& statement, LockRequest& request)
           : reduced_locked_row_count;
   const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
   require_write_locks(statement, max_key_count);
+<<<<<<< HEAD
   const bool is_exact = add_required_locks(request, max_key_count);
   for (const std::string& key : table_keys_) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  add_required_locks(request, max_key_count);
+  for (const std::string& key : table_keys) {
+=======
+  add_required_locks(request, max_key_count);
+  statement.locks_only_tables = request.intervals.empty();
+  for (const std::string& key : table_keys) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     // Using a request of an earlier run for this key would keep its rows locked.
     if (constexpr LockMode mode = LockMode::row_exclusive;
         !held_locks_.use_retained_lock(key, mode)) {
@@ -293,9 +331,27 @@ std::optional<std::string> WriteDependencies::find_changed_key(const Statement& 
   if (versions != statement.written_versions) {
     return changed_key;
   }
+<<<<<<< HEAD
   for (const KeyInterval& range : statement.searches.get_intervals()) {
     if (auto key = includes_searches ? find_row(later, range, is_new) : std::nullopt) {
       return key;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+  for (const KeyInterval& range : statement.searches.get_intervals()) {
+    if (auto key = find_row(later, range, is_new)) {
+      return key;
+=======
+  for (const KeyIntervalSet* searches : {&statement.searches, &statement.guarded_searches}) {
+    for (const KeyInterval& range : searches->get_intervals()) {
+      if (auto key = find_row(later, range, is_new)) {
+        return key;
+      }
+    }
+  }
+  for (const KeyInterval& range : statement.predecessor_searches) {
+    const auto rows = later.scan(range.get_range(), ScanDirection::reverse);
+    if (const StoredRow* row = read_next_row(*rows); row != nullptr && is_new(*row)) {
+      return std::string(row->key);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
   return find_removed_key(statement, later);
@@ -307,8 +363,12 @@ void WriteDependencies::add_statement(Statement statement) {
     return;
   }
   memory_size_ += sizeof(Statement);
-  for (const KeyIntervalSet* keys : {&statement.existing_keys, &statement.searches}) {
-    for (const KeyInterval& interval : keys->get_intervals()) {
+  for (const std::span<const KeyInterval> intervals :
+       {std::span<const KeyInterval>(statement.existing_keys.get_intervals()),
+        std::span<const KeyInterval>(statement.searches.get_intervals()),
+        std::span<const KeyInterval>(statement.guarded_searches.get_intervals()),
+        std::span<const KeyInterval>(statement.predecessor_searches)}) {
+    for (const KeyInterval& interval : intervals) {
       memory_size_ += sizeof(KeyInterval) + interval.begin.size() + interval.end.size();
     }
   }
@@ -319,10 +379,25 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
   // The client has seen what an undone statement read, and no read-set has its written keys.
   const bool includes_undone = includes_locked || transaction_.writes.has_catalog_writes();
   for (const Statement& statement : statements_) {
+<<<<<<< HEAD
     if (!(includes_undone || statement.has_unlocked_keys) ||
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    if (!(includes_locked || statement.has_unlocked_keys) ||
+=======
+    // A comparison of snapshots does not show the removal of an absent key by another writer.
+    if (!includes_locked && statement.has_unlocked_keys) {
+      const auto certify_range = [this](const KeyInterval& range) {
+        transaction_.reads.add({ReadKind::range, range.begin, range.end});
+      };
+      std::ranges::for_each(statement.guarded_searches.get_intervals(), certify_range);
+      std::ranges::for_each(statement.predecessor_searches, certify_range);
+    }
+    if (!(includes_locked || statement.has_unlocked_keys || statement.has_generated_keys) ||
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
+<<<<<<< HEAD
     if (!(is_undone(transaction_.writes, statement)
               ? includes_undone
               : includes_locked || statement.has_unlocked_keys)) {
@@ -330,6 +405,27 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
     }
     if (auto key = find_changed_key(statement, later,
                                     includes_locked || statement.has_unlocked_searches)) {
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    const BufferedWrite* write = statement.last_write;
+    const bool is_undone =
+        write != nullptr &&
+        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
+    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
+=======
+    // find() knows only single puts and removals. A statement without one is always validated.
+    const BufferedWrite* write = statement.last_write;
+    const auto is_in_statement = [&] {
+      return write != nullptr && write->position >= statement.start.write_count;
+    };
+    while (is_in_statement() &&
+           (write->mutation.kind > MutationKind::remove || write->run_size != 0)) {
+      write = write->previous_write;
+    }
+    const bool is_undone =
+        is_in_statement() &&
+        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
+    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
     }
   }

@@ -63,6 +63,11 @@ class WriteDependencies {
   void require_table_lock(std::string key) { table_keys_.insert(std::move(key)); }
   // The statement relies on no key being added to `range` once its locks are granted.
   void add_search(KeyInterval range) { searches_.add_interval(std::move(range)); }
+  // The same where the lock is that of an absent key, which the statement removes and may leave
+  // unlocked.
+  void add_guarded_search(KeyInterval range) { guarded_searches_.add_interval(std::move(range)); }
+  // Such a search that relies only on the last key of `range` being an old one.
+  void add_predecessor_search(KeyInterval range);
 
   // The rest is for TransactionLocks.
 
@@ -78,13 +83,23 @@ class WriteDependencies {
     KeyVersions written_versions;
     KeyIntervalSet existing_keys;
     KeyIntervalSet searches;
+    KeyIntervalSet guarded_searches;
+    std::vector<KeyInterval> predecessor_searches;
     // Set only if existing_keys were merged into ranges.
     std::shared_ptr<const Snapshot> snapshot;
     bool has_unlocked_keys = false;
+<<<<<<< HEAD
     // Otherwise the locks on the parents keep children out of `searches`.
     bool has_unlocked_searches = false;
     // Its request includes a key that its snapshot has.
     bool locks_existing_keys = false;
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    // Those need no lock, and do not count as unlocked.
+    bool has_generated_keys = false;
+    // Its request has only keys of require_table_lock().
+    bool locks_only_tables = false;
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
@@ -103,6 +118,7 @@ class WriteDependencies {
                                                             bool includes_searches) const;
   void add_statement(Statement statement);
   // Throws ConflictError if a dependency of an added statement has changed in `later`.
+  // Without `includes_locked`, the commit follows and certifies the searches that no lock guards.
   void validate_statements(const Snapshot& later, bool includes_locked) const;
   [[nodiscard]] std::size_t get_memory_size() const { return memory_size_; }
 
@@ -153,6 +169,8 @@ class WriteDependencies {
   WritePosition due_position_;
   IntervalCollector existing_keys_;
   IntervalCollector searches_;
+  IntervalCollector guarded_searches_;
+  std::vector<KeyInterval> predecessor_searches_;
   std::set<std::string> table_keys_;
   bool locks_existing_keys_ = false;
   LockGroups required_locks_;

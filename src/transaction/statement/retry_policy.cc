@@ -8,7 +8,8 @@ using enum Effect;
 // A replay answers the call of an advisory lock function from its record.
 constexpr EffectSet replayable_effects{write, lock_grant};
 // A statement with these keeps its first execution while the others are replayed.
-constexpr EffectSet retainable_effects = replayable_effects | EffectSet{row_lock, setting_change};
+constexpr EffectSet retainable_effects =
+    replayable_effects | EffectSet{row_lock, setting_change, notification};
 constexpr EffectSet transactional_effects =
     retainable_effects | EffectSet{schema_change, outdated_view, routine_call};
 

@@ -60,6 +60,7 @@ class CommandTrace {
   [[nodiscard]] CommandList find_related_commands(AccessPredicate predicate) const;
   // The same, without those that are related to a command that cannot be replayed.
   [[nodiscard]] CommandList find_replayable_commands(AccessPredicate predicate) const;
+  [[nodiscard]] bool is_in_command() const { return current_command_ != no_command; }
   [[nodiscard]] CommandId get_last_command() const {
     return static_cast<CommandId>(commands_.size());
   }

@@ -44,6 +44,18 @@ std::uint64_t get_filter_bit(std::string_view key) {
   return std::uint64_t{1} << ((11 * key.size() + last_byte) % 61);
 }
 
+// Each statement repeats its reads of the catalog, whose keys mostly differ in their last byte.
+bool contains_read(std::string_view reads, const CertifiedRead& read) {
+  for (Decoder decoder(reads); !decoder.is_at_end();) {
+    if (const CertifiedRead other = decode_read(decoder);
+        other.key.size() == read.key.size() &&
+        (read.key.empty() || other.key.back() == read.key.back()) && other == read) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // No stored key is longer than max_key_size, so longer bounds are shortened without narrowing.
 CertifiedRead shorten_bounds(CertifiedRead read) {
   read.key = read.key.substr(0, max_key_size + 1);
@@ -80,10 +92,8 @@ void ReadSet::add(const CertifiedRead& read) {
   if (reads_.size() < linear_search_size) {
     const std::uint64_t bit = get_filter_bit(read.key);
     const bool may_be_recorded = (std::exchange(key_filter_, key_filter_ | bit) & bit) != 0;
-    for (Decoder decoder{std::string_view(reads_)}; may_be_recorded && !decoder.is_at_end();) {
-      if (decode_read(decoder) == read) {
-        return;
-      }
+    if (may_be_recorded && contains_read(reads_, read)) {
+      return;
     }
   } else {
     std::uint32_t& offset = locate_recent_read(read.key);
@@ -203,6 +213,7 @@ void ReadSet::discard_after(ReadSetPosition position) {
 std::string ReadSet::encode(SequenceNumber snapshot_sequence_number) const {
   std::string read_set = begin_read_set({snapshot_sequence_number, get_earliest_expiry()});
   const std::size_t header_size = read_set.size();
+  read_set.reserve(header_size + reads_.size());
   visit_reads([&](const CertifiedRead& read) {
     append_read(read_set, read);
     if (read_set.size() > 2 * max_read_set_size) {

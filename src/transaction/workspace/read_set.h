@@ -112,7 +112,10 @@ class ReadSet {
     if (read.kind == ReadKind::existence) {
       return writes_.find(read.key, writes_.get_position()) != nullptr;
     }
-    return read.kind == ReadKind::key && writes_.contains_key(read.key);
+    // Most reads are of the catalog. One that an undone write covers is then certified twice.
+    return read.kind == ReadKind::key &&
+           (writes_.has_catalog_writes() || !read.key.starts_with(catalog_key_prefix)) &&
+           writes_.contains_key(read.key);
   }
 
   void invalidate_offsets();

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/mutation.h"
@@ -48,6 +49,9 @@ class RowSegment {
   void prefetch_put(std::size_t index) const {
     __builtin_prefetch(bytes_ + entries_[index].offset);
   }
+  [[nodiscard]] std::string_view get_encoded_puts() const {
+    return {bytes_ + entries_.front().offset, get_encoded_size()};
+  }
   [[nodiscard]] Mutation get_put(std::size_t index) const {
     Decoder decoder(get_encoded_put(index));
     return read_mutation(decoder);
@@ -63,6 +67,8 @@ class RowSegment {
   }
   // The index of the first put whose key is not less than `key`.
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const;
+  // The number of leading puts whose encoded size is at most max_size.
+  [[nodiscard]] std::size_t count_puts_within(std::size_t max_size) const;
   [[nodiscard]] RowSegment get_slice(std::size_t begin, std::size_t end) const {
     return {owner_, bytes_, entries_.subspan(begin, end - begin + 1), spilled_region_};
   }
@@ -84,8 +90,21 @@ class RowSegment {
   const MemoryRegion* spilled_region_;
 };
 
+<<<<<<< HEAD
 // Throws StorageReadError if the temporary file of a segment is damaged.
 void verify_segment_files(std::span<const RowSegment> segments);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+// Each key that starts with a first element gets the second one instead. That must keep their
+// order.
+using PrefixReplacements = std::vector<std::pair<std::string, std::string>>;
+
+// Uses memory as RowSegmentBuilder::build_segment() does. Throws TransactionLimitError.
+// Precondition: there is a segment, and none is empty.
+[[nodiscard]] RowSegment merge_row_segments(std::span<const RowSegment> segments,
+                                            const PrefixReplacements& replacements,
+                                            WriteMemoryPool& pool);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 // Collects puts in any order.
 class RowSegmentBuilder {

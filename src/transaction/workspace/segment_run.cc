@@ -24,11 +24,28 @@ SegmentRun::~SegmentRun() {
   post_to_reader_thread([segments = std::move(segments_)]() mutable { segments.clear(); });
 }
 
-WriteIndexEntry SegmentRun::get_entry(std::size_t index) const {
-  std::size_t segment_index = group_segment_indexes_[index / group_entry_count];
-  while (first_indexes_[segment_index + 1] <= index) {
+std::size_t SegmentRun::find_segment_index(std::size_t entry_index) const {
+  std::size_t segment_index = group_segment_indexes_[entry_index / group_entry_count];
+  while (first_indexes_[segment_index + 1] <= entry_index) {
     ++segment_index;
   }
+  return segment_index;
+}
+
+std::optional<RowSegment> SegmentRun::get_slice(std::size_t index, std::string_view end_key,
+                                                std::size_t max_size) const {
+  const std::size_t segment_index = find_segment_index(index);
+  const RowSegment& segment = segments_[segment_index];
+  RowSegment slice = segment.get_slice(index - first_indexes_[segment_index], segment.get_count());
+  slice = slice.get_slice(0, slice.count_puts_within(max_size));
+  if (slice.get_count() > 0 && !is_key_less(slice.get_last_key(), end_key)) {
+    slice = slice.get_slice(0, slice.find_lower_bound(end_key));
+  }
+  return slice.get_count() > 0 ? std::optional(std::move(slice)) : std::nullopt;
+}
+
+WriteIndexEntry SegmentRun::get_entry(std::size_t index) const {
+  const std::size_t segment_index = find_segment_index(index);
   const RowSegment& segment = segments_[segment_index];
   index -= first_indexes_[segment_index];
   // Entries are usually read in ascending order, and the processor does not prefetch across pages.

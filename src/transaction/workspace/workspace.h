@@ -11,6 +11,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "storage/snapshot.h"
+#include "transaction/workspace/catalog_merger.h"
 #include "transaction/workspace/command_trace.h"
 #include "transaction/workspace/read_set.h"
 #include "transaction/workspace/write_buffer.h"
@@ -40,6 +41,8 @@ struct Workspace {
   std::vector<SequenceNumber> own_entries;
   // Keys that those entries have removed, which count as unchanged while they are absent.
   std::vector<std::string> own_removed_keys;
+  // May be null. See CatalogMerge.
+  CatalogMerger* catalog_merger = nullptr;
   // See TransactionOptions.
   bool allows_revalidation = true;
   // Has put a row or an index entry, so it may not use the disk's reserve.

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <utility>
 
 #include "runtime/fiber.h"
 #include "transaction/errors.h"
 #include "transaction/limits.h"
+#include "transaction/workspace/log_record.h"
 #include "transaction/workspace/segment_run.h"
 
 namespace quorate {
@@ -18,6 +20,10 @@ std::size_t get_max_encoded_size(const Mutation& mutation) {
   constexpr std::size_t max_tag_and_lengths_size = 8;
   return max_tag_and_lengths_size + mutation.key.size() + mutation.value.size() +
          (mutation.expiry != no_expiry ? sizeof(WallTime) : 0);
+}
+
+bool is_indexed(const Mutation& mutation) {
+  return mutation.kind == MutationKind::put || mutation.kind == MutationKind::remove;
 }
 
 void check_allocated_size(std::size_t size) {
@@ -117,6 +123,7 @@ void WriteBuffer::count_write(const BufferedWrite& write, int sign) {
   encoded_size_ += sign * growth;
   catalog_write_count_ += write.mutation.key.starts_with(catalog_key_prefix) ? sign : 0;
   discard_count_ += write.mutation.kind == MutationKind::discard_range ? sign : 0;
+  log_record_count_ += write.mutation.kind == MutationKind::log_record ? sign : 0;
 }
 
 void throw_write_limit_error(std::string_view key) {
@@ -138,7 +145,7 @@ void WriteBuffer::add(Mutation mutation) {
   mutation.value = arena_.copy_bytes(mutation.value);
   auto* write = new (arena_.allocate(sizeof(BufferedWrite), alignof(BufferedWrite))) BufferedWrite{
       .mutation = mutation, .position = next_position_++, .previous_write = last_write_};
-  if (mutation.kind != MutationKind::discard_range) {
+  if (is_indexed(mutation)) {
     index_.insert_write(mutation.key, [&](const std::optional<WriteIndexEntry>& previous) {
       write->is_first_of_key = previous ? 0 : 1;
       write->previous_version = previous ? previous->latest_write : nullptr;
@@ -188,8 +195,16 @@ void WriteBuffer::roll_back_to(WritePosition position, bool forgets_keys) try {
   for (; get_last_write() != nullptr && last_write_->position >= position.write_count;
        last_write_ = last_write_->previous_write) {
     count_write(*last_write_, -1);
+<<<<<<< HEAD
     if (last_write_->mutation.kind != MutationKind::discard_range) {
       index_.undo_write(*last_write_, forgets_keys && last_write_->is_first_of_key != 0);
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    if (last_write_->mutation.kind != MutationKind::discard_range) {
+      index_.undo_write(*last_write_);
+=======
+    if (is_indexed(last_write_->mutation)) {
+      index_.undo_write(*last_write_);
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
 } catch (const StorageReadError&) {
@@ -256,7 +271,35 @@ void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
   }
 }
 
-bool WriteBuffer::replace_values(const WriteBuffer& source) {
+WriteBuffer::LogRecordReader::LogRecordReader(const WriteBuffer& writes) {
+  const BufferedWrite* write = writes.last_write_;
+  for (std::size_t count = 0; std::cmp_less(count, writes.log_record_count_);
+       write = write->previous_write) {
+    if (write->mutation.kind == MutationKind::log_record && count++ % group_size == 0) {
+      group_ends_.push_back(write);
+    }
+  }
+}
+
+const BufferedWrite* WriteBuffer::LogRecordReader::read_next() {
+  if (group_.empty()) {
+    if (group_ends_.empty()) {
+      return nullptr;
+    }
+    for (const BufferedWrite* write = group_ends_.back();
+         write != nullptr && group_.size() < group_size; write = write->previous_write) {
+      if (write->mutation.kind == MutationKind::log_record) {
+        group_.push_back(write);
+      }
+    }
+    group_ends_.pop_back();
+  }
+  const BufferedWrite* record = group_.back();
+  group_.pop_back();
+  return record;
+}
+
+bool WriteBuffer::replace_values(const WriteBuffer& source, const CommandList& commands) {
   // Spilled writes are read-only, and the index has copies of them.
   constexpr std::size_t max_memory_size = std::size_t{1} << 20U;
   if (get_memory_size() + source.get_memory_size() > max_memory_size ||
@@ -274,6 +317,20 @@ bool WriteBuffer::replace_values(const WriteBuffer& source) {
       }
       replacements.emplace_back(const_cast<BufferedWrite*>(write), other->mutation.value);
     }
+  }
+  LogRecordReader source_records(source);
+  for (LogRecordReader records(*this); const BufferedWrite* write = records.read_next();) {
+    if (std::ranges::binary_search(commands,
+                                   decode<LogRecordKey>(write->mutation.key).get_command())) {
+      const BufferedWrite* other = source_records.read_next();
+      if (other == nullptr) {
+        return false;
+      }
+      replacements.emplace_back(const_cast<BufferedWrite*>(write), other->mutation.value);
+    }
+  }
+  if (source_records.read_next() != nullptr) {
+    return false;
   }
   for (const auto& [write, value] : replacements) {
     count_write(*write, -1);
@@ -298,7 +355,16 @@ std::string WriteBuffer::encode_mutations() const {
     yield_if_time_slice_expired();
   }
   visit_discards([&](const Mutation& discard) { append_mutation(mutations, discard); });
+<<<<<<< HEAD
   verify_files();
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+  if (has_log_records()) {
+    for (LogRecordReader records(*this); const BufferedWrite* write = records.read_next();) {
+      append_mutation(mutations, write->mutation);
+    }
+  }
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   return mutations;
 }
 

@@ -41,7 +41,8 @@ class WriteBuffer {
   [[nodiscard]] WritePosition get_position() const { return {next_position_}; }
   // Gives each version of the keys of `source` the value that it has there, and keeps its position.
   // Returns false, without an effect, if the versions differ otherwise or the buffers are large.
-  [[nodiscard]] bool replace_values(const WriteBuffer& source);
+  // The log records of `commands` likewise get the values of those of `source`.
+  [[nodiscard]] bool replace_values(const WriteBuffer& source, const CommandList& commands = {});
 
   // Both see the writes before `position`. A found write is valid until the next call. The iterator
   // includes removals, as absent rows, and may be null if there are no writes in `range`. Only
@@ -96,6 +97,23 @@ class WriteBuffer {
     }
   }
 
+  // Returns the log records in the order of add(). `writes` must not change while it exists.
+  class LogRecordReader {
+   public:
+    explicit LogRecordReader(const WriteBuffer& writes);
+    // Null at the end.
+    [[nodiscard]] const BufferedWrite* read_next();
+
+   private:
+    // The writes are linked backwards, so they are reversed in groups of this many records.
+    static constexpr std::size_t group_size = 4096;
+
+    // The last record of each unread group, latest first.
+    absl::InlinedVector<const BufferedWrite*, 1> group_ends_;
+    absl::InlinedVector<const BufferedWrite*, 8> group_;
+  };
+  [[nodiscard]] bool has_log_records() const { return log_record_count_ > 0; }
+
   [[nodiscard]] bool is_spill_due(std::size_t max_tree_size) const {
     return arena_.has_full_region() || index_.get_tree_memory_size() > max_tree_size;
   }
@@ -125,6 +143,7 @@ class WriteBuffer {
   // Holds the last result of find() if that is a put of add_segments().
   std::unique_ptr<BufferedWrite> found_run_write_;
   std::uint32_t next_position_ = 0;
+  std::int32_t log_record_count_ = 0;
   std::int64_t catalog_write_count_ = 0;
   std::int64_t discard_count_ = 0;
   std::size_t encoded_size_ = 0;

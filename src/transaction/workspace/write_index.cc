@@ -82,6 +82,20 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_any_entry() {
   return index_->skip_undone_writes(*next);
 }
 
+std::optional<RowSegment> WriteIndex::Reader::read_slice(std::size_t max_size) {
+  const std::optional<WriteIndexEntry> entry =
+      run_positions_.empty() ? std::nullopt : peek_run_entry();
+  if (!entry || index_->skip_undone_writes(*entry).latest_write != entry->latest_write) {
+    return std::nullopt;
+  }
+  RunPosition& position = run_positions_[leading_run_index_];
+  std::optional<RowSegment> slice = position.run->get_slice(
+      position.index, node_key_.empty() ? other_runs_key_ : std::min(node_key_, other_runs_key_),
+      max_size);
+  position.index += slice ? slice->get_count() : 0;
+  return slice;
+}
+
 std::optional<WriteIndexEntry> WriteIndex::Reader::peek_run_entry() {
   const auto peek_entry = [](const RunPosition& position) {
     return position.index < position.run->get_entry_count()

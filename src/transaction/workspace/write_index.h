@@ -56,6 +56,9 @@ class WriteIndex {
       }
       return entry;
     }
+    // The next entries at once, if they are consecutive puts of one bulk insert, within max_size
+    // encoded bytes. Precondition: the direction is forward, and the index does not change.
+    [[nodiscard]] std::optional<RowSegment> read_slice(std::size_t max_size);
 
    private:
     friend class WriteIndex;

@@ -52,18 +52,32 @@ OptionalWriteMemory::~OptionalWriteMemory() {
   if (pool_ != nullptr) {
     const std::scoped_lock lock(pool_->mutex);
     pool_->used_size -= size_;
+    pool_->workspace_size -= workspace_size_;
   }
 }
 
-bool OptionalWriteMemory::try_reserve_below(WriteMemoryPool& pool, std::size_t size,
-                                            std::size_t max_used_size) {
+bool OptionalWriteMemory::try_reserve(WriteMemoryPool& pool, std::size_t size) {
   const std::scoped_lock lock(pool.mutex);
-  if (pool.used_size + size > max_used_size) {
+  if (pool.used_size - pool.workspace_size + size > pool.capacity / 2) {
     return false;
   }
   pool_ = &pool;
   pool.used_size += size;
   size_ += size;
+  return true;
+}
+
+bool OptionalWriteMemory::try_reserve_workspace(WriteMemoryPool& pool, std::size_t size) {
+  const std::scoped_lock lock(pool.mutex);
+  if (pool.workspace_size + size > pool.capacity / 8 * 3 ||
+      pool.used_size + size > pool.capacity / 8 * 7) {
+    return false;
+  }
+  pool_ = &pool;
+  pool.used_size += size;
+  size_ += size;
+  pool.workspace_size += size;
+  workspace_size_ += size;
   return true;
 }
 

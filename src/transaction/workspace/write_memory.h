@@ -15,6 +15,8 @@ struct WriteMemoryPool {
   std::mutex mutex;
   std::size_t capacity = std::numeric_limits<std::size_t>::max();
   std::size_t used_size = 0;
+  // The part of used_size that try_reserve_workspace() has reserved.
+  std::size_t workspace_size = 0;
   bool has_exempt_transaction = false;
   // For the writes of the exempt transaction. If empty, they stay in memory.
   std::filesystem::path spill_directory;
@@ -56,21 +58,16 @@ class OptionalWriteMemory {
   OptionalWriteMemory(const OptionalWriteMemory&) = delete;
   OptionalWriteMemory& operator=(const OptionalWriteMemory&) = delete;
 
-  // For rows, which may stay until the commit. Fails beyond half of the pool.
-  [[nodiscard]] bool try_reserve(WriteMemoryPool& pool, std::size_t size) {
-    return try_reserve_below(pool, size, pool.capacity / 2);
-  }
-  // For a thread's brief use. Fails beyond seven eighths of the pool.
-  [[nodiscard]] bool try_reserve_workspace(WriteMemoryPool& pool, std::size_t size) {
-    return try_reserve_below(pool, size, pool.capacity / 8 * 7);
-  }
+  // For rows, which may stay until the commit. Fails beyond half of the pool, without workspaces.
+  [[nodiscard]] bool try_reserve(WriteMemoryPool& pool, std::size_t size);
+  // For a thread's brief use. Fails beyond three eighths of the pool for all workspaces, or seven
+  // eighths for everything.
+  [[nodiscard]] bool try_reserve_workspace(WriteMemoryPool& pool, std::size_t size);
 
  private:
-  [[nodiscard]] bool try_reserve_below(WriteMemoryPool& pool, std::size_t size,
-                                       std::size_t max_used_size);
-
   WriteMemoryPool* pool_ = nullptr;
   std::size_t size_ = 0;
+  std::size_t workspace_size_ = 0;
 };
 
 }  // namespace quorate

@@ -27,3 +27,10 @@ INSERT INTO depots SELECT i, 'D' || i, 'region ' || i % 12, 1000 + i * 37 % 900 
 INSERT INTO customers SELECT i, 'Customer ' || substr(md5(i::text), 1, 8), 'User' || i || '@example.com',
   CASE WHEN i % 997 = 0 THEN 'IS' WHEN i % 10 = 0 THEN 'FR' ELSE 'DE' END,
   CASE WHEN i % 100 = 37 THEN 'gold' ELSE 'basic' END FROM generate_series(1, 50000) i;
+CREATE FUNCTION compute_price(weight numeric, service text) RETURNS numeric LANGUAGE sql IMMUTABLE
+  AS 'SELECT weight * CASE service WHEN ''standard'' THEN 1.1 ELSE 2.5 END';
+CREATE FUNCTION is_on_day(moment timestamptz, day date) RETURNS boolean LANGUAGE sql STABLE
+  AS 'SELECT moment >= day AND moment < day + 1';
+CREATE FUNCTION list_parcels(text) RETURNS SETOF parcels LANGUAGE sql STABLE
+  AS 'SELECT * FROM parcels WHERE service = $$1';
+CREATE FUNCTION get_region(int) RETURNS text LANGUAGE sql STABLE AS 'SELECT region FROM depots WHERE id = $$1';

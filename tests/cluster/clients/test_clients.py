@@ -18,8 +18,7 @@ import pytest
 from cluster import ADMIN_PASSWORD, DEFAULT_TIMEOUT, Cluster, Node, wait_until
 from postgres_server import (
     POSTGRES_BINARY_DIRECTORY,
-    UNPRIVILEGED_USER,
-    create_unprivileged_directory,
+    run_pgbouncer,
     run_postgres,
 )
 
@@ -211,32 +210,20 @@ def test_asyncpg(node: Node) -> None:
 
 
 def test_pgbouncer_in_transaction_mode(node: Node) -> None:
-    with create_unprivileged_directory() as directory:
-        (directory / "users.txt").write_text(f'"admin" "{ADMIN_PASSWORD}"\n')
-        (directory / "pgbouncer.ini").write_text(
-            f"[databases]\nquorate = host={node.host} port={node.sql_port}\n"
-            f"[pgbouncer]\nlisten_addr = {node.host}\nlisten_port = 14433\nunix_socket_dir =\n"
-            "auth_type = scram-sha-256\nauth_file = users.txt\npool_mode = transaction\n"
-            "default_pool_size = 1\nserver_tls_sslmode = require\n"
-        )
-        command = ["/usr/sbin/pgbouncer", "pgbouncer.ini"]
-        process = subprocess.Popen(command, cwd=directory, **UNPRIVILEGED_USER)
-        try:
-            address = node.get_connection_string(port=14433)
-            wait_until(lambda: psycopg.pq.PGconn.ping(address.encode()) == 0, "PgBouncer starts")
-            with psycopg.connect(address) as first, psycopg.connect(address) as second:
-                first.execute("SET TIME ZONE 'Asia/Tokyo'")
-                first.commit()
-                query = "SELECT current_setting('TimeZone'), pg_backend_pid()"
-                [(zone, process_id)] = second.execute(query)
-                assert zone == "UTC"
-                with pytest.raises(psycopg.errors.DivisionByZero):
-                    second.execute("SELECT 1 / 0")
-                second.rollback()
-                assert first.execute(query).fetchall() == [("Asia/Tokyo", process_id)]
-        finally:
-            process.kill()
-            process.wait()
+    with (
+        run_pgbouncer(node) as address,
+        psycopg.connect(address) as first,
+        psycopg.connect(address) as second,
+    ):
+        first.execute("SET TIME ZONE 'Asia/Tokyo'")
+        first.commit()
+        query = "SELECT current_setting('TimeZone'), pg_backend_pid()"
+        [(zone, process_id)] = second.execute(query)
+        assert zone == "UTC"
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            second.execute("SELECT 1 / 0")
+        second.rollback()
+        assert first.execute(query).fetchall() == [("Asia/Tokyo", process_id)]
 
 
 @pytest.mark.sanitizer

@@ -42,15 +42,7 @@ def test_copy_with_current_description_succeeds(start_cluster, has_unrelated_cha
     migrator = cluster.execute_setup(TABLE)
 
     async def copy_row():
-        node = cluster.nodes[0]
-        loader = await asyncpg.connect(
-            host=node["host"],
-            port=node["port"],
-            user="admin",
-            password=cluster.password,
-            database="quorate",
-            statement_cache_size=0,
-        )
+        loader = await asyncpg.connect(cluster.get_url(), statement_cache_size=0)
         await loader.execute("BEGIN; SELECT 1")
         if has_unrelated_change:
             migrator.execute("CREATE TABLE depots ()")

@@ -34,9 +34,8 @@ def test_insert_on_lagging_node_uses_new_column_types(
     row = (1, datetime.datetime(2026, 1, 2, 18, 30), 1234.56789)
 
     async def insert_after_type_change():
-        node = cluster.nodes[LAGGING_NODE]
         client = await asyncpg.connect(
-            f"postgresql://admin:{cluster.password}@{node['host']}:{node['port']}/quorate",
+            cluster.get_url(LAGGING_NODE),
             statement_cache_size=statement_cache_size,
             server_settings=settings,
         )
@@ -107,8 +106,7 @@ def test_binary_copy_on_lagging_node_uses_new_column_types(start_cluster):
     delay_lagging_node(cluster)
 
     async def copy_after_type_change():
-        url = "postgresql://admin@{host}:{port}/quorate".format(**cluster.nodes[LAGGING_NODE])
-        client = await asyncpg.connect(url, password=cluster.password)
+        client = await asyncpg.connect(cluster.get_url(LAGGING_NODE))
         admin.execute("ALTER TABLE parcels ALTER weight TYPE float8, ALTER price TYPE int")
         await client.copy_records_to_table("parcels", records=[(1500, 12)])
         return [tuple(row) for row in await client.fetch("TABLE parcels")]

@@ -21,17 +21,22 @@ def test_parameter_of_removed_enum_rejects_label_of_later_enum(start_cluster, en
 
 
 @pytest.mark.parametrize(
-    "change",
-    ["ROLLBACK; CREATE TYPE sizes AS ENUM ('small')", "COMMIT; ALTER TYPE sizes RENAME TO formats"],
+    ("change", "expected"),
+    [
+        # As in PostgreSQL, the new type has another OID.
+        ("ROLLBACK; CREATE TYPE sizes AS ENUM ('small')", ([], "0A000")),
+        ("COMMIT; ALTER TYPE sizes RENAME TO formats", ([("small",)], "00000")),
+    ],
     ids=["created_again", "renamed"],
 )
-def test_parameter_of_same_enum_stays_valid(start_cluster, change):
+def test_parameter_follows_its_enum_and_not_the_name(start_cluster, change, expected):
     connection = start_cluster(node_count=1).execute_setup(
         "BEGIN; CREATE TYPE sizes AS ENUM ('small')",
         "PREPARE format_size (sizes) AS SELECT $1::text",
         change,
     )
-    assert try_execute(connection, "EXECUTE format_size('small')").rows == [("small",)]
+    outcome = try_execute(connection, "EXECUTE format_size('small')")
+    assert (outcome.rows, outcome.sqlstate) == expected
 
 
 @pytest.mark.parametrize("next_statement", ["COMMIT", "SELECT"], ids=["committed", "in_block"])

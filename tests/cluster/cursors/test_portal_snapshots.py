@@ -31,14 +31,7 @@ def test_asyncpg_cursor_keeps_rows(start_cluster, level, first_statement, fetche
     writer = cluster.execute_setup(SETUP)
 
     async def fetch_ids():
-        node = cluster.nodes[0]
-        reader = await asyncpg.connect(
-            host=node["host"],
-            port=node["port"],
-            user="admin",
-            password=cluster.password,
-            database="quorate",
-        )
+        reader = await asyncpg.connect(cluster.get_url())
         await reader.transaction(isolation=level).start()
         await reader.execute(first_statement)
         cursor = await reader.cursor("TABLE jobs")

@@ -14,10 +14,7 @@ def test_bound_portal_ignores_later_writes(start_cluster, is_fetched):
     create_parcels_and_migrations(cluster)
 
     async def fetch_after_delete():
-        connection = await asyncpg.connect(
-            "postgresql://admin@{host}:{port}/quorate".format(**cluster.nodes[0]),
-            password=cluster.password,
-        )
+        connection = await asyncpg.connect(cluster.get_url())
         async with connection.transaction():
             cursor = await connection.cursor("SELECT id FROM parcels ORDER BY id")
             rows = await cursor.fetch(1) if is_fetched else []

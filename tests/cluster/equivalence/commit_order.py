@@ -9,8 +9,8 @@ import time
 from dataclasses import dataclass, field
 
 from cluster import DEFAULT_TIMEOUT
-from comparisons import SNAPSHOT_LEVELS, choose_settings, open_session
-from random_statements import CERTIFIED_TOPICS, WORKER_STEPS, StatementGenerator
+from comparisons import choose_settings, open_session
+from random_statements import CERTIFIED_TOPICS, SNAPSHOT_LEVELS, WORKER_STEPS, StatementGenerator
 from recorded_session import Result, describe_difference, is_aborted
 
 WORKLOAD_NAMES = [*CERTIFIED_TOPICS, "queue"]

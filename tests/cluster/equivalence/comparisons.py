@@ -9,20 +9,17 @@ import time
 
 from cluster import DEFAULT_TIMEOUT
 from random_statements import (
-    APPLICATION_ROLE,
     PARAMETER_WRITES,
     READS,
     SESSION_QUERY,
     SESSION_SETUP,
     SESSION_STATEMENTS,
-    TOPICS,
+    SNAPSHOT_LEVELS,
     TYPE_CHANGES,
     StatementGenerator,
 )
 from recorded_session import Session, describe_difference, is_aborted
 
-SNAPSHOT_LEVELS = ("serializable", "repeatable read")
-ISOLATION_LEVELS = (*SNAPSHOT_LEVELS, "read committed")
 STEP_COUNT = 12
 INCREMENT = "UPDATE public.counter SET amount = amount + 1 WHERE id = 1"
 # These use session state that a rollback does not restore.
@@ -41,13 +38,6 @@ def open_session(node, user, level, **settings):
     return session
 
 
-def choose_case(seed):
-    """Consecutive seeds cover every pair of a topic and an isolation level."""
-    topic = list(TOPICS)[seed % len(TOPICS)]
-    level = ISOLATION_LEVELS[seed // len(TOPICS) % len(ISOLATION_LEVELS)]
-    return topic, level, APPLICATION_ROLE if topic == "roles" else "admin"
-
-
 def choose_settings(generator):
     return {"quorate.replay_transactions": generator.random.choice(["on", "off"])}
 
@@ -58,15 +48,16 @@ def choose_reference_protocol(request, protocol):
     return "query" if protocol == "pipeline" and is_comparable else protocol
 
 
-def compare_steps(subject, reference, lagging_node, seed, generate_step):
+def compare_steps(subject, reference, lagging_node, seed, case, generate_step):
     """Runs steps of a change through `subject`, then a request on `lagging_node`."""
     generator = StatementGenerator(seed)
-    topic, level, user = choose_case(seed)
-    subject.reset_schema()
-    reference.reset_schema()
+    level, user = case.level, case.user
+    settings = choose_settings(generator)
+    subject.reset_schema(case.setup)
+    reference.reset_schema(case.setup)
     with (
-        open_session(lagging_node, user, level, **choose_settings(generator)) as subject_session,
-        open_session(reference.node, user, level) as reference_session,
+        open_session(lagging_node, user, level, dbname=subject.name, **settings) as subject_session,
+        open_session(reference.node, user, level, dbname=reference.name) as reference_session,
     ):
 
         def run_step(database, session, change, request, protocol):
@@ -75,7 +66,7 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
             return results + session.run_query(SESSION_QUERY) + database.read_state()
 
         for index in range(STEP_COUNT):
-            step = generate_step(generator, TOPICS[topic])
+            step = generate_step(generator, case.templates)
             conflict_count = lagging_node.get_metrics()["quorate_conflicts_total"]
             abort_count = subject_session.abort_count
             actual = run_step(subject, subject_session, *step)
@@ -90,7 +81,7 @@ def compare_steps(subject, reference, lagging_node, seed, generate_step):
                 return
             if actual != expected:
                 difference = describe_difference(actual, expected)
-                yield "different", f"{seed=} {index=} {level=} {user=} {step=}: {difference}"
+                yield "different", f"{seed=} {case.name} {index=} {level=} {step=}: {difference}"
                 return
             yield "retried" if is_retried else "rerun" if has_conflict else "independent", ""
 
@@ -153,17 +144,19 @@ def run_interleaved(sessions, transactions, random):
     return results
 
 
-def compare_interleaving(subject, reference, nodes, seed):
+def compare_interleaving(subject, reference, nodes, seed, case):
     """Two interleaved blocks must equal a serial order of those that were not aborted."""
     generator = StatementGenerator(seed)
     random = generator.random
-    topic, level, user = choose_case(seed)
+    level, user = case.level, case.user
     # The weaker levels permit anomalies of plain reads, and phantoms.
-    if topic == "ranges":
+    if case.reads_ranges:
         level = "serializable"
     elif level not in SNAPSHOT_LEVELS:
         level = "repeatable read"
-    templates = TOPICS[topic] + [INCREMENT] * 3 + READS * (level == "serializable")
+    # As documented, a write to the source of a materialized view does not abort its refresh.
+    templates = [template for template in case.templates if "MATERIALIZED" not in template]
+    templates += [INCREMENT] * 3 + READS * (level == "serializable")
     transactions = [
         [
             "BEGIN; SELECT",
@@ -173,9 +166,9 @@ def compare_interleaving(subject, reference, nodes, seed):
         for count in random.choices([1, 2, 3], k=2)
     ]
     users = ["admin", user]
-    settings = choose_settings(generator)
+    settings = {"dbname": subject.name, **choose_settings(generator)}
 
-    subject.reset_schema()
+    subject.reset_schema(case.setup)
     with (
         open_session(random.choice(nodes), users[0], level, **settings) as first,
         open_session(random.choice(nodes), users[1], level, **settings) as second,
@@ -186,10 +179,10 @@ def compare_interleaving(subject, reference, nodes, seed):
 
     differences = []
     for order in itertools.permutations(indexes):
-        reference.reset_schema()
+        reference.reset_schema(case.setup)
         with (
-            open_session(reference.node, users[0], level) as first,
-            open_session(reference.node, users[1], level) as second,
+            open_session(reference.node, users[0], level, dbname=reference.name) as first,
+            open_session(reference.node, users[1], level, dbname=reference.name) as second,
         ):
             serial_results = {
                 index: [first, second][index].run_with_retries(";".join(transactions[index]))
@@ -201,4 +194,4 @@ def compare_interleaving(subject, reference, nodes, seed):
             yield ("both aborted", "one aborted", "none aborted")[len(indexes)], ""
             return
         differences.append(f"{order=}: {describe_difference(actual, expected)}")
-    yield "different", f"{seed=} {level=} {user=} {transactions=} {differences=}"
+    yield "different", f"{seed=} {case.name} {level=} {transactions=} {differences=}"

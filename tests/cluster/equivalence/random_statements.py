@@ -7,9 +7,12 @@ Sequence values may have gaps, so results show only their millions, which restar
 import os
 import random
 import re
+from typing import NamedTuple
 
 SCHEMAS = ("public", "first", "second", "spare")
 APPLICATION_ROLE = "app"
+SNAPSHOT_LEVELS = ("serializable", "repeatable read")
+ISOLATION_LEVELS = (*SNAPSHOT_LEVELS, "read committed")
 
 SETUP = f"""
     DROP SCHEMA IF EXISTS {", ".join(SCHEMAS)} CASCADE;
@@ -276,13 +279,19 @@ SESSION_QUERY = """
 
 CATALOG_QUERY = f"""
     SELECT schemaname || '.' || tablename FROM pg_tables WHERE schemaname IN {SCHEMAS}
-        AND tablename NOT IN ('draws', 'uses');
+        AND tablename NOT IN ('draws', 'uses')
+        UNION ALL SELECT schemaname || '.' || matviewname FROM pg_matviews WHERE ispopulated;
     SELECT value / 1000000, tag FROM draws;
     SELECT uses.tag, draws.tag FROM uses LEFT JOIN draws USING (value);
     SELECT table_schema, table_name, column_name, data_type, character_maximum_length, is_nullable,
-        column_default FROM information_schema.columns WHERE table_schema IN {SCHEMAS};
+        column_default, collation_name FROM information_schema.columns
+        WHERE table_schema IN {SCHEMAS};
     SELECT schemaname, viewname, definition FROM pg_views WHERE schemaname IN {SCHEMAS};
-    SELECT relname, pg_get_userbyid(relowner), obj_description(oid) FROM pg_class;
+    SELECT relname, pg_get_userbyid(relowner), obj_description(oid), relrowsecurity,
+        relforcerowsecurity, pg_get_expr(relpartbound, oid) FROM pg_class
+        WHERE relpersistence != 't';
+    SELECT * FROM pg_policies;
+    SELECT aggtransfn, agginitval FROM pg_aggregate WHERE aggfnoid::oid >= 16384;
     SELECT indexdef FROM pg_indexes WHERE schemaname IN {SCHEMAS};
     SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint;
     SELECT pg_get_triggerdef(oid), tgenabled FROM pg_trigger;
@@ -291,6 +300,24 @@ CATALOG_QUERY = f"""
         has_table_privilege('app', 'public.copies', 'INSERT'),
         has_table_privilege('app', 'public.current', 'INSERT'),
         has_schema_privilege('app', 'first', 'USAGE') FROM pg_roles WHERE rolname = 'app'"""
+
+
+class Case(NamedTuple):
+    name: str
+    templates: list[str]
+    level: str
+    user: str = "admin"
+    setup: str = SETUP
+    # Whether its statements can have phantoms below SERIALIZABLE.
+    reads_ranges: bool = False
+
+
+def choose_topic_case(seed):
+    """Consecutive seeds cover every pair of a topic and an isolation level."""
+    topic = list(TOPICS)[seed % len(TOPICS)]
+    level = ISOLATION_LEVELS[seed // len(TOPICS) % len(ISOLATION_LEVELS)]
+    user = APPLICATION_ROLE if topic == "roles" else "admin"
+    return Case(topic, TOPICS[topic], level, user, reads_ranges=topic == "ranges")
 
 
 def list_seeds(part_index, seed_count):

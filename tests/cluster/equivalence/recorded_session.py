@@ -49,9 +49,9 @@ def extract_parameters(statement):
 
 
 class Session:
-    def __init__(self, node, user="admin", **settings):
+    def __init__(self, node, user="admin", dbname="quorate", **settings):
         options = (f"-c {name}=" + value.replace(" ", r"\ ") for name, value in settings.items())
-        self._connection = node.open_connection(user=user, options=" ".join(options))
+        self._connection = node.open_connection(user=user, dbname=dbname, options=" ".join(options))
         self._handle = self._connection.pgconn
         self._statement_names = {}
         self.abort_count = 0
@@ -163,20 +163,24 @@ class Database:
     """The schema of random_statements in one cluster, reached through `node`."""
 
     def __init__(self, node):
-        self.node = node
+        self.node, self.name = node, "quorate"
         self.session = Session(node, **{"quorate.read_consistency": "linearizable"})
         password = f"PASSWORD '{make_cheap_verifier()}'"
         roles = f"CREATE ROLE staff; CREATE USER app {password}; ALTER ROLE admin {password}"
         self.session.require_success(roles)
 
-    def reset_schema(self):
-        self.session.require_success(SETUP)
+    def reset_schema(self, setup=SETUP):
+        self.session.require_success(setup)
 
     def read_state(self):
-        catalog = self.session.require_success(CATALOG_QUERY)
-        tables = ";".join(f"TABLE {name.decode()}" for (name,) in catalog[0].rows)
-        index_query = "SELECT id FROM items WHERE kind IN (1, 2, 3)"
-        return catalog + self.session.require_success(f"{tables}; {index_query}")
+        return read_state(self.session)
+
+
+def read_state(session):
+    catalog = session.require_success(CATALOG_QUERY)
+    tables = ";".join(f"TABLE {name.decode()}" for (name,) in catalog[0].rows)
+    index_query = "SELECT id FROM items WHERE kind IN (1, 2, 3)"
+    return catalog + session.require_success(f"{tables}; {index_query}")
 
 
 def describe_difference(actual, expected):

@@ -14,7 +14,8 @@ from comparisons import (
     generate_parameter_step,
     generate_rerun_step,
 )
-from random_statements import TOPICS, list_seeds
+from feature_cases import FEATURES, FeatureDatabase, choose_feature_case
+from random_statements import TOPICS, choose_topic_case, list_seeds
 from recorded_session import Database
 
 PART_COUNT = 3
@@ -34,14 +35,25 @@ def reference(create_cluster):
     return Database(create_cluster(node_count=1).initialize_cluster().nodes[0])
 
 
-def count_lagging_outcomes(create_cluster, reference, generate_step, seeds):
+@pytest.fixture
+def feature_reference(create_cluster):
+    return FeatureDatabase(create_cluster(node_count=1).initialize_cluster().nodes[0])
+
+
+def start_lagging_cluster(create_cluster):
+    """Its last node is distant from the others."""
     cluster = create_cluster(node_count=3, is_emulated=True).initialize_cluster()
-    east, _, west = cluster.nodes
     cluster.run_emulator("set", "--between", "east,central", "--round-trip-ms", 1)
     cluster.run_emulator("set", "--site", "west", "--round-trip-ms", 50)
+    return cluster
+
+
+def count_lagging_outcomes(create_cluster, reference, generate_step, seeds):
+    east, _, west = start_lagging_cluster(create_cluster).nodes
     subject = Database(east)
     return count_outcomes(
-        compare_steps(subject, reference, west, seed, generate_step) for seed in seeds
+        compare_steps(subject, reference, west, seed, choose_topic_case(seed), generate_step)
+        for seed in seeds
     )
 
 
@@ -73,7 +85,38 @@ def test_interleaved_transactions_equal_a_serial_order(cluster, reference, part_
     subject = Database(cluster.nodes[0])
     seeds = list_seeds(part_index, 9 * len(TOPICS))
     counts = count_outcomes(
-        compare_interleaving(subject, reference, cluster.nodes, seed) for seed in seeds
+        compare_interleaving(subject, reference, cluster.nodes, seed, choose_topic_case(seed))
+        for seed in seeds
     )
     assert counts["one aborted"] > 0 and counts["none aborted"] > 0, counts
     assert counts["both aborted"] == 0, counts
+
+
+def test_lagging_node_answers_as_current_node_with_features(create_cluster, feature_reference):
+    cluster = start_lagging_cluster(create_cluster)
+    east, _, west = cluster.nodes
+    subject = FeatureDatabase(east)
+    counts = count_outcomes(
+        compare_steps(
+            subject,
+            feature_reference,
+            west,
+            seed,
+            choose_feature_case(seed),
+            generate_rerun_step if seed % 4 == 0 else generate_lagging_step,
+        )
+        for seed in list_seeds(0, len(FEATURES))
+    )
+    assert counts["rerun"] + counts["retried"] > 0, counts
+    cluster.verify_data()
+
+
+def test_interleaved_transactions_equal_a_serial_order_with_features(cluster, feature_reference):
+    subject = FeatureDatabase(cluster.nodes[0])
+    counts = count_outcomes(
+        compare_interleaving(
+            subject, feature_reference, cluster.nodes, seed, choose_feature_case(seed)
+        )
+        for seed in list_seeds(0, 4 * len(FEATURES))
+    )
+    assert counts["one aborted"] > 0 and counts["none aborted"] > 0, counts

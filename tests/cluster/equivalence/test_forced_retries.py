@@ -5,14 +5,17 @@ cluster. A feature joins by adding its statements to FEATURES, and a query that 
 to EFFECT_QUERY or CATALOG_QUERY.
 """
 
+import feature_cases
 import pytest
 from random_statements import (
     CERTIFIED_TOPICS,
+    ISOLATION_LEVELS,
     READS,
     SESSION_QUERY,
     SESSION_SETUP,
     SESSION_STATEMENTS,
     TOPICS,
+    Case,
     StatementGenerator,
     list_seeds,
 )
@@ -70,6 +73,13 @@ FEATURES = {
         "UPDATE <copies|counter> SET amount = (SELECT amount + 1 FROM copies WHERE id = KEY)",
         "<DROP TABLE IF EXISTS pg_temp.copies|DISCARD TEMP|TABLE copies>",
     ],
+    "positions": [
+        "SET <|LOCAL> quorate.min_sequence_number = KEY",
+        "SELECT set_config('quorate.min_sequence_number', 'KEY', <true|false>)",
+        "SHOW quorate.min_sequence_number",
+        "SELECT current_setting('quorate.last_sequence_number')::bigint > 0",
+        "<UPDATE counter SET amount = amount + 1|DELETE FROM items WHERE id = KEY>",
+    ],
     "nested_queries": [
         "COPY <items|(UPDATE counter SET amount = amount + 1 RETURNING amount)> TO STDOUT",
         "CREATE TABLE first.extraTAG AS WITH d AS (DELETE FROM copies RETURNING id) TABLE d",
@@ -78,7 +88,6 @@ FEATURES = {
 }
 EFFECT_QUERY = f"""{SESSION_QUERY}; SELECT random(); SELECT name FROM pg_cursors;
     SELECT objid, mode FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'"""
-LEVELS = ["serializable", "repeatable read", "read committed"]
 TRANSACTION_COUNT = 12
 
 
@@ -101,15 +110,16 @@ def generate_requests(generator, templates):
     return ["BEGIN", *statements, "COMMIT"]
 
 
-def compare_sessions(subject, reference, mode, feature, seed):
-    generator = StatementGenerator(f"{feature} {seed}")
+def compare_sessions(subject, reference, mode, case, seed):
+    generator = StatementGenerator(f"{case.name} {seed}")
     settings = {
-        "default_transaction_isolation": LEVELS[seed % len(LEVELS)],
+        "dbname": subject.name,
+        "default_transaction_isolation": case.level,
         "quorate.replay_transactions": "on" if mode == "replay" else "off",
     }
-    subject.reset_schema()
-    reference.reset_schema()
-    history = [f"-- {feature=}, {seed=}, {settings}"]
+    subject.reset_schema(case.setup)
+    reference.reset_schema(case.setup)
+    history = [f"-- {case.name}, {seed=}, {settings}"]
     with (
         Session(subject.node, **settings, **{"quorate.force_retry": mode}) as forced,
         Session(reference.node, **settings) as ordinary,
@@ -123,10 +133,11 @@ def compare_sessions(subject, reference, mode, feature, seed):
             assert actual == expected, "\n".join([*history, describe_difference(actual, expected)])
             assert forced.notices == ordinary.notices, "\n".join(history)
 
+        compare_request(f"SET SESSION AUTHORIZATION {case.user}")
         compare_request(f"{SESSION_SETUP}; SELECT setseed(0)")
         for _ in range(TRANSACTION_COUNT):
             protocol = generator.random.choice(["query", "pipeline", "prepared", "cached"])
-            for request in generate_requests(generator, FEATURES[feature]):
+            for request in generate_requests(generator, case.templates):
                 compare_request(request, "query" if "COPY" in request else protocol)
             compare_request(EFFECT_QUERY)
         compare_request("SELECT pg_advisory_unlock_all(); DISCARD TEMP")
@@ -139,12 +150,25 @@ def test_forced_retries_change_nothing(create_cluster, mode):
     subject, reference = (
         Database(create_cluster(node_count=1).initialize_cluster().nodes[0]) for _ in range(2)
     )
-    for feature in FEATURES:
-        for seed in list_seeds(list(METRIC_NAMES).index(mode), len(LEVELS)):
-            compare_sessions(subject, reference, mode, feature, seed)
+    part_index = list(METRIC_NAMES).index(mode)
+    for feature, templates in FEATURES.items():
+        for seed in list_seeds(part_index, len(ISOLATION_LEVELS)):
+            case = Case(feature, templates, ISOLATION_LEVELS[seed % len(ISOLATION_LEVELS)])
+            compare_sessions(subject, reference, mode, case, seed)
 
     forced_count, ordinary_count = (
         database.node.get_metrics()[METRIC_NAMES[mode]] for database in (subject, reference)
     )
     print(f"{forced_count=}, {ordinary_count=}")
     assert forced_count > ordinary_count + len(FEATURES)
+
+
+def test_forced_retries_change_nothing_with_features(create_cluster):
+    subject, reference = (
+        feature_cases.FeatureDatabase(create_cluster(node_count=1).initialize_cluster().nodes[0])
+        for _ in range(2)
+    )
+    for part_index, mode in enumerate(METRIC_NAMES):
+        for seed in list_seeds(part_index, len(feature_cases.FEATURES)):
+            case = feature_cases.choose_feature_case(seed)
+            compare_sessions(subject, reference, mode, case, seed)

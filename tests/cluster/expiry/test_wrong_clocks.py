@@ -167,7 +167,7 @@ def test_row_is_refused_while_the_log_timestamp_would_expire_it_early(start_clus
 
 
 def test_dump_into_new_cluster_resets_a_timestamp_that_is_ahead(start_cluster):
-    """Follows "A log timestamp that is ahead" in docs/operations.md."""
+    """Follows "A log timestamp that is ahead" in docs/recovery.md."""
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
     offset_path = offset_wall_clock(cluster, 0, 30 * 86400)
     cluster.execute_setup(

@@ -13,11 +13,12 @@ READ_RATE = "BEGIN; SELECT n FROM rates WHERE id = 1"
 def test_mode_follows_the_writes(shared_cluster: Cluster, written_id: int, mode: str) -> None:
     node = shared_cluster.nodes[0]
     node.execute_sql("""DROP TABLE IF EXISTS rates; CREATE TABLE rates (id int PRIMARY KEY, n int);
-        INSERT INTO rates VALUES (1, 0), (2, 0)""")
+        INSERT INTO rates VALUES (1, 0)""")
+    upsert = f"INSERT INTO rates VALUES ({written_id}, 0) ON CONFLICT (id) DO UPDATE SET n = 0"
     with node.open_connection() as loser, node.open_connection() as winner:
         # The retry waits behind an explicit lock for six times the duration of the last attempt.
         for duration_s in (0, 1):
-            loser.execute(f"{READ_RATE}; UPDATE rates SET n = 0 WHERE id = {written_id}")
+            loser.execute(f"{READ_RATE}; {upsert}")
             winner.execute("UPDATE rates SET n = n + 1 WHERE id = 1")
             with pytest.raises(SerializationFailure):
                 loser.execute(f"SELECT pg_sleep({duration_s}); COMMIT")

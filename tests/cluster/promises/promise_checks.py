@@ -15,6 +15,9 @@ WORKLOAD_SQLSTATES = {
     "cancel": "57014",
     "rewrite": "55P03",
     "mutex": "55P03",
+    "exclusion": "23P01",
+    # A block that has moved a row can deadlock with the change of a partition.
+    "partition": "40P01",
 }
 # For each table whose first final column is the writing operation: its workload and kind prefix.
 WRITERS = {

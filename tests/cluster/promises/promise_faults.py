@@ -22,6 +22,9 @@ from release_upgrades import LATEST_CLUSTER_VERSION
 from runtime_records import drop_runtime_record
 from volume import Volume
 
+# The emulator's defaults.
+ROUND_TRIPS_MS = {"east,central": 12, "central,west": 20, "east,west": 30}
+
 
 def execute_with_retry(node: Node, sql: str) -> list[Any]:
     """Retries while the node refuses, as it may when the machine is overloaded."""
@@ -53,6 +56,7 @@ class Faults:
         self.generator = generator
         # These nodes keep their programs until upgrade_node() selects them.
         self._binary_directories = dict.fromkeys(cluster.nodes, cluster.binary_directory)
+        self._has_previous_release = cluster.binary_directory != BINARY_DIRECTORY
 
     def _start_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
@@ -153,7 +157,10 @@ class Faults:
         nodes = self._choose_order()
         self._start_nodes(nodes[:3])
         if self._volumes:
-            self.cluster.confirm_nodes(nodes[:3])
+            # The previous release has no such command, and its nodes count as confirmed.
+            old_nodes = self._list_old_nodes() if self._has_previous_release else []
+            self.cluster.binary_directory = BINARY_DIRECTORY
+            self.cluster.confirm_nodes(node for node in nodes[:3] if node not in old_nodes)
         self.cluster.wait_until_synced()
         self._sleep_randomly(2)
         self._start_nodes(nodes[3:])
@@ -210,6 +217,23 @@ class Faults:
             self._sleep_randomly(1.2)
         self._set_links("--heal", "--loss-percent", 0.1)
 
+    def slow_link(self) -> None:
+        """Delays or limits a link, and changes the sequencer meanwhile."""
+        link, round_trip_ms = self.generator.choice(list(ROUND_TRIPS_MS.items()))
+        condition = self.generator.choice([["--round-trip-ms", 800], ["--rate-mbit", 2]])
+        self._set_links("--between", link, *condition)
+        self._sleep_randomly(4)
+        self.kill_minority()
+        self._sleep_randomly(4)
+        self._set_links("--between", link, "--round-trip-ms", round_trip_ms, "--rate-mbit", 0)
+
+    def move_sequencer(self) -> None:
+        """The command may be refused, as during an upgrade."""
+        for node in self._choose_order():
+            result = self.cluster.run_command("sequencer", "move", "--node", node.name, check=False)
+            self.record.observations.append(f"sequencer move exited with {result.returncode}")
+            self._sleep_randomly(0.5)
+
     def wipe_node(self) -> None:
         (node,) = self._choose_nodes(1)
         self._kill_nodes([node])
@@ -231,6 +255,31 @@ class Faults:
         shutil.rmtree(copy_directory)
         self._start_nodes([node])
 
+    def roll_back_in_power_loss(self) -> None:
+        """Only three nodes hold the latest commits. All reboot, and one of those has an old disk.
+
+        That node and the two that missed the commits must not form a quorum. A fourth completes it.
+        """
+        if self._list_old_nodes() and self._has_previous_release:
+            # That release has no restart rule.
+            return
+        target_node, *others = self._choose_nodes(5)
+        copy_directory = self.cluster.directory / "data" / "copy"
+        with self._pause_nodes([target_node]):
+            shutil.copytree(target_node.data_directory, copy_directory)
+            self._kill_nodes(others[:2])
+        self._commit_probe(target_node)
+        self._kill_nodes([target_node, *others[2:]])
+        roll_back_in_place(target_node.data_directory, copy_directory)
+        shutil.rmtree(copy_directory)
+        for node in self.cluster.nodes:
+            drop_runtime_record(node.data_directory)
+        self._start_nodes([target_node, *others[:2]])
+        self._probe_quorum_loss([Client(self.record, node) for node in [target_node, *others[:2]]])
+        self._start_nodes(others[2:3])
+        self.cluster.wait_until_synced()
+        self._start_nodes(others[3:])
+
     def overlap_faults(self) -> None:
         """Kills and pauses nodes while links flap, with no time to recover in between."""
         thread = threading.Thread(target=self.flap_links, daemon=True)
@@ -251,6 +300,18 @@ class Faults:
                 time.sleep(self.generator.uniform(0.2, 1.2))
             self._sleep_randomly(0.5)
 
+    def _commit_probe(self, node: Node) -> None:
+        client = Client(self.record, node)
+
+        def commit_probe() -> bool:
+            first_index = len(self.record.operations)
+            insert_probe(client, "before")
+            operations = self.record.operations[first_index:]
+            return any(each.workload == "probe" and each.outcome == "ok" for each in operations)
+
+        wait_until(commit_probe, "three nodes commit")
+        client.close_connection()
+
     def _lose_votes(self, restores_copy: bool) -> None:
         """Only three nodes hold the latest commits. One loses them, and the other two stop.
 
@@ -264,16 +325,7 @@ class Faults:
                 shutil.copytree(target_node.data_directory, copy_directory, dirs_exist_ok=True)
             self.cluster.wait_until_synced()
         self._kill_nodes(others[:2])
-        client = Client(self.record, target_node)
-
-        def commit_probe() -> bool:
-            first_index = len(self.record.operations)
-            insert_probe(client, "before")
-            operations = self.record.operations[first_index:]
-            return any(each.workload == "probe" and each.outcome == "ok" for each in operations)
-
-        wait_until(commit_probe, "three nodes commit")
-        client.close_connection()
+        self._commit_probe(target_node)
         self._kill_nodes([target_node, *others[2:]])
         shutil.rmtree(target_node.data_directory)
         copy_directory.rename(target_node.data_directory)
@@ -304,6 +356,17 @@ class Faults:
 
     def drain_node(self) -> None:
         self._restart_node(self._choose_nodes(1)[0])
+
+    def drain_and_resume_node(self) -> None:
+        """The commands may be refused, as during an upgrade."""
+        (node,) = self._choose_nodes(1)
+        start_time = time.monotonic()
+        result = self.cluster.run_command("node", "drain", "--node", node.name, check=False)
+        self.record.observations.append(f"node drain exited with {result.returncode}")
+        self.record.drains.append((node.name, start_time, time.monotonic()))
+        if result.returncode == 0 and node.fetch_http("/ready")[0] == 200:
+            self.record.violations.append(f"{node.name} is ready after node drain")
+        self.cluster.run_command("node", "resume", "--node", node.name, check=not result.returncode)
 
     def upgrade_node(self) -> None:
         """Restarts a node that has the initial programs with those of BINARY_DIRECTORY."""
@@ -367,6 +430,8 @@ POWER_LOSS_FAULT_NAMES = [
     "kill_all",
     "restart_bare_quorum",
     "kill_repeatedly",
+    "roll_back_in_power_loss",
+    "slow_link",
     "overlap_faults",
     "evict_log",
 ]

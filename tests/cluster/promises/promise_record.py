@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import itertools
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,7 +12,8 @@ import psycopg
 from cluster import Node
 
 # After these errors nothing was written, even if they answer a commit.
-DEFINITE_SQLSTATES = {"40001", "25006", "57P03", "57014", "23503", "23505", "23514", "0A000"}
+DEFINITE_SQLSTATES = {"40001", "40P01", "25006", "57P03", "57014", "0A000"}
+DEFINITE_SQLSTATES |= {"23503", "23505", "23514", "23P01"}
 # These leave a commit's outcome unknown. None is a broken connection.
 INDEFINITE_SQLSTATES = {"08007", "57P01", None}
 DEFAULT_SETTINGS = {
@@ -21,6 +22,8 @@ DEFAULT_SETTINGS = {
     "replay_transactions": "off",
     "allow_stale_reads": "off",
 }
+
+FeedRow = tuple[str | None, ...]
 
 _identifiers = itertools.count(1)
 
@@ -58,6 +61,17 @@ class QuorumLoss:
 
 
 @dataclass
+class FeedChange:
+    """`kind` is the type of a pgoutput message: I, U, D or T."""
+
+    kind: str
+    table: str
+    key_indexes: list[int]
+    old_row: FeedRow = ()
+    new_row: FeedRow = ()
+
+
+@dataclass
 class Record:
     operations: list[Operation] = field(default_factory=list)
     quorum_losses: list[QuorumLoss] = field(default_factory=list)
@@ -72,6 +86,11 @@ class Record:
     violations: list[str] = field(default_factory=list)
     # Evidence that a code path ran, such as "kill relay".
     observations: list[str] = field(default_factory=list)
+    # The transactions of the change feed by slot and end position, and the rows before and after.
+    feeds: dict[str, dict[int, list[FeedChange]]] = field(default_factory=dict)
+    initial_published_rows: dict[str, list[FeedRow]] = field(default_factory=dict)
+    final_published_rows: dict[str, list[FeedRow]] = field(default_factory=dict)
+    standby_rows: dict[str, list[FeedRow]] = field(default_factory=dict)
 
     def select_operations(
         self, workload: str, kind: str = "", outcome: str = ""
@@ -183,6 +202,10 @@ class Client:
         self._may_have_committed = not self._is_in_block
         cursor = self._connection.execute(sql, parameters, prepare=None if parameters else False)
         return cursor.fetchall() if cursor.description else []
+
+    def add_notification_handler(self, handler: Callable[[psycopg.Notify], None]) -> None:
+        assert self._connection is not None
+        self._connection.add_notify_handler(handler)
 
     def begin_block(self, isolation_level: str = "SERIALIZABLE") -> None:
         self._is_in_block = True

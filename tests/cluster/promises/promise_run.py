@@ -17,7 +17,15 @@ from random import Random
 
 from cluster import BINARY_DIRECTORY, Cluster, wait_until
 from promise_checks import CHECKS
+from promise_copies import Repository, Standby, check_standby
 from promise_faults import FAULT_NAMES, POWER_LOSS_FAULT_NAMES, execute_with_retry
+from promise_feed import (
+    FeedRecorder,
+    check_feeds,
+    finish_consumers,
+    start_consumers,
+    wait_for_consumers,
+)
 from promise_heavy_faults import HEAVY_FAULT_NAMES, HeavyFaults
 from promise_heavy_workloads import (
     HEAVY_FINAL_QUERIES,
@@ -39,8 +47,23 @@ from promise_long_workloads import (
     LONG_SINGLE_CLIENT_WORKLOADS,
     LONG_TWO_CLIENT_WORKLOADS,
 )
+from promise_notifications import (
+    NOTIFICATION_FINAL_QUERIES,
+    NOTIFICATION_SCHEMA,
+    NOTIFICATION_WORKLOADS,
+    check_notifications,
+)
+from promise_positions import POSITION_SCHEMA, check_positions, pass_position
 from promise_record import Client, Record
 from promise_replay import REPLAY_FINAL_QUERIES, REPLAY_SCHEMA, check_replays, load_trailer
+from promise_routines import ROUTINE_FINAL_QUERIES, ROUTINE_SCHEMA, call_routine, check_routines
+from promise_schema_changes import (
+    SCHEMA_CHANGE_FINAL_QUERIES,
+    SCHEMA_CHANGE_SCHEMA,
+    check_created_tables,
+    create_table,
+)
+from promise_tables import TABLE_FINAL_QUERIES, TABLE_SCHEMA, TABLE_WORKLOADS, check_tables
 from promise_ttl_changes import TTL_FINAL_QUERIES, TTL_SCHEMA, check_ttl_changes, use_changing_ttl
 from promise_workloads import (
     FINAL_QUERIES,
@@ -55,24 +78,69 @@ CLUSTER_SIZE = 5
 # The fixture has ports for 20 nodes.
 MAXIMUM_REPLACEMENT_COUNT = 15
 SETTINGS = {"drain_timeout": "100s", "log_retention_size": "16MiB"}
+# A slot or an archive is lost once its position is beyond the retention.
+FEED_SETTINGS = {"log_retention_size": "512MiB"}
 BENCHMARK_OPTIONS = {"connections": 1000, "parcels": 500_000, "retention_mode": "expiry"}
 # Seconds between a client's transactions.
 DEFAULT_MEAN_DELAY = 0.15
-MEAN_DELAYS = {"counter": 0.04, "snapshot": 0.04, "document": 0.25, "spill": 20}
+MEAN_DELAYS = {
+    "counter": 0.04,
+    "snapshot": 0.04,
+    "document": 0.25,
+    "spill": 20,
+    "audit": 5,
+    "create": 2,
+}
 CLIENT_COUNTS_PER_NODE = {"document": 4}
 FAULT_COUNT_PER_UPGRADE = 3
 FEATURE_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl, "replay": load_trailer}
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
 FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
 FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
+<<<<<<< HEAD
 ALL_SINGLE_CLIENT_WORKLOADS = (
     SINGLE_CLIENT_WORKLOADS
     | LONG_SINGLE_CLIENT_WORKLOADS
     | FEATURE_WORKLOADS
     | HEAVY_WORKLOADS
     | LOCKED_READ_WORKLOADS
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+ALL_SINGLE_CLIENT_WORKLOADS = (
+    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | FEATURE_WORKLOADS | HEAVY_WORKLOADS
+=======
+# A run that starts on the previous release adds these once the cluster version is 4.
+VERSION_4_WORKLOADS = (
+    {"routine": call_routine, "create": create_table} | TABLE_WORKLOADS | NOTIFICATION_WORKLOADS
 )
-ALL_TWO_CLIENT_WORKLOADS = TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS
+VERSION_4_SCHEMA = (
+    ROUTINE_SCHEMA + TABLE_SCHEMA + NOTIFICATION_SCHEMA + POSITION_SCHEMA + SCHEMA_CHANGE_SCHEMA
+)
+VERSION_4_FINAL_QUERIES = (
+    ROUTINE_FINAL_QUERIES
+    | TABLE_FINAL_QUERIES
+    | NOTIFICATION_FINAL_QUERIES
+    | SCHEMA_CHANGE_FINAL_QUERIES
+)
+VERSION_4_CHECKS = [
+    check_routines,
+    check_tables,
+    check_notifications,
+    check_positions,
+    check_created_tables,
+]
+VERSION_4_TWO_CLIENT_WORKLOADS = {"position": pass_position}
+RARE_WORKLOAD_NAMES = {"spill", "audit"}
+ALL_SINGLE_CLIENT_WORKLOADS = (
+    SINGLE_CLIENT_WORKLOADS
+    | LONG_SINGLE_CLIENT_WORKLOADS
+    | FEATURE_WORKLOADS
+    | VERSION_4_WORKLOADS
+    | HEAVY_WORKLOADS
+)
+ALL_TWO_CLIENT_WORKLOADS = (
+    TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS | VERSION_4_TWO_CLIENT_WORKLOADS
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+)
 LONG_WORKLOAD_NAMES = [
     *WORKLOAD_NAMES,
     *LONG_SINGLE_CLIENT_WORKLOADS,
@@ -126,7 +194,10 @@ class Load:
     def wait_for_progress(self) -> None:
         """Waits for a success of every frequent workload, and for a commit on every node."""
         first_index = len(self._record.operations)
-        expected = {*self._workloads, *(node.name for node in self._cluster.nodes)} - {"spill"}
+        expected = {
+            *self._workloads,
+            *(node.name for node in self._cluster.nodes),
+        } - RARE_WORKLOAD_NAMES
 
         def has_progressed() -> bool:
             done = [each for each in self._record.operations[first_index:] if each.outcome == "ok"]
@@ -153,6 +224,10 @@ def record_run(
     has_power_loss: bool = False,
     benchmark_options: dict[str, object] | None = None,
     workloads: list[str] | None = None,
+    uses_version_4: bool = False,
+    has_feed: bool = False,
+    has_standby: bool = False,
+    has_backup: bool = False,
 ) -> Record:
     """Runs a new cluster in `directory` through `fault_names`, and deletes its data."""
     record = Record()
@@ -160,14 +235,22 @@ def record_run(
     workloads = workloads or (LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES)
     final_queries = FINAL_QUERIES | (LONG_FINAL_QUERIES | FEATURE_FINAL_QUERIES if is_long else {})
     settings = SETTINGS
+    if uses_version_4:
+        final_queries = final_queries | VERSION_4_FINAL_QUERIES
     if is_heavy:
         schema += HEAVY_SCHEMA
         workloads = [*workloads, *HEAVY_WORKLOADS]
         final_queries = final_queries | HEAVY_FINAL_QUERIES
         settings = SETTINGS | HEAVY_SETTINGS
+<<<<<<< HEAD
     if LOCKED_READ_WORKLOADS.keys() & workloads:
         schema += LOCKED_READ_SCHEMA
         final_queries = final_queries | LOCKED_READ_FINAL_QUERIES
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    if has_feed or has_backup:
+        settings = settings | FEED_SETTINGS
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
         volume_stack = stack.enter_context(contextlib.ExitStack())
@@ -183,24 +266,49 @@ def record_run(
         faults = HeavyFaults(cluster, record, Random(seed), volumes)
         # The directory of an earlier release has no quorate-bench.
         cluster.binary_directory = BINARY_DIRECTORY
-        benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
-        load = Load(cluster, record, workloads, seed, is_weakened)
-        stack.callback(load.stop_clients)
-        load.wait_for_progress()
-        for name in fault_names:
-            record.faults.append((name, time.monotonic()))
-            print(f"{time.strftime('%T', time.gmtime())} {name}", file=sys.stderr)
-            getattr(faults, name)()
-            cluster.wait_until_synced()
+        repository = Repository(cluster, record, seed)
+        consumers: list[FeedRecorder] = []
+
+        def run_faults(names: Iterable[str], workload_names: list[str]) -> None:
+            # With the first load's seed, a second one would repeat its random keys.
+            load = Load(cluster, record, workload_names, seed + len(record.faults), is_weakened)
+            stack.callback(load.stop_clients)
             load.wait_for_progress()
-        load.stop_clients()
-        load.join_clients()
+            for name in names:
+                record.faults.append((name, time.monotonic()))
+                print(f"{time.strftime('%T', time.gmtime())} {name}", file=sys.stderr)
+                getattr(faults, name)()
+                cluster.wait_until_synced()
+                load.wait_for_progress()
+                wait_for_consumers(cluster, consumers)
+            load.stop_clients()
+            load.join_clients()
+
+        benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
+        remaining_names = iter(fault_names)
+        if uses_version_4:
+            if initial_binary_directory:
+                run_faults(take_until_upgraded(remaining_names), workloads)
+            execute_with_retry(cluster.nodes[0], VERSION_4_SCHEMA)
+            workloads = [*workloads, *VERSION_4_WORKLOADS, *VERSION_4_TWO_CLIENT_WORKLOADS]
+        with contextlib.ExitStack() as copy_stack:
+            if has_feed:
+                consumers += start_consumers(cluster, record, seed)
+            if has_standby:
+                copy_stack.enter_context(Standby(cluster, record, seed).follow_cluster())
+            if has_backup:
+                copy_stack.enter_context(repository.follow_cluster())
+            run_faults(remaining_names, workloads)
+            if consumers:
+                finish_consumers(cluster, record, consumers)
         if benchmark:
             (directory / "benchmark.json").write_text(json.dumps(benchmark.collect_report()))
         for node in cluster.nodes:
             record.final_rows[node.name] = {
                 table: execute_with_retry(node, query) for table, query in final_queries.items()
             }
+        if has_backup:
+            repository.record_restored_rows(final_queries)
         cluster.verify_data()
         for node in cluster.nodes:
             wait_until(
@@ -230,6 +338,14 @@ def insert_upgrades(names: Iterator[str]) -> Iterator[str]:
     yield from names
 
 
+def take_until_upgraded(names: Iterator[str]) -> Iterator[str]:
+    upgrade_count = 0
+    while upgrade_count < CLUSTER_SIZE:
+        name = next(names)
+        upgrade_count += name == "upgrade_node"
+        yield name
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--directory", type=Path, required=True, help="new; keeps logs and record")
@@ -237,14 +353,25 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
     parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
+<<<<<<< HEAD
     parser.add_argument("--locked-reads", action="store_true", help="add READ COMMITTED routines")
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+    parser.add_argument("--feed", action="store_true", help="replay the change feed")
+    parser.add_argument("--standby", action="store_true", help="--feed, and a subscribed cluster")
+    parser.add_argument("--backup", action="store_true", help="archive, back up and restore")
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
     parser.add_argument("--weaken", action="store_true", help="request weaker guarantees")
     arguments = parser.parse_args()
+    arguments.feed |= arguments.standby
     choices = FAULT_NAMES + (HEAVY_FAULT_NAMES if arguments.heavy else [])
     choices = POWER_LOSS_FAULT_NAMES if arguments.power_loss else choices
+    if arguments.rate:
+        # The benchmark's data check reads every node that existed at its start.
+        choices = [name for name in choices if name != "replace_node"]
     if not set(arguments.faults or []) <= set(choices):
         parser.error(f"with these options, --faults must be among {choices}")
     directory = arguments.directory.resolve()
@@ -268,19 +395,39 @@ def main() -> int:
             initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
             has_power_loss=arguments.power_loss,
             benchmark_options=benchmark_options if arguments.rate else None,
+<<<<<<< HEAD
             workloads=[*LONG_WORKLOAD_NAMES, *LOCKED_READ_WORKLOADS]
             if arguments.locked_reads
             else None,
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+            uses_version_4=True,
+            has_feed=arguments.feed,
+            has_standby=arguments.standby,
+            has_backup=arguments.backup,
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
     print("outcomes:", dict(Counter(f"{o.outcome} {o.sqlstate}" for o in record.operations)))
     print("successes:", dict(Counter(o.workload for o in record.operations if o.outcome == "ok")))
     print("observations:", dict(Counter(record.observations)))
+    print("feed transactions:", {slot: len(feed) for slot, feed in record.feeds.items()})
     violation_count = 0
+<<<<<<< HEAD
     heavy_checks = [check_heavy_writes] if arguments.heavy else []
     locked_read_checks = LOCKED_READ_CHECKS if arguments.locked_reads else []
     for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks + locked_read_checks:
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+    heavy_checks = [check_heavy_writes] if arguments.heavy else []
+    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks:
+=======
+    checks = CHECKS + LONG_CHECKS + FEATURE_CHECKS + VERSION_4_CHECKS
+    checks += [check_heavy_writes] if arguments.heavy else []
+    checks += [check_feeds] if arguments.feed else []
+    checks += [check_standby] if arguments.standby else []
+    for check in checks:
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

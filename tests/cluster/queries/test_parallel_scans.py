@@ -24,6 +24,11 @@ CREATE TABLE notes (item_id int, number int, body text, PRIMARY KEY (item_id, nu
 CREATE INDEX ON notes (number);
 INSERT INTO notes SELECT i, n, 'note ' || i * n % 97
 FROM generate_series(1, {ROW_COUNT}, 3) i, generate_series(1, 2) n;
+CREATE TABLE parts (id int PRIMARY KEY, owner_id int) PARTITION BY HASH (id);
+CREATE TABLE even_parts PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE odd_parts PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE INDEX ON parts (owner_id);
+INSERT INTO parts SELECT i, i % 50 FROM generate_series(1, 600) i;
 CREATE TABLE totals (total numeric);
 ALTER TABLE notes ADD stars int DEFAULT 3, ADD flags int, ADD votes int DEFAULT 4;
 UPDATE notes SET stars = number WHERE item_id % 50 = 0;
@@ -51,6 +56,7 @@ QUERIES = [
     "SELECT * FROM items WHERE label LIKE '%abc%'",
     "SELECT id, label FROM items WHERE owner_id = 7 LIMIT 40 OFFSET 3",
     "SELECT id, label FROM items ORDER BY amount DESC LIMIT 5000 OFFSET 7",
+    "SELECT id FROM items ORDER BY owner_id % 1000 OFFSET 7 FETCH FIRST 250 ROWS WITH TIES",
     "SELECT id, rank() OVER (PARTITION BY grade ORDER BY amount) FROM items WHERE id % 10 = 0",
     "SELECT created_at::date, count(*) FROM items WHERE created_at < now() + interval '99 years' "
     "AND label <> current_user GROUP BY 1",
@@ -286,7 +292,7 @@ ENDLESS_QUERY = (
 
 def test_verify_reads_all_parts(node):
     row_count = sum(
-        index_count * node.execute_sql(f"SELECT count(*) FROM {table}")[0][0]
+        index_count * node.execute_sql(f"SELECT count(*) FROM ONLY {table}")[0][0]
         for table, index_count in node.execute_sql(
             "SELECT tablename, count(*) FROM pg_indexes WHERE schemaname = 'public' GROUP BY 1"
         )
@@ -338,3 +344,17 @@ def test_idle_cursors_hold_bounded_worker_memory(node, connection):
             other_connection.execute(f"MOVE 80000 FROM rows_{index}")
         assert count_worker_ranges(connection, query) == 0
     wait_until(lambda: count_worker_ranges(connection, query), "the memory is released")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT sum((SELECT owner_id FROM parts p WHERE p.id = i.owner_id)) FROM items i",
+        "SELECT count(*) FROM owners o WHERE NOT EXISTS "
+        "(SELECT FROM parts p WHERE p.owner_id = o.id AND p.id < 46)",
+        "SELECT count(*) FROM items i WHERE EXISTS "
+        "(SELECT FROM owners o WHERE o.id = i.owner_id AND i.id % 50 = 0 FOR KEY SHARE)",
+    ],
+)
+def test_inner_query_needs_the_session(connection, query):
+    assert_serial_result(connection, query)

@@ -55,11 +55,8 @@ def test_snapshot_completes_while_link_flaps(start_cluster, cut_duration_s):
     pytest.fail(f"not synced after 8 cuts: {get_transfer(cluster, 2)=}")
 
 
-@pytest.mark.parametrize("downtime_s", [15, 2], ids=["down_for_15_s", "control"])
-def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_s):
-    """Clients write 10 MB/s. The link to node 2 carries 17 MB/s, so 150 MB should take 22 s."""
-    cluster = start_cluster(emulate_network=True)
-    cluster.set_network("--site", "west", "--rate-mbit", "160")
+def create_paced_writer(cluster, row_size):
+    """Creates a table, and returns a function whose calls together upsert 200 rows a second."""
     cluster.execute_setup("CREATE TABLE blobs (id int PRIMARY KEY, body bytea)")
     upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT(id) DO UPDATE SET body = excluded.body"
     counter, start_time = itertools.count(), time.monotonic()
@@ -67,8 +64,17 @@ def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_
     def write_row(connection):
         index = next(counter)
         time.sleep(max(0, start_time + index * 0.005 - time.monotonic()))
-        return try_execute(connection, upsert, [index % 1000, os.urandom(50_000)]).sqlstate
+        return try_execute(connection, upsert, [index % 1000, os.urandom(row_size)]).sqlstate
 
+    return write_row
+
+
+@pytest.mark.parametrize("downtime_s", [15, 2], ids=["down_for_15_s", "control"])
+def test_node_catches_up_over_link_with_spare_bandwidth(start_cluster, downtime_s):
+    """Clients write 10 MB/s. The link to node 2 carries 17 MB/s, so 150 MB should take 22 s."""
+    cluster = start_cluster(emulate_network=True)
+    cluster.set_network("--site", "west", "--rate-mbit", "160")
+    write_row = create_paced_writer(cluster, row_size=50_000)
     with cluster.run_loops(write_row, [0, 1] * 8):
         time.sleep(5)
         cluster.assert_synced()
@@ -133,15 +139,7 @@ def test_node_catches_up_over_long_round_trip(start_cluster):
     """Clients write 5 MB/s. Node 2 (site west) is down for 15 s, and has 40 s to catch up."""
     cluster = start_cluster(emulate_network=True)
     cluster.set_network("--site", "west", "--round-trip-ms", "180")
-    cluster.execute_setup("CREATE TABLE blobs (id int PRIMARY KEY, body bytea)")
-    upsert = "INSERT INTO blobs VALUES (%s, %b) ON CONFLICT(id) DO UPDATE SET body = excluded.body"
-    counter, start_time = itertools.count(), time.monotonic()
-
-    def write_row(connection):
-        index = next(counter)
-        time.sleep(max(0, start_time + index * 0.005 - time.monotonic()))
-        return try_execute(connection, upsert, [index % 1000, os.urandom(25_000)]).sqlstate
-
+    write_row = create_paced_writer(cluster, row_size=25_000)
     with cluster.run_loops(write_row, [0, 1] * 8):
         time.sleep(4)
         assert wait_for_state(cluster, 2)

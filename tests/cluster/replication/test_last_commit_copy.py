@@ -25,7 +25,7 @@ from outcomes import poll_until
 from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
-from volume import Volume
+from volume import restart_on_volumes
 
 DIVERGENCE_ERROR = re.compile(r"^\S+ error the logs have diverged.* entries \d+ to \d+", re.M)
 BATCH_HEADER_SIZE = 42
@@ -62,13 +62,7 @@ def wait_for_row(cluster):
 def test_commit_survives_corruption_of_last_log_write(start_cluster, is_corrupted, loses_power):
     require_root()
     cluster = start_cluster()
-    cluster.run_dev("down")
-    volumes = []
-    for node in range(3):
-        shutil.rmtree(get_data_directory(cluster, node))
-        volumes.append(Volume(get_data_directory(cluster, node)))
-        cluster.cleanup_stack.callback(volumes[-1].remove_volume)
-    cluster.run_dev("up")
+    volumes = restart_on_volumes(cluster)
     sequencer, follower, stale_node = kill_one_follower(cluster)
     insert_row(cluster, sequencer)
     cluster.send_signal(sequencer, signal.SIGKILL)

@@ -25,7 +25,7 @@ from outcomes import SUCCESS, poll_until
 
 
 def change_peer_port(cluster, node):
-    """Follows "Change a peer_address" in docs/operations.md."""
+    """Follows "Change a peer_address" in docs/membership.md."""
     host, port = cluster.nodes[node]["host"], cluster.nodes[node]["port"]
     stop_node(cluster, node)
     text = cluster.config_path.read_text()

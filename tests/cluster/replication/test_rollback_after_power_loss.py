@@ -22,7 +22,7 @@ from node_operations import (
 from outcomes import SUCCESS, poll_until, try_execute
 from runtime_records import drop_runtime_record
 from sql_workloads import select_ids
-from volume import Volume
+from volume import restart_on_volumes
 
 ROW_TEXT = "the only copy of this row"
 
@@ -41,13 +41,7 @@ def test_commit_survives_rollback_in_place_after_power_loss(start_cluster, tmp_p
     """Two nodes commit a row. One of them is rolled back, and starts beside the third."""
     require_root()
     cluster = start_cluster()
-    cluster.run_dev("down")
-    volumes = []
-    for node in range(3):
-        shutil.rmtree(get_data_directory(cluster, node))
-        volumes.append(Volume(get_data_directory(cluster, node)))
-        cluster.cleanup_stack.callback(volumes[-1].remove_volume)
-    cluster.run_dev("up")
+    volumes = restart_on_volumes(cluster)
     cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY)")
     intact_node, rolled_back_node, stale_node = get_sequencer_and_followers(cluster)
     signal_until_exit(cluster, stale_node, signal.SIGKILL)

@@ -49,3 +49,22 @@ def test_statement_timeout_limits_processor_time_of_regex_compilation(start_clus
     outcome = try_execute(connection, f"SELECT ({expression}) IS NULL")
 
     assert get_processor_time_s(cluster.get_pid(0)) - start_time_s < 1, outcome
+
+
+@pytest.mark.known_bug("a call of ICU is not interrupted", strict=False)
+def test_statement_timeout_ends_call_of_icu(start_cluster):
+    """Compares processor times: with a timeout, the call should cost a fraction of its whole."""
+    cluster = start_cluster(node_count=1, memory_budget_mib=2048)
+    connection = cluster.open_connection()
+    statement = """SELECT initcap(repeat(repeat('é a ', 1000), 6000) COLLATE "de-x-icu") = ''"""
+
+    def measure_statement(timeout_ms):
+        connection.execute(f"SET statement_timeout = {timeout_ms}")
+        start_time_s = get_processor_time_s(cluster.get_pid(0))
+        outcome = try_execute(connection, statement)
+        return get_processor_time_s(cluster.get_pid(0)) - start_time_s, outcome.sqlstate
+
+    whole_time_s, _ = measure_statement(0)
+    interrupted_time_s, sqlstate = measure_statement(round(1000 * whole_time_s / 4))
+
+    assert sqlstate == "57014" and interrupted_time_s < whole_time_s / 2

@@ -116,8 +116,8 @@ def test_changes_that_would_alter_stored_results_are_refused(node):
         assert connection.execute("SELECT quarter(8)").fetchone() == (0,)
 
 
-def test_maintenance_runs_functions_as_the_table_owner(node):
-    with node.open_connection() as connection:
+def test_maintenance_runs_functions_as_the_table_owner(cluster):
+    with cluster.nodes[0].open_connection() as connection:
         connection.execute("""
             CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; SET ROLE clerk;
             CREATE FUNCTION require_clerk(int) RETURNS int IMMUTABLE LANGUAGE plpgsql
@@ -126,7 +126,11 @@ def test_maintenance_runs_functions_as_the_table_owner(node):
             RESET ROLE""")
         connection.execute("CREATE INDEX ON notes (require_clerk(id))")
         connection.execute("VACUUM FULL notes")
+        connection.execute("ALTER TABLE notes ADD rank float8 DEFAULT random()")
+        connection.execute("BEGIN; ALTER TABLE notes ALTER rank TYPE text; COMMIT")
         connection.execute("ANALYZE notes")
+        assert connection.execute("SELECT id FROM notes WHERE id > 0").fetchall() == [(1,)]
+        cluster.verify_data()
         assert get_sqlstate(connection, "INSERT INTO notes VALUES (2)") == "P0004"
 
 

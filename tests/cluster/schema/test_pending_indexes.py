@@ -74,12 +74,17 @@ def test_do_nothing_skips_duplicate_while_key_is_added(start_cluster, constraint
     connection = cluster.execute_setup(
         "CREATE TABLE scans AS SELECT id FROM generate_series(1, 1000000) id"
     )
+
+    def is_first_row_indexed():
+        with connection.transaction(force_rollback=True):
+            return try_execute(connection, "INSERT INTO scans VALUES (1)").sqlstate == "23505"
+
     with ThreadPoolExecutor(1) as executor:
         addition = f"ALTER TABLE scans ADD {constraint} (id)"
         future = executor.submit(cluster.open_connection().execute, addition)
         query = "SELECT count(*) FROM pg_index WHERE NOT indisvalid"
         assert poll_until(lambda: fetch_value(connection, query) == 1, 10)
-        time.sleep(0.1)
+        assert poll_until(is_first_row_indexed, 10)
         outcome = try_execute(connection, "INSERT INTO scans VALUES (1) ON CONFLICT DO NOTHING")
         future.result()
     assert outcome.sqlstate == SUCCESS

@@ -32,10 +32,27 @@ def test_every_configuration_key_is_documented(tmp_path):
         message = run_program("quorate", "config", "check", "--config", path, check=False).stderr
         keys.update(message.strip().split("expected one of ")[1].split(", "))
     manual = (DOCS_DIRECTORY / "configuration.md").read_text()
-    assert keys - {"nodes"} == set(re.findall(r"^\| `(\w+)` \|", manual, re.MULTILINE))
+    assert keys - {"nodes", "client_rules", "repositories"} == set(
+        re.findall(r"^\| `(\w+)` \|", manual, re.MULTILINE)
+    )
+
+
+def list_anchors(path):
+    headings = re.findall(r"^#+ (.*)", path.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
 def test_relative_links_resolve():
+    broken_links = []
     for path in [*REPOSITORY_DIRECTORY.glob("*.md"), *DOCS_DIRECTORY.rglob("*.md")]:
-        for target in re.findall(r"\]\((?!https?:)([\w./-]+)[)#]", path.read_text()):
-            assert (path.parent / target).exists(), f"{path} links to {target}"
+        for name, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", path.read_text()):
+            target = path.parent / name if name else path
+            if not target.exists() or (anchor and anchor not in list_anchors(target)):
+                broken_links.append(f"{path.name}: {name}#{anchor}")
+    assert broken_links == []
+
+
+def test_named_source_files_exist():
+    text = "".join(path.read_text() for path in DOCS_DIRECTORY.rglob("*.md"))
+    names = set(re.findall(r"(?<![\w/])(?:src|tests|tools|packaging|examples)/[\w./-]*\w", text))
+    assert [name for name in names if not (REPOSITORY_DIRECTORY / name).exists()] == []

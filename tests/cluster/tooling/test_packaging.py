@@ -39,6 +39,7 @@ def test_installed_programs_run_the_benchmark_without_root(root, install):
         "lib/systemd/system/quorate@.service",
         "share/doc/quorate/examples/quorate.toml",
         "share/doc/quorate/CHANGELOG.md",
+        "share/doc/quorate/NOTICE",
     ]:
         assert (root / "usr" / path).is_file()
     [manual] = root.glob("usr/share/man/man1/quorate.1*")

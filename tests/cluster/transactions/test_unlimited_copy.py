@@ -29,7 +29,7 @@ def write_rows(copy):
 
 
 def copy_rows(connection, last_line=""):
-    with connection.cursor().copy("COPY t FROM STDIN") as copy:
+    with connection.cursor().copy("COPY t (id, code, body) FROM STDIN") as copy:
         write_rows(copy)
         copy.write(last_line)
 
@@ -166,3 +166,28 @@ def test_one_transaction_loads_two_tables(cluster):
         node.execute_sql(f"SELECT count(*) FROM {t}")[0][0] for t in ("earlier", "t", "later")
     ]
     assert counts == [ROW_COUNT, ROW_COUNT + 1, 0]
+
+
+@pytest.mark.parametrize("last_line", ["", "-1\t-1\ty\n"], ids=["valid", "missing-parent"])
+def test_foreign_keys_domains_and_expression_indexes(cluster, last_line):
+    node = cluster.nodes[0]
+    node.execute_sql("""
+        DROP TABLE t;
+        CREATE DOMAIN code AS int CHECK (VALUE < 1000003);
+        CREATE FUNCTION negate(int) RETURNS int LANGUAGE sql IMMUTABLE RETURN -$1;
+        CREATE TABLE sizes (size int PRIMARY KEY);
+        INSERT INTO sizes VALUES (2000);
+        CREATE TABLE t (id int PRIMARY KEY CHECK (negate(id) <= 1), code code, body text,
+            size int GENERATED ALWAYS AS (octet_length(body)) STORED REFERENCES sizes,
+            last_id int DEFAULT 599999 REFERENCES t, zone text DEFAULT 'Europe/Berlin');
+        CREATE UNIQUE INDEX ON t (negate(code));
+        CREATE INDEX ON t ((to_timestamp(id) AT TIME ZONE zone)) WHERE id % 100000 = 99999""")
+    with node.open_connection() as connection:
+        if last_line:
+            with pytest.raises(psycopg.errors.ForeignKeyViolation, match=r"\(size\)=\(1\)"):
+                copy_rows(connection, last_line)
+        else:
+            copy_rows(connection)
+            assert connection.execute("DELETE FROM t WHERE id = 99999").rowcount == 1
+    assert count_rows(node) == (0 if last_line else ROW_COUNT - 1)
+    cluster.verify_data()

@@ -163,7 +163,7 @@ class TestCluster {
 
   void run_node(Node& node) {
     GroupMember& member = *node.member;
-    member.advance_clock(now_, WallTime{});
+    member.advance_clock(now_, WallTime(now_.time_since_epoch()));
     if (now_ >= node.stall_end_time && std::exchange(node.has_outstanding_write, false)) {
       member.confirm_log_write();
     }

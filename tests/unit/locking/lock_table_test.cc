@@ -93,6 +93,12 @@ TEST_F(LockTableTest, RetryOvertakesAWaitingRetryEightTimes) {
   EXPECT_EQ(release_lock(11), "11:released 991:granted");
 }
 
+TEST_F(LockTableTest, ArrivingRetryTakesAFreeKey) {
+  acquire_lock(11, "a");
+  acquire_lock(21, "ab", exclusive, LockKind::retry);
+  EXPECT_EQ(acquire_lock(31, "b", exclusive, LockKind::retry), "31:waiting 31:granted");
+}
+
 TEST_F(LockTableTest, SharedRetriesAreGrantedTogetherButPassNoExplicitLock) {
   acquire_lock(11, "a", exclusive, LockKind::retry);
   acquire_lock(21, "a", share, LockKind::shared_retry);

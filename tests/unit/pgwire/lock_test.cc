@@ -40,6 +40,55 @@ TEST_F(LockTest, StatementAfterALostLockFails) {
   }
 }
 
+// `other` takes the lock that `client` has lost, and adds a child.
+class ReacquiredLockTest : public LockTest {
+ protected:
+  void SetUp() override {
+    LockTest::SetUp();
+    other.run_query("CREATE TABLE counts (n bigint); RESET lock_timeout");
+    client.run_query("BEGIN ISOLATION LEVEL READ COMMITTED;" + lock_parent);
+  }
+  void insert_child_under_lost_lock() {
+    node.database.get_transaction_manager().handle_state_change(NodeState::non_primary);
+    node.database.get_transaction_manager().handle_state_change(NodeState::synced);
+    ASSERT_THAT(other.run_query(lock_parent + "; INSERT INTO children VALUES (2)"),
+                Not(HasSubstr("E(")));
+  }
+
+  const std::string count_children = "SELECT count(*) FROM children";
+};
+
+TEST_F(ReacquiredLockTest, NextQuerySeesTheOtherHolder) {
+  insert_child_under_lost_lock();
+  EXPECT_THAT(client.exchange(make_statement(count_children) + sync_message), HasSubstr("D(1)"));
+  other.run_query("INSERT INTO children VALUES (2)");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+}
+
+TEST_F(ReacquiredLockTest, PortalThatWasBoundEarlierFailsTheCommit) {
+  client.exchange(make_parse("", count_children) + make_bind("", {}) + flush_message);
+  insert_child_under_lost_lock();
+  EXPECT_THAT(client.exchange(make_execute() + sync_message), HasSubstr("D(0)"));
+  client.run_query("INSERT INTO counts VALUES (0)");
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
+TEST_F(ReacquiredLockTest, WriteThatWasBoundEarlierSeesTheOtherHolder) {
+  client.exchange(make_parse("", "INSERT INTO counts " + count_children) + make_bind("", {}) +
+                  flush_message);
+  insert_child_under_lost_lock();
+  client.exchange(make_execute() + sync_message);
+  EXPECT_THAT(client.run_query("COMMIT; TABLE counts"), HasSubstr("D(1)"));
+}
+
+TEST_F(ReacquiredLockTest, CursorThatWasDeclaredEarlierFailsTheCommit) {
+  client.run_query("DECLARE c CURSOR FOR " + count_children);
+  insert_child_under_lost_lock();
+  client.run_query("SELECT 1");
+  EXPECT_THAT(client.run_query("FETCH c"), HasSubstr("D(0)"));
+  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+}
+
 TEST_F(LockTest, UncontendedLockDoesNotValidateEarlierQueriesAtRepeatableRead) {
   client.run_query("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE children");
   other.run_query("INSERT INTO children VALUES (2)");

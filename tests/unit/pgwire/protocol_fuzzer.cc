@@ -146,7 +146,8 @@ void fuzz_handshake(sql::Engine& engine, FuzzedDataProvider& input) {
   stream.input += input.ConsumeRemainingBytesAsString();
   MessageReader reader(stream);
   ProtocolChannel channel(stream, reader);
-  Handshake handshake(engine, stream, reader, channel, {.is_same_host = true});
+  const ClientAccessSource get_access = [] { return std::make_shared<const ClientAccess>(); };
+  Handshake handshake(engine, stream, reader, channel, {.is_same_host = true}, get_access);
   QUORATE_ASSERT(handshake.process_input() != HandshakeResult::authenticated,
                  "authenticated without the password");
 }

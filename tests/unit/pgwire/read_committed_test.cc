@@ -38,6 +38,14 @@ TEST_F(ReadCommittedTest, EachStatementSeesEarlierCommitsAndOwnWrites) {
   EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
 }
 
+TEST_F(ReadCommittedTest, SchemaChangeWaitsForAKeylessInsertAfterARowLock) {
+  commit_change("CREATE TABLE history (v int)");
+  client.run_query("BEGIN; UPDATE t SET v = 1 WHERE id = 1; INSERT INTO history VALUES (1)");
+  EXPECT_THAT(other.run_query("SET lock_timeout = 1; ALTER TABLE history ADD w int"),
+              EndsWith("E(55P03) Z(I)"));
+  EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
+}
+
 TEST_F(ReadCommittedTest, CursorsKeepTheirViewsBesideLaterOnes) {
   client.run_query("BEGIN");
   constexpr int cursor_count = 8;

@@ -90,7 +90,7 @@ TEST_F(SessionTest, ConsistencyCannotRiseAfterTheFirstQuery) {
 TEST_F(SessionTest, SettingsThatWouldBeIgnoredAreRefused) {
   for (const std::string assignment :
        {"DateStyle = 'SQL, DMY'", "IntervalStyle = sql_standard", "bytea_output = escape",
-        "standard_conforming_strings = off", "client_encoding = LATIN1"}) {
+        "standard_conforming_strings = off", "client_encoding = SJIS"}) {
     EXPECT_EQ(client.run_query("SET " + assignment), "E(0A000) Z(I)") << assignment;
   }
   EXPECT_EQ(client.run_query("SET quorate.read_consistency = strong"), "E(22023) Z(I)");

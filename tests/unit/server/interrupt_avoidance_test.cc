@@ -1,12 +1,8 @@
 #include "server/interrupt_avoidance.h"
 
 #include <sstream>
-#include <thread>
 
 #include <gtest/gtest.h>
-#include <unistd.h>
-
-#include "common/thread_priority.h"
 
 namespace quorate {
 namespace {
@@ -23,6 +19,14 @@ TEST(InterruptCountsTest, OnlyDevicesAreCounted) {
   EXPECT_EQ(parse_device_interrupts(text), (InterruptCounts{{0, 301}, {2, 4020}}));
   std::istringstream masked_file;
   EXPECT_TRUE(parse_device_interrupts(masked_file).empty());
+}
+
+TEST(InterruptCountsTest, DiskCompletionsAreTheBlockRow) {
+  std::istringstream text(
+      "                    CPU0       CPU1\n"
+      "      NET_RX:         50         60\n"
+      "       BLOCK:          7       8000\n");
+  EXPECT_EQ(parse_disk_completions(text), (InterruptCounts{{0, 7}, {1, 8000}}));
 }
 
 class ProcessorSelectorTest : public testing::Test {
@@ -70,28 +74,6 @@ TEST_F(ProcessorSelectorTest, AtMostAnEighthOfTheAllowedProcessorsIsExcluded) {
   EXPECT_EQ(list_excluded_after_second(increases), ProcessorSet{3});
   allowed_count_ = 7;
   EXPECT_EQ(list_excluded_after_second(increases), ProcessorSet());
-}
-
-TEST(ThreadRestrictionTest, MainPinnedAndBackgroundThreadsAreExempt) {
-  const ProcessorSet allowed = get_thread_affinity(getpid());
-  if (allowed.size() < 2) {
-    GTEST_SKIP() << "needs two processors";
-  }
-  const ProcessorSet first{*allowed.begin()};
-  const ProcessorSet last{*allowed.rbegin()};
-  std::thread([&] {
-    restrict_threads(allowed, first);
-    EXPECT_EQ(get_thread_affinity(0), first);
-    EXPECT_EQ(get_thread_affinity(getpid()), allowed);
-    restrict_threads(allowed, last);
-    EXPECT_EQ(get_thread_affinity(0), first);
-    lower_thread_priority(1);
-    restrict_threads(first, first);
-    const bool is_background = getpriority(PRIO_PROCESS, 0) > getpriority(PRIO_PROCESS, getpid());
-    EXPECT_EQ(get_thread_affinity(0), is_background ? allowed : first);
-    restrict_threads(first, allowed);
-    EXPECT_EQ(get_thread_affinity(0), allowed);
-  }).join();
 }
 
 }  // namespace

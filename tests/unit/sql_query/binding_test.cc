@@ -74,7 +74,7 @@ TEST_F(BindingTest, UnsupportedClausesAreNamed) {
   for (const auto& [statement, feature] :
        std::initializer_list<std::pair<const char*, const char*>>{
            {"SELECT * FROM parcels TABLESAMPLE SYSTEM (1)", "TABLESAMPLE"},
-           {"SELECT ctid FROM parcels", "ctid"},
+           {"SELECT xmin FROM parcels", "xmin"},
            {"SELECT 'a' COLLATE \"de_DE\"", "de_DE"},
            {"DELETE FROM parcels WHERE CURRENT OF c", "CURRENT OF"},
            {"EXPLAIN (FORMAT XML) SELECT 1", "xml"}}) {

@@ -153,7 +153,7 @@ class CatalogCacheTest : public testing::Test {
 TEST_F(CatalogCacheTest, AppliesRecentChangesAndSharesTheRest) {
   check_remote_catalog_follows(0);
   Transaction transaction = node.database.get_transaction_manager().begin();
-  EXPECT_EQ(read_catalog_changes(transaction, get_remote_catalog()->get_version()).size(), 8);
+  EXPECT_EQ(read_catalog_changes(transaction, get_remote_catalog()->get_version()).size(), 6);
 }
 
 TEST_F(CatalogCacheTest, ComparesAllDescriptorsAfterManyChanges) {

@@ -244,7 +244,8 @@ TEST_F(SchemaTest, DroppedDataIsReclaimed) {
   Transaction transaction = begin_transaction();
   // The catalog's history, its name keys and the upgrade's position are bounded.
   for (Cursor cursor = transaction.scan({"\x01"}); cursor.next();) {
-    EXPECT_THAT(cursor.get_key().substr(0, 2), testing::AnyOf("\001c", "\001n", "\001u", "\001w"));
+    EXPECT_THAT(cursor.get_key().substr(0, 2),
+                testing::AnyOf("\001a", "\001c", "\001n", "\001u", "\001w"));
   }
 }
 

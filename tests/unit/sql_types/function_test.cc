@@ -146,7 +146,7 @@ TEST(Limits, LibraryPassOverALargeValueChecksForInterrupts) {
 TEST(Refusals, MissingFeaturesAreNamedNotApproximated) {
   EXPECT_EQ(call_function("regexp_like", {"aa", "(a)\\1"}), "0A000");
   EXPECT_EQ(call_function("regexp_like", {"ab", "a[[.b.]]"}), "0A000");
-  EXPECT_EQ(call_function("to_tsvector", {"a"}), "0A000");
+  EXPECT_EQ(call_function("xmlcomment", {"a"}), "0A000");
   EXPECT_EQ(call_function("no_such_function", {"a"}), "42883");
 }
 

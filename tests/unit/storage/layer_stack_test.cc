@@ -8,9 +8,9 @@
 namespace quorate {
 namespace {
 
-TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeAndAfterTheSweep) {
+TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeDuringAndAfterTheSweep) {
   const auto database = make_memory_storage();
-  const auto cache = std::make_shared<RowCache>(std::size_t{1} << 20U);
+  const auto cache = std::make_shared<RowCache>(std::size_t{96} << 20U);
   WritePacer pacer;
   const DiskStorageOptions options{.memory_budget = std::size_t{8} << 20U};
   RetiredTables retired({}, MemoryPlan(options).recent_table_size, pacer);
@@ -37,10 +37,37 @@ TEST(LayerStackTest, CachedRowsOfADiscardedRangeAreAbsentBeforeAndAfterTheSweep)
   apply_and_flush({MutationKind::discard_range, "a", "b"});
   EXPECT_TRUE(is_cached());
   EXPECT_FALSE(is_visible());
-  layers.sweep_cache();
+  ASSERT_FALSE(layers.continue_cache_sweep());
+
+  // Some of these rows are in buckets that the sweep has passed.
+  constexpr int later_row_count = 30;
+  for (int index = 0; index < later_row_count; ++index) {
+    apply_and_flush({MutationKind::put, "c" + std::to_string(index), "value"});
+    EXPECT_TRUE(layers.get_snapshot()->get("c" + std::to_string(index), &value)->is_present());
+  }
+  apply_and_flush({MutationKind::discard_range, "c", "d"});
+  EXPECT_FALSE(is_visible());
+  ASSERT_FALSE(layers.continue_cache_sweep());
+  ASSERT_TRUE(layers.continue_cache_sweep());
+
   apply_and_flush({MutationKind::put, "b", "value"});
   EXPECT_FALSE(is_cached());
   EXPECT_FALSE(is_visible());
+  for (int index = 0; index < later_row_count; ++index) {
+    const std::string key = "c" + std::to_string(index);
+    EXPECT_TRUE(cache->find(key, KeyHash(key), state.position.sequence_number, &value));
+    EXPECT_FALSE(layers.get_snapshot()->get(key, &value)->is_present());
+  }
+  while (!layers.continue_cache_sweep()) {
+  }
+
+  // Discarded fragments need no sweep.
+  const std::string fragment_key = fragment_key_prefix + std::string("key");
+  apply_and_flush({MutationKind::put, fragment_key, "value"});
+  EXPECT_TRUE(layers.get_snapshot()->get(fragment_key, &value)->is_present());
+  apply_and_flush({MutationKind::discard_range, fragment_key, key_space_end});
+  EXPECT_FALSE(layers.get_snapshot()->get(fragment_key, &value)->is_present());
+  EXPECT_TRUE(layers.continue_cache_sweep());
 }
 
 // Nothing flushes, so an apply() that waited would never return.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "storage/staged_mutations.h"
+
 namespace quorate {
 namespace {
 
@@ -39,6 +41,14 @@ TEST_F(RowCacheTest, KnowsAbsentKeysOnlyOnceItHasSeenEveryRow) {
   flush_row(1, {"key", "small", {{1}}});
   flush_row(2, {"key", std::string(5000, 'v'), {{2}}});
   EXPECT_EQ(describe_key("key", 2), "unknown");
+}
+
+TEST_F(RowCacheTest, FragmentsAreNeitherCachedNorReportedAsAbsent) {
+  cache.mark_loaded();
+  const std::string key = fragment_key_prefix + std::string("key");
+  flush_row(1, {key, "small", {{1}}});
+  cache.fill({key, "small", {{1}}}, {1});
+  EXPECT_EQ(describe_key(key, 1), "unknown");
 }
 
 TEST_F(RowCacheTest, RowsBeyondTheCapacityAreUnknownAndNeverAbsent) {
@@ -87,7 +97,8 @@ TEST_F(RowCacheTest, SweepRemovesOnlyTheRowsThatARangeHides) {
   flush_row(3, {"a2", "later", {{3}}});
   DiscardedRanges ranges;
   ranges.add_ranges({{"a", "b", {2}}});
-  cache.remove_discarded_rows(ranges);
+  for (std::size_t bucket_index = 0; !cache.remove_discarded_rows(ranges, bucket_index);) {
+  }
   EXPECT_EQ(describe_key("a1", 3), "unknown");
   EXPECT_EQ(describe_key("a2", 3), "later");
   EXPECT_EQ(describe_key("b", 3), "outside");

@@ -119,7 +119,7 @@ class StoreFixture : public testing::Test {
     }
     model.state = {{Epoch{1}, make_version().sequence_number}, model.state.timestamp + Duration(1)};
     MapIterator rows(changes);
-    return store->ingest(rows, ranges, model.state);
+    return store->ingest(std::array<RowIterator*, 1>{&rows}, ranges, model.state);
   }
   void merge_until_idle() const {
     std::ignore = take_snapshot();

@@ -11,6 +11,6 @@ namespace quorate::sql {
 void add_activity_views(std::vector<Relation>& tables);
 
 // An inet, or NULL for a session without a socket.
-[[nodiscard]] Value make_client_address(const SessionRecord& record);
+[[nodiscard]] Value make_client_address(const std::string& client_address);
 
 }  // namespace quorate::sql

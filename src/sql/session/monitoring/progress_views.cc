@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/progress.h"
+#include "sql/catalog/database.h"
 #include "sql/catalog/privileges.h"
 #include "sql/session/monitoring/view_values.h"
 #include "sql/system/system_tables.h"
@@ -42,9 +43,15 @@ void emit_reports(StatementContext& context, RowSink emit_row,
     if (commands.size() > 0 && std::ranges::count(commands, operation.command) == 0) {
       continue;
     }
+    const Catalog catalog = context.catalog->select_database(0);
+    const Relation* table = catalog.find_relation(operation.table_oid);
+    const Database& database =
+        table != nullptr
+            ? *catalog.find_database(catalog.get_schema(table->schema_oid).database_oid)
+            : context.catalog->get_database();
     std::vector<Value> row = make_details(report);
-    row.insert(row.begin(), {make_nonzero_count(operation.process_id), make_count(database_oid),
-                             make_text(database_name), make_nonzero_count(operation.table_oid),
+    row.insert(row.begin(), {make_nonzero_count(operation.process_id), make_count(database.oid),
+                             make_text(database.name), make_nonzero_count(operation.table_oid),
                              make_text(operation.phase)});
     if (operation.table_oid != 0 &&
         !has_privileges_of_role(*context.catalog, context.role_oid, operation.role_oid)) {

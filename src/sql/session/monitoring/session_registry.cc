@@ -20,6 +20,12 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
     throw_sql_error(SqlState::too_many_connections, "too many connections for role \"{}\"",
                     record->user_name);
   }
+  std::uint32_t& database_session_count = session_counts_by_database_[record->database_oid];
+  if (database_session_count >= record->database_connection_limit.value_or(UINT32_MAX)) {
+    throw_sql_error(SqlState::too_many_connections, "too many connections for database \"{}\"",
+                    record->database_name);
+  }
+  ++database_session_count;
   ++session_count;
   do {
     last_session_number_ = last_session_number_ % (process_ids_per_node - 1) + 1;
@@ -30,6 +36,9 @@ void SessionRegistry::add_session(const std::shared_ptr<SessionRecord>& record,
 void SessionRegistry::remove_session(const SessionRecord& record) {
   const std::lock_guard lock(mutex_);
   records_.erase(record.key.process_id);
+  if (--session_counts_by_database_[record.database_oid] == 0) {
+    session_counts_by_database_.erase(record.database_oid);
+  }
   if (--session_counts_by_role_[record.role_oid] == 0) {
     session_counts_by_role_.erase(record.role_oid);
   }

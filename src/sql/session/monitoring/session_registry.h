@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -36,20 +37,38 @@ struct SessionActivity {
   std::string application_name;
 };
 
+// What pg_stat_replication shows of a stream.
+struct ReplicationProgress {
+  bool has_caught_up = false;
+  std::uint64_t sent_lsn = 0;
+  // The consumer's write, flush and replay positions, and the timestamptz of that report, or zeros.
+  std::array<std::uint64_t, 3> reported_lsns{};
+  std::int64_t reply_time = 0;
+};
+
 // The part of a session that other threads may see.
 struct SessionRecord {
   std::atomic<bool> is_cancel_requested = false;
+  std::atomic<bool> is_audited = false;
   std::atomic<WaitEvent> wait_event = WaitEvent::none;
   std::mutex mutex;
-  SessionActivity activity;  // Guarded by `mutex`.
+  SessionActivity activity;                        // Guarded by `mutex`.
+  std::optional<ReplicationProgress> replication;  // Guarded by `mutex`.
 
   // Constant once registered.
   CancellationKey key;
   Oid role_oid = 0;
   std::string user_name;
+  Oid database_oid = 0;
+  std::string database_name;
+  std::optional<std::uint32_t> database_connection_limit;
   std::string client_address;
   std::uint16_t client_port = 0;
   bool is_encrypted = false;
+  std::string_view authentication;
+  std::string certificate_subject;
+  // The default of log_min_duration_statement at the login.
+  Duration default_slow_query_threshold{};
   WallTime start_time;
   std::function<void()> request_termination;
 };
@@ -76,6 +95,7 @@ class SessionRegistry {
   std::mutex mutex_;
   absl::flat_hash_map<std::int32_t, std::shared_ptr<SessionRecord>> records_;
   absl::flat_hash_map<Oid, std::uint32_t> session_counts_by_role_;
+  absl::flat_hash_map<Oid, std::uint32_t> session_counts_by_database_;
   std::int32_t last_session_number_ = 0;
 };
 

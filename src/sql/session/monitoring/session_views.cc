@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/session/client_positions.h"
 #include "sql/session/error_mapping.h"
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/view_values.h"
@@ -29,7 +30,8 @@ Value list_choices(const SettingDefinition& definition) {
 void list_settings(StatementContext& context, RowSink emit_row) {
   constexpr std::array<std::string_view, 7> type_names{"bool", "integer", "integer", "integer",
                                                        "enum", "string",  "real"};
-  const SessionState& session = get_session(context);
+  SessionState& session = get_session(context);
+  const std::string last_position = format_last_position(session);
   const std::shared_ptr<const Settings> settings = session.environment.share_settings();
   for (const SettingDefinition& definition : get_setting_definitions()) {
     const std::string name = convert_to_lower_case(definition.name);
@@ -45,7 +47,8 @@ void list_settings(StatementContext& context, RowSink emit_row) {
                           : format_number(parse_setting_number(definition.type, value));
     };
     const std::string_view type_name = type_names.at(static_cast<std::size_t>(definition.type));
-    const std::string_view value = *find_setting_value(*settings, name);
+    const std::string_view value =
+        name == last_position_setting ? last_position : *find_setting_value(*settings, name);
     const std::string_view reset_value = *find_setting_value(*session.startup_settings, name);
     emit_row(std::array{make_text(definition.name), format_setting(value), make_nullable_text(unit),
                         make_text(definition.description),

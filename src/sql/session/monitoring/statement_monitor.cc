@@ -7,6 +7,8 @@
 #include <spdlog/spdlog.h>
 
 #include "runtime/fiber.h"
+#include "sql/parser/redaction.h"
+#include "sql/table/access_counters.h"
 #include "transaction/transaction.h"
 
 namespace quorate::sql {
@@ -70,8 +72,29 @@ void StatementMonitor::begin_work() {
   environment_.get_evaluation().statement_time = SystemClock().get_wall_time();
 }
 
+void StatementMonitor::audit_statement(const CompiledStatement& statement) {
+  AuditLog& log = environment_.get_engine().audit_log;
+  const std::string text = redact_statement(statement.text);
+  const std::initializer_list<AuditLog::Field> fields = {
+      {"pid", get_process_id()},
+      {"role", record_->user_name},
+      {"database", record_->database_name},
+      {"client_address", record_->client_address},
+      {"statement", text}};
+  const std::string_view event = is_restarting_ ? "statement_rerun" : "statement";
+  if (statement.can_run_after_failure()) {
+    log.append_event(event, fields);
+  } else if (!log.write_event(event, fields)) {
+    throw SqlError(SqlState::io_error,
+                   "the statement was not run, because the audit log cannot be written");
+  }
+}
+
 void StatementMonitor::record_statement(const StatementPointer& statement) {
   request_statement_count_ += is_restarting_ ? 0 : 1;
+  if (record_->is_audited.load(std::memory_order_relaxed)) [[unlikely]] {
+    audit_statement(*statement);
+  }
   if (!statement->can_run_after_failure()) {
     memory_.check_usage(0);
   }
@@ -93,7 +116,7 @@ void StatementMonitor::record_completion(std::string_view command_tag) {
     std::uint64_t row_count = 0;
     std::from_chars(last_word.data(), last_word.data() + last_word.size(), row_count);
     environment_.get_shard().statement_statistics.record_call(
-        environment_.get_context().role_oid, *statement,
+        environment_.get_context(), *statement,
         SystemClock().get_monotonic_time() - work_start_time_, row_count);
   }
 }
@@ -109,6 +132,11 @@ void StatementMonitor::record_error(const SqlError& error) {
   has_reported_interruption_ |= error.sqlstate == SqlState::query_canceled ||
                                 error.sqlstate == SqlState::transaction_resolution_unknown;
   environment_.get_shard().error_count.fetch_add(1, std::memory_order_relaxed);
+  if (const bool is_conflict = error.sqlstate == SqlState::serialization_failure;
+      is_conflict || error.sqlstate == SqlState::deadlock_detected) {
+    count_access(nullptr, record_->database_oid,
+                 is_conflict ? AccessCounter::conflicts : AccessCounter::deadlocks);
+  }
   const std::lock_guard lock(record_->mutex);
   ++record_->activity.error_count;
   record_->activity.conflict_count += error.sqlstate == SqlState::serialization_failure ? 1 : 0;
@@ -117,7 +145,10 @@ void StatementMonitor::record_error(const SqlError& error) {
 void StatementMonitor::finish_request(TransactionStatus status) {
   end_restart();
   end_work();
-  const Duration threshold = environment_.get_settings().slow_query_threshold;
+  Duration threshold = environment_.get_settings().slow_query_threshold;
+  if (threshold == record_->default_slow_query_threshold) {
+    threshold = environment_.get_engine().slow_query_threshold.load(std::memory_order_relaxed);
+  }
   std::optional<std::string> slow_statement;
   {
     const std::lock_guard lock(record_->mutex);

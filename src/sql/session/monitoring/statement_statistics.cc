@@ -110,9 +110,10 @@ void StatementTotals::add_totals(const StatementTotals& other) {
   squared_duration_sum += other.squared_duration_sum;
 }
 
-void StatementStatistics::record_call(Oid role_oid, const CompiledStatement& statement,
-                                      Duration duration, std::uint64_t row_count) {
-  const Key key(role_oid, statement.query_id);
+void StatementStatistics::record_call(const StatementContext& context,
+                                      const CompiledStatement& statement, Duration duration,
+                                      std::uint64_t row_count) {
+  const Key key(context.role_oid, context.database_oid, statement.query_id);
   const std::lock_guard lock(mutex_);
   auto position = entries_.find(key);
   if (position == entries_.end()) [[unlikely]] {

@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "common/time.h"
+#include "sql/context/statement_context.h"
 #include "sql/session/prepared/compiled_statement.h"
 
 namespace quorate::sql {
@@ -35,13 +36,13 @@ struct StatementTotals {
 // The completed statements of one thread's sessions. Thread-safe.
 class StatementStatistics {
  public:
-  // The role and CompiledStatement::query_id.
-  using Key = std::pair<Oid, std::uint64_t>;
+  // The role, the database and CompiledStatement::query_id.
+  using Key = std::tuple<Oid, Oid, std::uint64_t>;
   // At this count, the quarter that has taken the least time is dropped.
   static constexpr std::size_t max_entry_count = 1000;
 
-  void record_call(Oid role_oid, const CompiledStatement& statement, Duration duration,
-                   std::uint64_t row_count);
+  void record_call(const StatementContext& context, const CompiledStatement& statement,
+                   Duration duration, std::uint64_t row_count);
   void add_entries_to(std::map<Key, StatementTotals>& totals);
   void remove_entries();
 

@@ -82,7 +82,9 @@ StatementKind get_statement_kind(const Node& node) {
     case PG_QUERY__NODE__NODE_DISCARD_STMT:
       return StatementKind::discard;
     case PG_QUERY__NODE__NODE_UNLISTEN_STMT:
-      return StatementKind::unlisten;
+    case PG_QUERY__NODE__NODE_LISTEN_STMT:
+    case PG_QUERY__NODE__NODE_NOTIFY_STMT:
+      return StatementKind::notification;
     case PG_QUERY__NODE__NODE_CALL_STMT:
       return StatementKind::call;
     case PG_QUERY__NODE__NODE_DO_STMT:
@@ -133,8 +135,15 @@ std::string_view CompiledStatement::get_redacted_text() const {
     if (parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_ROLE_STMT) {
       return "CREATE ROLE <redacted>";
     }
-    if (parsed.node->node_case == PG_QUERY__NODE__NODE_ALTER_ROLE_STMT) {
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_ALTER_ROLE_STMT ||
+        parsed.node->node_case == PG_QUERY__NODE__NODE_ALTER_ROLE_SET_STMT) {
       return "ALTER ROLE <redacted>";
+    }
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_CREATE_SUBSCRIPTION_STMT) {
+      return "CREATE SUBSCRIPTION <redacted>";
+    }
+    if (parsed.node->node_case == PG_QUERY__NODE__NODE_ALTER_SUBSCRIPTION_STMT) {
+      return "ALTER SUBSCRIPTION <redacted>";
     }
   }
   return has_nested_password ? std::string_view("<redacted>") : text;

@@ -29,7 +29,8 @@ enum class StatementKind : std::uint8_t {
   fetch,
   close_cursor,
   discard,
-  unlisten,
+  // LISTEN, UNLISTEN or NOTIFY.
+  notification,
   call,  // has the plan of its arguments
   do_block,
 };

@@ -133,13 +133,17 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
       continue;
     }
     if ((is_received && !entry.settings->replays_transactions) ||
-        encoded.size() > max_replay_size) {
+        encoded.size() > max_replay_size ||
+        (entry.settings->value_settings.needs_version_4() &&
+         environment_.get_context().transaction->get_cluster_version() < ClusterVersion::v4)) {
       return std::nullopt;
     }
+    const Oid database_key = get_database_key(environment_.get_context().database_oid);
     const std::string changed_settings =
         std::exchange(settings, entry.settings.get()) == entry.settings.get()
             ? std::string()
-            : encode(settings->session_role_oid, settings->role_oid, settings->values);
+            : encode(settings->session_role_oid, settings->role_oid, settings->values) +
+                  (database_key != 0 ? encode(database_key) : "");
     encoder(ReplayedStatement{
         .settings = changed_settings,
         .text = entry.statement->text,

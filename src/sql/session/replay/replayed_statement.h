@@ -35,7 +35,8 @@ struct ResultSummary {
 inline constexpr std::string_view immediate_constraints_text = "SET CONSTRAINTS ALL IMMEDIATE";
 
 struct ReplayedStatement {
-  // The session role, the role and Settings::values. Empty if they equal the previous statement's.
+  // The session role, the role, Settings::values and, unless it is the default one, the database.
+  // Empty if they equal the previous statement's.
   std::string_view settings;
   std::string_view text;
   std::vector<Type> parameter_types;

@@ -96,9 +96,6 @@ std::optional<std::string> StatementReplayer::execute_commands(
   decoder(header);
   environment->get_evaluation().check_interrupts = check_budget;
   environment->get_evaluation().transaction_time = header.transaction_time;
-  environment->attach_transaction(transaction);
-  const bool has_origins_catalog =
-      environment->get_catalog().get_version() == header.catalog_version;
 
   std::string results;
   for (ReplayedStatement statement; !decoder.is_at_end();) {
@@ -108,15 +105,22 @@ std::optional<std::string> StatementReplayer::execute_commands(
       continue;
     }
     if (!statement.settings.empty()) {
-      if (const auto& settings = decode_settings(statement.settings);
-          settings != environment->share_settings()) {
+      const auto& [settings, database_oid] = decode_settings(statement.settings);
+      environment->get_schema().select_database(database_oid);
+      environment->attach_transaction(transaction);
+      if (settings != environment->share_settings()) {
         environment->use_settings(settings);
       }
     }
+    if (environment->get_context().transaction == nullptr) {
+      throw DecodeError("the first replayed statement has no settings");
+    }
+    transaction.begin_replayed_command();
     const StatementPointer compiled = plan_statement(*environment, statement);
     // The origin formats new rows with its own catalog.
     const bool is_formattable =
-        has_origins_catalog || statement.received_result ||
+        environment->get_catalog().get_version() == header.catalog_version ||
+        statement.received_result ||
         std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
     if (!is_formattable || !run_statement(*environment, statement, compiled->plan, results)) {
       return std::nullopt;
@@ -135,7 +139,7 @@ std::unique_ptr<StatementEnvironment> StatementReplayer::take_environment() {
   return environment;
 }
 
-const std::shared_ptr<const Settings>& StatementReplayer::decode_settings(
+const StatementReplayer::OriginSession& StatementReplayer::decode_settings(
     std::string_view encoded) {
   if (const auto cached = settings_by_encoding_.find(encoded);
       cached != settings_by_encoding_.end()) {
@@ -143,7 +147,12 @@ const std::shared_ptr<const Settings>& StatementReplayer::decode_settings(
   }
   auto settings = std::make_shared<Settings>();
   decltype(Settings::values) values;
-  Decoder{encoded}(settings->session_role_oid, settings->role_oid, values);
+  Decoder decoder(encoded);
+  decoder(settings->session_role_oid, settings->role_oid, values);
+  Oid database_oid = default_database_oid;
+  if (!decoder.is_at_end()) {
+    decoder(database_oid);
+  }
   for (const auto& [name, value] : values) {
     assign_setting(*settings, name, value);
   }
@@ -152,7 +161,8 @@ const std::shared_ptr<const Settings>& StatementReplayer::decode_settings(
     settings_by_encoding_.clear();
     cached_settings_size_ = encoded.size();
   }
-  return settings_by_encoding_.emplace(encoded, std::move(settings)).first->second;
+  return settings_by_encoding_.emplace(encoded, OriginSession{std::move(settings), database_oid})
+      .first->second;
 }
 
 }  // namespace quorate::sql

@@ -22,13 +22,18 @@ class StatementReplayer final : public ReplayExecutor {
                                               absl::FunctionRef<void()> check_budget) override;
 
  private:
+  struct OriginSession {
+    std::shared_ptr<const Settings> settings;
+    Oid database_oid = 0;
+  };
+
   [[nodiscard]] std::unique_ptr<StatementEnvironment> take_environment();
-  [[nodiscard]] const std::shared_ptr<const Settings>& decode_settings(std::string_view encoded);
+  [[nodiscard]] const OriginSession& decode_settings(std::string_view encoded);
 
   Engine::State& engine_;
   // Created on the executing thread, whose plan cache they use.
   std::vector<std::unique_ptr<StatementEnvironment>> idle_environments_;
-  std::map<std::string, std::shared_ptr<const Settings>, std::less<>> settings_by_encoding_;
+  std::map<std::string, OriginSession, std::less<>> settings_by_encoding_;
   std::size_t cached_settings_size_ = 0;
 };
 

@@ -13,8 +13,13 @@
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/write_classification.h"
 #include "sql/session/cursor_commands.h"
+<<<<<<< HEAD
 #include "sql/session/routines/maintenance_host.h"
 #include "sql/session/routines/settings_host.h"
+||||||| d6f20180 (Return the tree to the released 69fd303e)
+=======
+#include "sql/session/notifications/notification_commands.h"
+>>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statement_runner.h"
@@ -120,6 +125,9 @@ class SessionHost final : public SettingsHost {
     switch (get_statement_kind(node)) {
       case StatementKind::utility:
         return run_utility(command, used_oids);
+      case StatementKind::notification:
+        run_notification_command(session_, node);
+        return 0;
       case StatementKind::set:
         std::ignore = run_set_command(session_, *node.variable_set_stmt);
         context_.is_read_only = session_.transaction.is_read_only();
@@ -221,9 +229,34 @@ class SessionHost final : public SettingsHost {
   std::uint64_t unnamed_cursor_count_ = 0;
 };
 
+// The triggers of a subscription's tables may also write rows.
+class SubscriptionHost final : public RoutineHost {
+ public:
+  using RoutineHost::RoutineHost;
+
+  void require_client() const override {
+    if (context_.transaction->is_replay()) {
+      RoutineHost::require_client();
+    }
+  }
+
+  [[nodiscard]] std::function<void()> create_savepoint() override {
+    SchemaSession& schema = SchemaSession::from_context(context_);
+    return [this, &schema, savepoint = context_.transaction->create_savepoint(),
+            fired_trigger_count = schema.fired_trigger_count] {
+      schema.fired_trigger_count = fired_trigger_count;
+      context_.transaction->roll_back_to(savepoint);
+      schema.finish_rollback_to(savepoint.writes);
+    };
+  }
+};
+
 }  // namespace
 
 std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) {
+  if (context.subscription_oid != 0) {
+    return std::make_unique<RoutineRuntime>(context, std::make_unique<SubscriptionHost>(context));
+  }
   auto* session = context.evaluation->find_service<SessionState>();
   return std::make_unique<RoutineRuntime>(context, session != nullptr
                                                        ? std::make_unique<SessionHost>(*session)

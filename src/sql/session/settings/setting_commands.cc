@@ -9,7 +9,10 @@
 #include "sql/catalog/privileges.h"
 #include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
+#include "sql/session/client_positions.h"
 #include "sql/session/frame_runner.h"
+#include "sql/session/notifications/session_listener.h"
+#include "sql/session/replication/feed_session.h"
 #include "sql/session/settings/settings_memory.h"
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
@@ -197,6 +200,13 @@ void assign_session_role(Settings& settings, const Role& role) {
 void set_setting(SessionState& session, std::string_view setting_name,
                  std::optional<std::string_view> value, bool is_local) {
   const std::string name = convert_to_lower_case(setting_name);
+  std::optional<std::string> date_style;
+  // As in PostgreSQL, a startup parameter replaces the whole default of the role or database.
+  if (name == "datestyle" && value && session.reported_settings != nullptr) {
+    date_style = complete_date_style(
+        *value, find_setting_value(*session.environment.share_settings(), name).value());
+    value = date_style ? *date_style : *value;
+  }
   const std::string canonical_value = normalize_setting(
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   check_memory_for_settings_copy(session);
@@ -219,6 +229,12 @@ void set_setting(SessionState& session, std::string_view setting_name,
                     session.environment.get_context().role_oid)) {
     throw_sql_error(SqlState::insufficient_privilege, "permission denied to set parameter \"{}\"",
                     name);
+  }
+  // The routine's later statements would read their caller's snapshot.
+  if (const Transaction* attempt = session.transaction.find_attempt();
+      name == min_position_setting && attempt != nullptr && attempt->is_in_statement() &&
+      attempt->get_statement_effects().contains(Effect::routine_call)) {
+    throw_unsupported(fmt::format("setting {} within a routine", name));
   }
   is_local = is_local || access == SettingAccess::transaction;
   if (is_local && find_setting_value(*previous, name) == canonical_value) {
@@ -260,7 +276,7 @@ void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStm
   const std::string name = convert_to_lower_case(command.name);
   const SettingDefinition* definition = find_setting_definition(name);
   if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_MULTI || name == "role" ||
-      name == "session_authorization" ||
+      name == "session_authorization" || name == min_position_setting ||
       (definition != nullptr && definition->access == SettingAccess::transaction)) {
     throw_unsupported(fmt::format("SET {} for a role or a routine", command.name));
   }
@@ -336,6 +352,10 @@ std::string run_set_command(SessionState& session, const PgQuery__VariableSetStm
           is_local);
       return "SET";
     default:
+      if (name == "TRANSACTION SNAPSHOT") {
+        FeedSession::from_session(session).import_snapshot(format_constant(*command.args[0]));
+        return "SET";
+      }
       if (name == "TRANSACTION") {
         warn_outside_block(session, "SET TRANSACTION");
       } else if (name != "SESSION CHARACTERISTICS") {
@@ -357,6 +377,9 @@ std::string run_discard_command(SessionState& session, const PgQuery__DiscardStm
       session.portals.close_portals_if([](const Portal&) { return true; });
       session.prepared_statements.remove_named_statements();
       session.transaction.get_locks().unlock_advisory_keys();
+      if (session.listener) {
+        session.listener->add_command(/*is_listen=*/false, "");
+      }
       session.environment.get_evaluation().variables.sequences = {};
       // Copy assignment would reuse the buffers of the discarded values.
       session.transaction.change_settings(false, [&session](Settings& settings) {
@@ -401,7 +424,11 @@ std::shared_ptr<const Plan> describe_show_command(const PgQuery__VariableShowStm
 
 void run_show_command(SessionState& session, Portal& portal) {
   const PgQuery__VariableShowStmt& command = *portal.statement->parsed.node->variable_show_stmt;
-  const auto get_value = [&session](std::string_view name) {
+  const auto get_value = [&](std::string_view name) {
+    if (convert_to_lower_case(name) == last_position_setting) {
+      return Value::from_string(name == command.name ? read_last_position(session)
+                                                     : format_last_position(session));
+    }
     const std::optional<std::string_view> value =
         find_setting_value(session.environment.get_settings(), convert_to_lower_case(name));
     if (!value) {

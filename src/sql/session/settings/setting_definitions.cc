@@ -1,13 +1,18 @@
 #include <algorithm>
+#include <charconv>
 #include <deque>
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "sql/session/client_positions.h"
 #include "sql/session/settings/settings.h"
 #include "sql/types/postgresql_objects.h"
 #include "sql/types/sql_error.h"
 #include "sql/types/text.h"
+#include "sql/types/text_encoding.h"
+#include "sql/types/text_search/types.h"
 
 namespace quorate::sql {
 namespace {
@@ -69,28 +74,34 @@ std::optional<std::string> normalize_application_name(std::string_view value) {
   return name;
 }
 
-// As in PostgreSQL, SQL_ASCII means no conversion: the client's bytes must still be UTF-8.
 std::optional<std::string> normalize_encoding(std::string_view value) {
-  std::string name = convert_to_lower_case(value);
-  std::erase_if(name, [](char byte) { return !absl::ascii_isalnum(byte); });
-  if (name == "utf8" || name == "unicode") {
-    return "UTF8";
-  }
-  if (name == "sqlascii") {
-    return "SQL_ASCII";
-  }
-  throw make_unsupported_error(fmt::format("client_encoding = \"{}\"", value))
-      .with_hint("The supported values are UTF8 and SQL_ASCII.");
+  std::ignore = resolve_conversion(value);
+  return std::string(find_encoding(value)->name);
 }
 
 std::optional<std::string> normalize_date_style(std::string_view value) {
-  const std::vector<std::string> words =
-      absl::StrSplit(convert_to_lower_case(value), absl::ByAnyChar(", "), absl::SkipEmpty());
-  const bool is_default = std::ranges::all_of(words, [](const std::string& word) {
-    return word == "iso" || word == "mdy" || word == "us" || word == "default" ||
-           word.starts_with("noneuro");
-  });
-  return std::string(is_default ? "ISO, MDY" : value);
+  return complete_date_style(value, "ISO, MDY");
+}
+
+void apply_date_style(Settings& settings, std::string_view value) {
+  settings.value_settings.date_order = value.ends_with("DMY")   ? DateOrder::day_first
+                                       : value.ends_with("YMD") ? DateOrder::year_first
+                                                                : DateOrder::month_first;
+}
+
+template <std::size_t index>
+SettingDefinition define_similarity_threshold(std::string_view name,
+                                              std::string_view default_value) {
+  return {.name = name,
+          .default_value = default_value,
+          .type = real,
+          .description = "The least similarity that its operator accepts.",
+          .apply =
+              [](Settings& settings, std::string_view value) {
+                std::from_chars(value.begin(), value.end(),
+                                settings.value_settings.similarity_thresholds[index]);
+              },
+          .maximum = 1};
 }
 
 std::optional<std::string> normalize_interval_style(std::string_view value) {
@@ -107,8 +118,30 @@ std::optional<std::string> normalize_time_zone(std::string_view value) {
   return zone ? std::optional(zone->get_name()) : std::nullopt;
 }
 
+std::optional<std::string> normalize_search_configuration(std::string_view value) {
+  try {
+    return "pg_catalog." + resolve_search_language(types::regconfig, value).name;
+  } catch (const SqlError&) {
+    return std::nullopt;
+  }
+}
+
+void apply_search_configuration(Settings& settings, std::string_view value) {
+  const SearchLanguage& language = resolve_search_language(types::regconfig, value);
+  settings.value_settings.search_configuration_oid =
+      language.name == "english" ? 0 : language.configuration_oid;
+}
+
 std::optional<std::string> normalize_locale(std::string_view value) {
   return std::string(value == "POSIX" || value.empty() ? "C" : value);
+}
+
+// The other numeric settings pass through a double, which would round a position.
+std::optional<std::string> normalize_position(std::string_view value) {
+  std::int64_t position = 0;
+  return absl::SimpleAtoi(std::string(value), &position) && position >= 0
+             ? std::optional(std::to_string(position))
+             : std::nullopt;
 }
 
 SettingDefinition mark_reported(SettingDefinition definition) {
@@ -142,6 +175,14 @@ std::vector<SettingDefinition> list_effective_settings() {
                    [](Settings& settings, std::string_view value) {
                      settings.is_linearizable = value == "linearizable";
                    }}),
+      set_normalizer(normalize_position, {min_position_setting, "0", text, user,
+                                          "A position that the session's later snapshots include.",
+                                          [](Settings& settings, std::string_view value) {
+                                            std::from_chars(value.begin(), value.end(),
+                                                            settings.min_position);
+                                          }}),
+      {last_position_setting, "0", text, read_only,
+       "The position of the session's last commit or snapshot."},
       {"quorate.retry_implicit_transactions", "on", boolean, user,
        "Runs a conflicting implicit transaction again instead of returning 40001.",
        apply_boolean<&Settings::retries_implicit_transactions>},
@@ -170,8 +211,20 @@ std::vector<SettingDefinition> list_effective_settings() {
       set_normalizer(normalize_application_name,
                      mark_reported({"application_name", "", text, user,
                                     "The client's name in views and logs."})),
-      set_normalizer(normalize_encoding, mark_reported({"client_encoding", "UTF8", text, user,
-                                                        "The client's character encoding."})),
+      set_normalizer(normalize_encoding,
+                     mark_reported({"client_encoding", "UTF8", text, user,
+                                    "The encoding of the client's text.",
+                                    [](Settings& settings, std::string_view value) {
+                                      settings.value_settings.client_encoding =
+                                          resolve_conversion(value);
+                                    }})),
+      set_normalizer(
+          normalize_date_style,
+          mark_reported({"DateStyle", "ISO, MDY", text, user,
+                         "The order of day, month and year in input.", apply_date_style})),
+      define_similarity_threshold<0>("pg_trgm.similarity_threshold", "0.3"),
+      define_similarity_threshold<1>("pg_trgm.word_similarity_threshold", "0.6"),
+      define_similarity_threshold<2>("pg_trgm.strict_word_similarity_threshold", "0.5"),
       set_choices("debug5|debug4|debug3|debug2|debug1|debug|log|info|notice|warning|error",
                   {"client_min_messages", "notice", enumeration, user,
                    "The lowest severity that is sent to the client.", apply_message_level}),
@@ -202,6 +255,10 @@ std::vector<SettingDefinition> list_effective_settings() {
                                       settings.value_settings.prints_iso_intervals =
                                           value == "iso_8601";
                                     }})),
+      set_normalizer(
+          normalize_search_configuration,
+          {"default_text_search_config", "pg_catalog.english", text, user,
+           "The language of a text search that names none.", apply_search_configuration}),
       {"statement_timeout", "0", duration, user, "Cancels a statement that runs longer.",
        apply_duration<&Settings::statement_timeout>},
       {"lock_timeout", "0", duration, user, "Cancels a statement that waits longer for a lock.",
@@ -238,10 +295,13 @@ std::vector<SettingDefinition> list_constant_settings() {
   constexpr std::string_view single_value = "Only the default value is supported.";
   constexpr std::string_view property = "A property of the server.";
   return {
-      set_normalizer(normalize_date_style,
-                     mark_reported({"DateStyle", "ISO, MDY", text, default_only, single_value})),
       mark_reported({"standard_conforming_strings", "on", boolean, default_only, single_value}),
       set_choices("hex|escape", {"bytea_output", "hex", enumeration, default_only, single_value}),
+      {"row_security", "on", boolean, user,
+       "If off, a statement fails instead of applying a row security policy.",
+       [](Settings& settings, std::string_view value) {
+         settings.allows_row_security = value == "on";
+       }},
       set_choices("origin|replica|local",
                   {"session_replication_role", "origin", enumeration, superuser,
                    "Selects the triggers that fire. replica also disables foreign keys.",
@@ -280,6 +340,10 @@ std::vector<SettingDefinition> list_constant_settings() {
       {"max_identifier_length", "63", integer, read_only, property},
       {"max_index_keys", "32", integer, read_only, property},
       {"max_prepared_transactions", "0", integer, read_only, property},
+      {"max_replication_slots", "256", integer, read_only, property},
+      {"data_directory_mode", "0700", text, read_only, property},
+      {"wal_level", "logical", text, read_only, property},
+      {"wal_sender_timeout", "1min", text, read_only, property},
   };
 }
 
@@ -307,8 +371,7 @@ std::vector<SettingDefinition> list_ignored_settings() {
         "enable_material",          "enable_memoize",         "enable_mergejoin",
         "enable_nestloop",          "enable_parallel_append", "enable_parallel_hash",
         "enable_partition_pruning", "enable_seqscan",         "enable_sort",
-        "enable_tidscan",           "escape_string_warning",  "row_security",
-        "synchronize_seqscans"}) {
+        "enable_tidscan",           "escape_string_warning",  "synchronize_seqscans"}) {
     definitions.push_back({name, "on", boolean, user, no_effect});
   }
   return definitions;
@@ -394,6 +457,31 @@ void add_tuning_settings(std::vector<SettingDefinition>& definitions) {
 }
 
 }  // namespace
+
+std::optional<std::string> complete_date_style(std::string_view value,
+                                               std::string_view current_style) {
+  std::optional<std::string> style;
+  for (const std::string& word : std::vector<std::string>(absl::StrSplit(
+           convert_to_lower_case(value), absl::ByAnyChar(", "), absl::SkipEmpty()))) {
+    if (word == "sql" || word == "german" || word.starts_with("postgres")) {
+      throw make_unsupported_error(fmt::format("DateStyle = \"{}\"", value))
+          .with_hint("The output style is ISO, with MDY, DMY or YMD for input.");
+    }
+    if (word == "iso" || word == "default") {
+      current_style = word == "iso" ? current_style : "ISO, MDY";
+      continue;
+    }
+    const std::string word_style = word == "ymd"                               ? "ISO, YMD"
+                                   : word == "dmy" || word.starts_with("euro") ? "ISO, DMY"
+                                   : word == "mdy" || word == "us" || word.starts_with("noneuro")
+                                       ? "ISO, MDY"
+                                       : "";
+    if (word_style.empty() || std::exchange(style, word_style).value_or(word_style) != word_style) {
+      return std::nullopt;
+    }
+  }
+  return style.value_or(std::string(current_style));
+}
 
 std::span<const SettingDefinition> get_setting_definitions() {
   static const std::vector<SettingDefinition> definitions = [] {

@@ -49,6 +49,8 @@ struct Settings {
   // Set only until the transaction ends.
   std::optional<IsolationLevel> isolation_level;
   std::optional<bool> is_read_only;
+  // quorate.min_sequence_number, a ClientPosition.
+  std::uint64_t min_position = 0;
   bool is_linearizable = false;
   bool retries_implicit_transactions = true;
   bool allows_stale_reads = false;
@@ -61,6 +63,7 @@ struct Settings {
   ForcedRetry forced_retry = ForcedRetry::off;
   // session_replication_role.
   bool is_replica = false;
+  bool allows_row_security = true;
   bool sends_notices = true;
   bool sends_warnings = true;
 
@@ -125,6 +128,9 @@ struct SettingDefinition {
 // Validates a client's `value` and returns its canonical text. A name with a dot, outside the
 // namespace quorate, is a custom setting. Throws 42704, 22023, 55P02 or 0A000.
 [[nodiscard]] std::string normalize_setting(std::string_view name, std::string_view value);
+// The canonical DateStyle, or nullopt. Without an order, `value` keeps that of `current_style`.
+[[nodiscard]] std::optional<std::string> complete_date_style(std::string_view value,
+                                                             std::string_view current_style);
 // `value` is canonical.
 void assign_setting(Settings& settings, std::string_view name, std::string_view value);
 // Gives the empty value to the custom settings that only `source` has. As in PostgreSQL, one that

@@ -41,11 +41,10 @@ CREATE TABLE e (a int) WITH (unknown_option = 1);
 CREATE TABLE missing.e (a int);
 CREATE TABLE pg_catalog.e (a int);
 CREATE TEMP TABLE public.e (a int);
-CREATE TABLE e (a int) PARTITION BY RANGE (a); -- expect 0A000
 CREATE TABLE e (a int UNIQUE DEFERRABLE); -- expect 0A000
 CREATE TABLE e (a text COLLATE "en_US"); -- expect 0A000
 CREATE TRIGGER t BEFORE INSERT ON a EXECUTE FUNCTION f();
-CREATE INDEX ON a USING gin (u); -- expect 0A000
+CREATE INDEX ON a USING brin (u); -- expect 0A000
 -- Keys whose encoding drops detail
 CREATE TABLE k (n numeric, c char(4), f float8, i interval, v text, PRIMARY KEY (n, c, f, i));
 INSERT INTO k VALUES (1.50, 'a', '-0', '1 day', 'first');

@@ -110,3 +110,12 @@ SELECT FROM generate_series(1, 2);
 --> SELECT 2
 SELECT 1 +;
 --> ERROR 42601
+SELECT count(*), count(*) FILTER (WHERE (text::timestamptz, text::timestamp, text::date) = ((' ' || text)::timestamptz, (' ' || text)::timestamp, (' ' || text)::date)) AS equal_count FROM unnest(ARRAY['0001-01-01', '0069-12-31', '2024-02-29', '9999-12-31']) day, unnest(ARRAY[' 00:00:00', ' 23:59:59', ' 23:59:60', ' 24:00:00']) clock, unnest(ARRAY['', '.0', '.0000004']) fraction, unnest(ARRAY['', '+00', '-15', '+05:30', ' BC']) zone, concat(day, clock, fraction, zone) text WHERE text NOT LIKE '2024%BC' AND text NOT LIKE '9999%BC';
+--> count:20 equal_count:20
+--> 216|216
+SELECT '2027-01-09 10:05:06.25-03'::timestamptz = '2027-01-09T13:05:06.250Z' AND '2027-01-09 10:05:06.1234567'::timestamp = '2027-01-09T10:05:06.123457' AS is_equal;
+--> is_equal:16
+--> t
+SELECT count(*), count(*) FILTER (WHERE document ->> 'k' = text AND document -> 'a' = nested AND document -> 'n' IS NULL AND jsonb_array_length(document -> 'a') = 3 AND document::json ->> 'k' = text AND document ->> text = '7') AS correct_count FROM generate_series(0, 40) size, unnest(ARRAY['', '"', '\', '}]', '{[', '"k": 1, "n": 2', '\"}']) part, concat('x', repeat('x', size), part, 'y') text, jsonb_build_array(text, jsonb_build_object('k', text, 'n', 1), '[[]]'::jsonb) nested, jsonb_build_object('a', nested, 'b', text, 'k', text, text, 7) document;
+--> count:20 correct_count:20
+--> 287|287

@@ -161,6 +161,15 @@ SELECT label FROM parcels ORDER BY label FETCH FIRST 1 ROWS WITH TIES;
 --> label:1043
 --> ab
 --> ab
+SELECT count(*) FROM (SELECT FROM generate_series(1, 3000) i ORDER BY i % 10 DESC FETCH FIRST 5 ROWS WITH TIES) s;
+--> count:20
+--> 300
+SELECT count(*), max(i) FROM (SELECT i FROM generate_series(3000, 1, -1) i ORDER BY i / 7 OFFSET 10 FETCH FIRST 4 ROWS WITH TIES) s;
+--> count:20 max:23
+--> 10|20
+SELECT count(*) FROM (SELECT FROM (SELECT i % 10 a, i FROM generate_series(1, 3000) i ORDER BY 1, 2) s ORDER BY a FETCH FIRST 5 ROWS WITH TIES) s;
+--> count:20
+--> 300
 SELECT id AS weight FROM parcels ORDER BY weight DESC;
 --> weight:20
 --> 14

@@ -1,0 +1,117 @@
+# The change feed and subscriptions
+
+## Problem
+
+Polling saw 334 of 900 rows. The log cannot serve as a feed as it is: its mutations are sorted by key,
+lack old rows, and do not tell an insert from an update or a rewrite.
+
+## Log records
+
+A change is a fourth kind of mutation, so savepoints, retries, spilling and the memory budget cover it.
+Records come last, and `MutationReader` ends before them. Storage, certification and locks therefore
+needed no change. The first plan was a test for the new kind in each of their ten loops.
+
+| Path | What keeps the order |
+|---|---|
+| A replay on the sequencer | A record's key has its command's number. The origin renumbers the retained records among the replayed commands, and the sequencer merges both lists. The request format is unchanged |
+| A local replay | It replaces the values of the replayed commands' records, and is declined if their number differs |
+| A staged commit | Its records go to the log in fragments, whose entries it lists. A reader goes back for them, so it buffers no undecided transaction, and a slot needs no restart position |
+| Bulk `COPY` | Not used for a published table |
+
+## The schema at the time of a change
+
+Only the last option was built, so there are no figures for the others.
+
+| Option | Verdict |
+|---|---|
+| Each slot stores its catalog, and follows the log's catalog writes | Up to 50,000 descriptors a slot, and wrong for a transaction that alters a table between two inserts |
+| Old descriptors stay as rows | They need a collector that knows every slot, and a rule for renamed schemas, types and labels |
+| **Each statement logs the table's description; filters and enum labels are evaluated by the writer** | No state, so any node can start anywhere. It costs the column names once per statement and table |
+
+A write plan looks up publications without certifying them, so an unpublished table's write-set is
+unchanged. Instead, a change of a publication writes the descriptors of its tables.
+
+## Retention
+
+A slot pins nothing. The log is already kept up to a size, so a pin could only exceed that size.
+An epoch number cannot tell a new history from an ordinary restart, since both skip epochs. The view
+now records the last epoch that copies elected.
+
+Storage cannot tell whether a key has had a row that expired. So every new key of a table with a `ttl`
+gets a delete, which the sender derives and the log does not hold.
+
+## Applying
+
+| Option | Verdict |
+|---|---|
+| One commit per source transaction | 80 a second across sites |
+| Group commit on one thread: a batch has what arrived during the last commit | With a round trip R and a thread that is busy for the share u, a cycle takes R / (1 − u). It remains as the fallback |
+| Several commits in flight | Not built. The sequencer would have to exempt a write-set from conflicts with its predecessor |
+| **Parts execute in parallel on the predecessor's writes, while that commits** | A cycle takes R plus the merge |
+
+Routing by the text of the replica identity is only a heuristic: 1.0 and 1.00 are one key, and unique values
+move between rows. Instead of a rule for each case, the merge checks that no part has used a key that another
+has written. The commits of other clients since the parts' snapshot count as one more part. After any doubt or
+error, the buffered batch runs again serially, which also finds the source transaction that fails.
+
+`feed_latency.py backlog`, on 14 processors of a machine at load 50 to 80, with a standby in three sites:
+
+| Version | Writes a second |
+|---|---|
+| One thread, batches of 250 ms | 80,000, 90,000, 83,000 |
+| Pipelined, batches of 1.5 MiB | 102,000, 91,000, 91,000 |
+| **Pipelined, batches of 6 MiB** | 125,000, 133,000, 138,000 |
+
+The first two rows alternated, and the third followed them. Each rate counts the first batch without its time,
+which adds about 6%, 1% and 4%. The gains of the parts and of the overlap were not measured separately.
+
+Wrong guesses: that one thread could not reach 60,000 with cached rows, and that a batch should stay below the
+size at which a commit is staged. Such a batch has 3,500 writes, so the commit's latency set the rate.
+A thread for each commit worked, but one lasting thread is simpler to observe.
+
+The first copy of 3 million rows (540 MB) from PostgreSQL took 4.1 s in one run, with eight tasks that insert.
+The target's flushes were its only saturated threads, so several connections to the source were not built.
+
+A parallel first copy that is interrupted leaves rows. Truncating them could lose a client's write, so
+the table is closed to other writers meanwhile. A table that has rows is copied in one transaction.
+
+The worker confirms a position to the source only after it has stored it, even without changes.
+Otherwise it could not tell an idle slot from one that has skipped changes after a restore.
+
+Wrong guess: that this check was enough. It protects the restored cluster, but a drill beside the
+original took the slot and confirmed changes that the original lacked. The subscription now has the history's ID.
+At first its worker recorded that, so a backup from before the worker's start looked new. The statement that
+creates or enables it does so now.
+
+Triggers were documented and never tested: any trigger on a target aborted the node, and then the next one.
+
+## Plugins, partitions and dumps
+
+`test_decoding` has no publications, but only published tables are logged. Logging all tables always would
+cost every cluster. So such a slot has a publication without a name, which the supervisor drops after it.
+The supervisor takes no lock, since that would fail a client that creates the slot again. The creator always
+rewrites the publication instead, so one of the two commits conflicts.
+
+A partition logs a change once for each level as which it is published. The description of a lower level lists
+the publications of the higher ones, so a consumer of both gets only the topmost.
+
+| For `skip_expiry` in a dump | Verdict |
+|---|---|
+| A comment or security label | Restored after the publication, which has failed by then |
+| Assume it while `check_function_bodies` is off | An edited dump of PostgreSQL would lose deletes without being asked |
+| **A table option that names the publications** | `pg_dump` copies `reloptions` verbatim |
+
+## Measurements
+
+[The manual](../docs/change-feed.md#speed) has the current runs. Offered 60,000 writes a second, 14 processors of a busy
+machine were overloaded either way: 53,600 a second at 109 us without a publication, and 46,900 at 135 us with a
+consumer. At 25,000 a second, a profile gave the sender 1.2% of the servers' time, and the capture 1.1%.
+Five alternating runs at 20,000 a second cost 185 to 199 us without a publication, and 186 to 230 with a consumer.
+
+A sender's fiber never ends, so its run time grew until every other long computation overtook it. It is now reset
+whenever the sender has caught up. Beside three loops of short scans on its thread, 2,000 rows arrived after a median
+of 25, 18 and 25 ms without that, and 10, 11 and 11 ms with it. One endless query delayed neither version.
+An earlier run at load 110 had a feed p99 of 590 ms beside a write p99 of 69 ms, whose cause was not found.
+
+Not tried: sending from a thread that serves no other session,
+and logging a digest in place of the repeated description.

@@ -1,0 +1,28 @@
+# Partitions are ordinary tables
+
+**Problem.** Schemas such as pagila's use declarative partitioning, and it was the most frequent 0A000 in PostgreSQL's
+regression suite. The alternatives below were rejected by reasoning, not measured.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Storage | A table per partition; the parent is a table that stays empty | One table with partitions as views: `ATTACH` and `DROP` would write every row |
+| Schema changes | Run on the parent, then apply the difference of its descriptors to each partition. One check then compares every changed partition with its parent | Recursion and a guard in each of about twenty commands. Only `ALTER TYPE` recurses, because `USING` is in no descriptor |
+| Bounds | In the parent, as sorted intervals of encoded keys, for lists too | In the partitions: every insert would certify all their descriptors |
+| Pruning | One algorithm, run on constants when planning and on all operands at each start | Constants only: most plans here are generic |
+| Hash | PostgreSQL's function | Our own: a dump loads rows directly into their partitions |
+
+A row of the parent carries its partition's OID and row identifier in two extra slots, so updates, locks and
+`tableoid` work above one append. A leaf's write plan is built at its first row in each statement.
+
+## Cost
+
+Three alternating runs of the test build, on three local nodes of a shared machine, with one Python client and 200,000
+rows of two integers:
+
+| Range partitions | `INSERT ... SELECT`, s | First point read, ms | Prepared point read, median µs |
+|---|---|---|---|
+| None | 0.32, 0.23, 0.24 | 5.3, 1.3, 1.2 | 157, 138, 115 |
+| 10 | 0.35, 0.31, 0.20 | 5.6, 1.4, 7.3 | 141, 139, 142 |
+| 1,000 | 0.31, 0.25, 0.27 | 52, 82, 29 | 153, 98, 100 |
+
+Only planning grows with the partitions, because a generic plan has a scan for each.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <mutex>
+#include <string_view>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/random.h"
+#include "replication/replica.h"
+#include "runtime/worker_thread.h"
+#include "sql/session/engine.h"
+
+namespace quorate {
+
+// Carries the requests of sql/session/monitoring/peer_requests.h between nodes. Thread-safe.
+class PeerCalls {
+ public:
+  PeerCalls(Replica& replica, NodeId local_node) : replica_(replica), local_node_(local_node) {}
+
+  // See sql::EngineOptions::call_peers.
+  std::vector<sql::PeerReply> call_peers(const std::string& request,
+                                         std::optional<std::int32_t> node_index);
+  // Throws DecodeError. `engine` must live until stop_thread().
+  void handle_message(sql::Engine& engine, NodeId sender, std::string_view payload);
+  void stop_thread() { thread_.stop(); }
+
+ private:
+  struct Call;
+
+  Replica& replica_;
+  const NodeId local_node_;
+  std::mutex mutex_;
+  // A reply to an earlier process must match no call.
+  std::uint64_t next_call_id_ = generate_random_id();
+  absl::flat_hash_map<std::uint64_t, Call*> pending_calls_;
+  // A list of thousands of sessions would delay the protocol thread.
+  WorkerThread thread_{"peer-calls"};
+};
+
+}  // namespace quorate

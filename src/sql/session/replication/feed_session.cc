@@ -1,0 +1,175 @@
+#include "sql/session/replication/feed_session.h"
+
+#include "common/random.h"
+#include "sql/catalog/privileges.h"
+#include "sql/ddl/slot_publications.h"
+#include "sql/session/session_state.h"
+
+namespace quorate::sql {
+namespace {
+
+constexpr std::size_t max_exported_snapshot_count = 100;
+
+}  // namespace
+
+std::string SnapshotRegistry::add_snapshot(ExportedSnapshot exported) {
+  const std::uint64_t bits = generate_random_id();
+  std::string id = fmt::format("{:08X}-{:08X}-1", bits >> 32U, bits & UINT32_MAX);
+  const std::scoped_lock lock(mutex_);
+  snapshots_.emplace(id, std::move(exported));
+  return id;
+}
+
+void SnapshotRegistry::remove_snapshot(const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  snapshots_.erase(id);
+}
+
+SnapshotRegistry::ExportedSnapshot SnapshotRegistry::find_snapshot(const std::string& id) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = snapshots_.find(id);
+  return found != snapshots_.end() ? found->second : ExportedSnapshot{};
+}
+
+FeedSession& FeedSession::from_session(SessionState& session) {
+  if (!session.feed) {
+    session.feed = std::make_shared<FeedSession>(session);
+  }
+  return *session.feed;
+}
+
+void FeedSession::require_replication_role() const {
+  const Role* role =
+      session.environment.get_catalog().find_role(session.environment.get_context().role_oid);
+  if (role == nullptr || !(role->is_superuser || role->can_replicate)) {
+    throw SqlError(SqlState::insufficient_privilege,
+                   "must be superuser or replication role to use replication slots or connections");
+  }
+}
+
+void FeedSession::create_slot(const std::string& name, std::string_view plugin, bool is_temporary,
+                              absl::FunctionRef<SequenceNumber()> take_snapshot) {
+  require_replication_role();
+  if (plugin != "pgoutput" && plugin != test_decoding_plugin) {
+    throw make_unsupported_error(fmt::format("output plugin \"{}\"", plugin))
+        .with_hint("Use pgoutput or test_decoding.");
+  }
+  if (temporary_slots.contains(name)) {
+    throw_sql_error(SqlState::duplicate_object, "replication slot \"{}\" already exists", name);
+  }
+  Engine::State& engine = session.environment.get_engine();
+  auto slot = std::make_shared<AcquiredSlot>(engine.transaction_manager, name, session.monitor);
+  const Oid database_oid = session.environment.get_context().database_oid;
+  if (plugin == test_decoding_plugin) {
+    create_slot_publication(engine.schema_service, database_oid, name, session.monitor);
+  }
+  slot->create_slot({.database_oid = database_oid,
+                     .history_id = engine.options.get_log_status().history_id,
+                     .confirmed_entry = take_snapshot(),
+                     .is_temporary = is_temporary,
+                     .plugin = std::string(plugin)});
+  if (is_temporary) {
+    temporary_slots.emplace(name, std::move(slot));
+  }
+}
+
+std::shared_ptr<AcquiredSlot> FeedSession::acquire_slot(const std::string& name) {
+  require_replication_role();
+  if (const auto found = temporary_slots.find(name); found != temporary_slots.end()) {
+    return found->second;
+  }
+  auto slot = std::make_shared<AcquiredSlot>(session.environment.get_engine().transaction_manager,
+                                             name, session.monitor);
+  slot->load_slot();
+  return slot;
+}
+
+void FeedSession::drop_slot(const std::string& name) {
+  acquire_slot(name)->drop_slot();
+  temporary_slots.erase(name);
+  try {
+    drop_unused_slot_publications(session.environment.get_engine().schema_service,
+                                  &session.monitor);
+  } catch (const ConflictError&) {
+    // SubscriptionSupervisor repeats it.
+    return;
+  }
+}
+
+void FeedSession::require_valid_slot(const AcquiredSlot& slot) const {
+  slot.require_valid_slot(session.environment.get_engine().options.get_log_status(),
+                          session.environment.get_context().database_oid);
+}
+
+std::string FeedSession::export_snapshot() {
+  const StatementContext& context = session.environment.get_context();
+  if (session.savepoints.find_innermost() != nullptr) {
+    throw SqlError(SqlState::active_sql_transaction,
+                   "cannot export a snapshot from a subtransaction");
+  }
+  if (exported_ids.size() >= max_exported_snapshot_count) {
+    throw_sql_error(SqlState::program_limit_exceeded,
+                    "a transaction cannot export more than {} snapshots",
+                    max_exported_snapshot_count);
+  }
+  if (!context.transaction->is_read_committed()) {
+    snapshot_pin.emplace(*context.transaction);
+  }
+  const std::shared_ptr<const Snapshot> snapshot = context.transaction->share_snapshot();
+  std::string& id = exported_ids[snapshot->get_sequence_number()];
+  if (id.empty()) {
+    id = session.environment.get_engine().snapshots->add_snapshot({snapshot, context.database_oid});
+  }
+  return id;
+}
+
+void FeedSession::import_snapshot(const std::string& id) {
+  const auto exported = session.environment.get_engine().snapshots->find_snapshot(id);
+  if (!exported.snapshot) {
+    throw SqlError(SqlState::invalid_parameter_value,
+                   fmt::format("invalid snapshot identifier: \"{}\"", id))
+        .with_hint(
+            "A snapshot exists only on the node that exported it, until its transaction ends.");
+  }
+  if (exported.database_oid != session.environment.get_context().database_oid) {
+    throw SqlError(SqlState::feature_not_supported,
+                   "cannot import a snapshot from a different database");
+  }
+  fix_snapshot("SET TRANSACTION SNAPSHOT", exported.snapshot);
+}
+
+Transaction& FeedSession::fix_snapshot(std::string_view command_name,
+                                       const std::shared_ptr<const Snapshot>& imported) {
+  if (!session.is_in_statement_group() || session.transaction.has_used_snapshot ||
+      session.savepoints.find_innermost() != nullptr) {
+    throw_sql_error(SqlState::active_sql_transaction,
+                    "{} must be called in a transaction block, before any query", command_name);
+  }
+  if (session.environment.get_settings().get_isolation_level() == IsolationLevel::read_committed) {
+    throw_sql_error(SqlState::feature_not_supported,
+                    "{} requires isolation level SERIALIZABLE or REPEATABLE READ", command_name);
+  }
+  // A rerun would take another snapshot.
+  session.record_effect(Effect::external);
+  session.transaction.replace_attempt(imported);
+  session.transaction.mark_snapshot_used();
+  Transaction& attempt = *session.transaction.find_attempt();
+  snapshot_pin.emplace(attempt);
+  return attempt;
+}
+
+void FeedSession::finish_transaction() {
+  snapshot_pin.reset();
+  for (const auto& entry : std::exchange(exported_ids, {})) {
+    session.environment.get_engine().snapshots->remove_snapshot(entry.second);
+  }
+}
+
+void FeedSession::release_slot_snapshot() {
+  if (!slot_snapshot_id.empty()) {
+    session.environment.get_engine().snapshots->remove_snapshot(
+        std::exchange(slot_snapshot_id, {}));
+  }
+}
+
+}  // namespace quorate::sql

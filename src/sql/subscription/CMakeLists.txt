@@ -1,0 +1,1 @@
+quorate_add_module(quorate_sql_ddl)

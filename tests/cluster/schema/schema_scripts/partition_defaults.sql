@@ -1,0 +1,12 @@
+CREATE TABLE depots (id int PRIMARY KEY)
+CREATE TABLE scans (id int, depot int DEFAULT 1 REFERENCES depots ON DELETE SET DEFAULT ON UPDATE SET DEFAULT) PARTITION BY LIST (id)
+CREATE TABLE own_default PARTITION OF scans (depot DEFAULT 2) FOR VALUES IN (1)
+CREATE TABLE no_default (depot int, id int)
+ALTER TABLE scans ATTACH PARTITION no_default FOR VALUES IN (2)
+INSERT INTO depots VALUES (2), (3), (4)
+INSERT INTO scans VALUES (1, 3), (2, 3), (1, 4), (2, 4)
+DELETE FROM depots WHERE id = 3
+INSERT INTO depots VALUES (1)
+DELETE FROM depots WHERE id = 3
+UPDATE depots SET id = 5 WHERE id = 4
+SELECT * FROM scans ORDER BY 1, 2
