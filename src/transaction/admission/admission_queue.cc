@@ -32,15 +32,7 @@ void AdmissionQueue::set_cluster_load(ClusterLoad load) {
   new_data_capacity_ = load.new_data_capacity;
   const MonotonicTime current_time = SystemClock().get_monotonic_time();
   pacer_.set_pressure(load.pressure, current_time);
-<<<<<<< HEAD
   pacer_.update_routes(load.view_id, load.round_trip_sum, current_time);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  pacer_.set_pressure(load.pressure, SystemClock().get_monotonic_time());
-=======
-  if (load.view_id != statistics_.load.view_id) {
-    pacer_.handle_view_change(current_time);
-  }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   pacer_.set_has_small_commits(load.has_small_commits);
   bulk_threshold_ = pacer_.get_bulk_threshold();
   statistics_.load = std::move(load);

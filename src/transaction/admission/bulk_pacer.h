@@ -19,14 +19,9 @@ class BulkPacer {
   void set_has_small_commits(bool has_small_commits) {
     window_.set_has_small_commits(has_small_commits);
   }
-<<<<<<< HEAD
   void update_routes(std::uint64_t view_id, Duration round_trip_sum, MonotonicTime current_time) {
     window_.update_routes(view_id, round_trip_sum, current_time);
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  void handle_view_change(MonotonicTime current_time) { window_.restart_measurement(current_time); }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // Smaller write-sets count as bulk work as the pressure rises.
   [[nodiscard]] std::size_t get_bulk_threshold() const;
 

@@ -7,20 +7,13 @@
 namespace quorate {
 namespace {
 
-<<<<<<< HEAD
 // The latency also changes for reasons that update_routes() does not learn of.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-// The round trip changes when the sequencer moves.
-=======
-// The round trip also changes within a view, with the network's routes.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 constexpr Duration base_latency_period = std::chrono::seconds(60);
 // The greatest change of the window within one round trip, as a fraction of it.
 constexpr double gain = 0.25;
 
 }  // namespace
 
-<<<<<<< HEAD
 void BulkWindow::update_routes(std::uint64_t view_id, Duration round_trip_sum,
                                MonotonicTime current_time) {
   round_trip_sum_ = round_trip_sum;
@@ -34,14 +27,6 @@ void BulkWindow::update_routes(std::uint64_t view_id, Duration round_trip_sum,
     measurement_start_time_ = current_time;
     base_round_trip_sum_ = round_trip_sum;
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-void BulkWindow::restart_measurement(MonotonicTime current_time) {
-  size_ = min_size;
-  recent_latencies_ = {};
-  min_latencies_.fill(Duration::max());
-  measurement_start_time_ = current_time;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void BulkWindow::record_outcome(std::size_t byte_count, std::size_t undecided_byte_count,

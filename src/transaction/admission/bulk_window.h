@@ -21,15 +21,9 @@ class BulkWindow {
   static constexpr Duration idle_target_queue_delay = std::chrono::milliseconds(60);
 
   void set_has_small_commits(bool has_small_commits) { has_small_commits_ = has_small_commits; }
-<<<<<<< HEAD
   // Measures the base latency again if the routes of a commit may have become longer. See
   // ClusterLoad for the values.
   void update_routes(std::uint64_t view_id, Duration round_trip_sum, MonotonicTime current_time);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  // Returns to min_size and measures the base latency again, from later admissions only.
-  void restart_measurement(MonotonicTime current_time);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // `undecided_byte_count` includes the `byte_count` bytes whose outcome took `latency`.
   void record_outcome(std::size_t byte_count, std::size_t undecided_byte_count, Duration latency,
                       MonotonicTime current_time);
@@ -47,17 +41,12 @@ class BulkWindow {
   // The minimum latencies of the current and the previous period.
   std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};
   MonotonicTime period_start_time_;
-<<<<<<< HEAD
   // Write-sets that were admitted earlier are ignored.
   MonotonicTime measurement_start_time_;
   std::uint64_t view_id_ = 0;
   Duration round_trip_sum_{0};
   // When the base latency was measured.
   Duration base_round_trip_sum_{0};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  MonotonicTime measurement_start_time_;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate

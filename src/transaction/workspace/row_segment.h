@@ -90,11 +90,9 @@ class RowSegment {
   const MemoryRegion* spilled_region_;
 };
 
-<<<<<<< HEAD
 // Throws StorageReadError if the temporary file of a segment is damaged.
 void verify_segment_files(std::span<const RowSegment> segments);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+
 // Each key that starts with a first element gets the second one instead. That must keep their
 // order.
 using PrefixReplacements = std::vector<std::pair<std::string, std::string>>;
@@ -104,7 +102,6 @@ using PrefixReplacements = std::vector<std::pair<std::string, std::string>>;
 [[nodiscard]] RowSegment merge_row_segments(std::span<const RowSegment> segments,
                                             const PrefixReplacements& replacements,
                                             WriteMemoryPool& pool);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 // Collects puts in any order.
 class RowSegmentBuilder {

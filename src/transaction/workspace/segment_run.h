@@ -22,13 +22,9 @@ class SegmentRun final : public WriteRun {
   [[nodiscard]] std::size_t find_lower_bound(std::string_view key) const override;
   [[nodiscard]] std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                           KeyHash hash) const override;
-<<<<<<< HEAD
   void verify_files() const override { verify_segment_files(segments_); }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   [[nodiscard]] std::optional<RowSegment> get_slice(std::size_t index, std::string_view end_key,
                                                     std::size_t max_size) const override;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
  private:
   static constexpr std::size_t group_entry_count = 1024;

@@ -50,16 +50,9 @@ void verify_spilled_region(const MemoryRegion& region) {
 
 // Unmapping a gigabyte would hold up the thread's other fibers for a tenth of a second.
 WriteArena::~WriteArena() {
-<<<<<<< HEAD
 #ifdef ABSL_HAVE_ADDRESS_SANITIZER
   // A B-tree poisons its unused slots, and is not destroyed before its arena.
   __asan_unpoison_memory_region(initial_block_.data(), initial_block_.size());
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-#if __has_feature(address_sanitizer)
-  // A container that is never destroyed leaves its unused slots poisoned.
-  ASAN_UNPOISON_MEMORY_REGION(initial_block_.data(), initial_block_.size());
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #endif
   if (!regions_.empty()) {
     post_to_reader_thread([regions = std::move(regions_)]() mutable { regions.clear(); });

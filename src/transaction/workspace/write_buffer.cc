@@ -195,16 +195,8 @@ void WriteBuffer::roll_back_to(WritePosition position, bool forgets_keys) try {
   for (; get_last_write() != nullptr && last_write_->position >= position.write_count;
        last_write_ = last_write_->previous_write) {
     count_write(*last_write_, -1);
-<<<<<<< HEAD
-    if (last_write_->mutation.kind != MutationKind::discard_range) {
-      index_.undo_write(*last_write_, forgets_keys && last_write_->is_first_of_key != 0);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (last_write_->mutation.kind != MutationKind::discard_range) {
-      index_.undo_write(*last_write_);
-=======
     if (is_indexed(last_write_->mutation)) {
-      index_.undo_write(*last_write_);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+      index_.undo_write(*last_write_, forgets_keys && last_write_->is_first_of_key != 0);
     }
   }
 } catch (const StorageReadError&) {
@@ -355,16 +347,12 @@ std::string WriteBuffer::encode_mutations() const {
     yield_if_time_slice_expired();
   }
   visit_discards([&](const Mutation& discard) { append_mutation(mutations, discard); });
-<<<<<<< HEAD
-  verify_files();
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (has_log_records()) {
     for (LogRecordReader records(*this); const BufferedWrite* write = records.read_next();) {
       append_mutation(mutations, write->mutation);
     }
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  verify_files();
   return mutations;
 }
 

@@ -21,11 +21,8 @@ class WriteRun {
   [[nodiscard]] virtual std::size_t find_lower_bound(std::string_view key) const = 0;
   [[nodiscard]] virtual std::optional<WriteIndexEntry> find_entry(std::string_view key,
                                                                   KeyHash hash) const = 0;
-<<<<<<< HEAD
   // Throws StorageReadError if one of its temporary files is damaged.
   virtual void verify_files() const = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // The entries from `index` on whose keys are less than end_key and that fit into max_size bytes,
   // or the first few of them. Nullopt if there is none, or unless all entries share one write.
   [[nodiscard]] virtual std::optional<RowSegment> get_slice(std::size_t /*index*/,
@@ -33,7 +30,6 @@ class WriteRun {
                                                             std::size_t /*max_size*/) const {
     return std::nullopt;
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate
