@@ -97,7 +97,7 @@ class GroupMember {
   }
   [[nodiscard]] std::optional<NodeId> find_successor() const { return handover_.find_successor(); }
   [[nodiscard]] ClusterTime estimate_cluster_time() const;
-  [[nodiscard]] WallTime get_wall_time() const { return wall_time_; }
+  [[nodiscard]] WallTime get_wall_time() const { return context_.wall_time; }
   // The highest sequence number that a quorum has applied. A peer that is replacing its storage
   // counts with its log.
   [[nodiscard]] SequenceNumber get_quorum_applied_sequence_number() const;
@@ -180,7 +180,7 @@ class GroupMember {
   [[nodiscard]] EpochHistory select_epoch_history_for(const Peer& peer) const;
   void handle_peer_role(NodeId sender, const Peer& peer);
   [[nodiscard]] ClockReading get_clock_reading() const {
-    return {wall_time_, context_.current_time,
+    return {context_.wall_time, context_.current_time,
             context_.current_time - context_.options.suspicion_timeout};
   }
   void update_own_status();

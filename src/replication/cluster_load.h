@@ -29,17 +29,10 @@ struct ClusterLoad {
   std::string fullest_node;
   // False while bulk writes are nearly the only ones, so that nothing gains from short queues.
   bool has_small_commits = true;
-<<<<<<< HEAD
   // The latency of an undisturbed commit changes with these two. The second is the sum over the
   // reachable peers.
   std::uint64_t view_id = 0;
   Duration round_trip_sum{0};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  // The applied view, whose sequencer and members determine the commit latency. 0 while this node
-  // is not synced, and refuses submissions without any latency.
-  std::uint64_t view_id = 0;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 struct MemberLoad {

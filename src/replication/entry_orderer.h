@@ -68,14 +68,10 @@ class EntryOrderer final : public OrderingService {
 
   void append_refusal(const Entry& entry);
   // These require mutex_.
-<<<<<<< HEAD
-  // See read_clock_step(). Precondition: no batch is open.
-  void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   [[nodiscard]] bool can_set_timestamp(const ClusterTime& time) const;
   void set_timestamp(const ClusterTime& time);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // See read_clock_step(). Precondition: no batch is open.
+  void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
   void order_submission(const AcceptedSubmission& accepted);
   void append_commit(SubmissionId id, const SharedBytes& mutations, std::string_view result);
   void append_staged_commit(SubmissionId id, std::string_view staged_mutations,

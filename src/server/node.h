@@ -22,23 +22,12 @@ namespace quorate {
 class Node {
  public:
   // Throws OperationError. `request_restart` is invoked, on any thread, when the data must be
-<<<<<<< HEAD
-  // replaced: the caller then destroys this node and constructs another. `handle_lock` is invoked
-  // once the data directory is locked, before its contents are opened.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // replaced: the caller then destroys this node and constructs another.
-=======
   // replaced: the caller then destroys this node and constructs another, with the same `settings`,
-  // which follow the reloads.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // which follow the reloads. `handle_lock` is invoked once the data directory is locked, before
+  // its contents are opened.
   Node(const Configuration& configuration, const NodeConfiguration& node,
-<<<<<<< HEAD
-       std::function<void()> request_restart, const std::function<void()>& handle_lock);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-       std::function<void()> request_restart);
-=======
-       ReloadableSettings& settings, std::function<void()> request_restart);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+       ReloadableSettings& settings, std::function<void()> request_restart,
+       const std::function<void()>& handle_lock);
   ~Node();
 
   void reload_configuration();

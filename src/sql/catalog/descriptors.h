@@ -631,17 +631,8 @@ struct Relation {
           archive, tag_field<1>(rewritten_checks), tag_field<30>(attributes.key_names),
           tag_field<31>(attributes.no_inherit_oids), tag_field<50>(triggers),
           tag_field<51>(ignores_foreign_keys), tag_field<52>(is_unlogged),
-<<<<<<< HEAD
-          tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      serialize_trailing_tagged_fields(archive, tag_field<1>(rewritten_checks),
-                                       tag_field<30>(attributes.key_names),
-                                       tag_field<31>(attributes.no_inherit_oids),
-                                       tag_field<50>(triggers), tag_field<51>(ignores_foreign_keys),
-                                       tag_field<52>(is_unlogged), tag_field<53>(commit_action));
-=======
-          tag_field<53>(commit_action), tag_field<140>(feed),
-          tag_field<180>(attributes.index_attributes),
+          tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids),
+          tag_field<140>(feed), tag_field<180>(attributes.index_attributes),
           tag_field<181>(attributes.parent_constraint_oids), tag_field<182>(is_unpopulated),
           tag_field<183>(partitioning), tag_field<184>(parent_oid), tag_field<185>(bound_values),
           tag_field<186>(policies), tag_field<187>(has_row_security),
@@ -649,7 +640,6 @@ struct Relation {
           tag_field<211>(attributes.key_operator_classes),
           tag_field<212>(attributes.text_library_versions),
           tag_field<213>(attributes.token_methods));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
     // Only decoding changes them.
     if (attributes != own_attributes) {

@@ -133,14 +133,8 @@ struct Routine {
     archive(oid, schema_oid, name, access, is_procedure, language, parameters, result_type,
             returns_set, body, has_standard_body, body_references, volatility, is_strict,
             is_security_definer, settings, is_leakproof, parallel_safety, cost, row_count, comment);
-<<<<<<< HEAD
     serialize_tagged_fields(archive, tag_field<1>(has_qualified_body),
-                            tag_field<2>(inherited_column_counts));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    serialize_tagged_fields(archive);
-=======
-    serialize_tagged_fields(archive, tag_field<180>(aggregate));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+                            tag_field<2>(inherited_column_counts), tag_field<180>(aggregate));
   }
 };
 
