@@ -44,22 +44,16 @@ struct CatalogHeader {
   // Indexes that may have entries from before those rules. Queries must not read them.
   std::vector<Oid> unverified_index_oids;
 
-<<<<<<< HEAD
+  void raise_allocators(const CatalogHeader& other) {
+    next_oid = std::max(next_oid, other.next_oid);
+    next_storage_id = std::max(next_storage_id, other.next_storage_id);
+  }
   void serialize(auto& archive) {
     archive(format_version, version, next_oid, next_storage_id);
     if (archive.has_trailing_fields(has_version_5_rules)) {
       archive(has_version_5_rules, unverified_index_oids);
     }
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  void serialize(auto& archive) { archive(format_version, version, next_oid, next_storage_id); }
-=======
-  void raise_allocators(const CatalogHeader& other) {
-    next_oid = std::max(next_oid, other.next_oid);
-    next_storage_id = std::max(next_storage_id, other.next_storage_id);
-  }
-  void serialize(auto& archive) { archive(format_version, version, next_oid, next_storage_id); }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 template <typename Descriptor>
@@ -78,15 +72,9 @@ class CatalogObserver {
 // Every schema object at one version, the system schemas included. A const Catalog is immutable
 // and, without an observer, thread-safe. A copy takes constant time, and versions share what they
 // have in common. Pointers to descriptors live as long as any copy. Methods named find_ return
-<<<<<<< HEAD
 // null, and those named resolve_ throw SqlError. Both throw for an object whose name has a
-// temporary schema that `search_path` lacks.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-// null, and those named resolve_ throw SqlError.
-=======
-// null, and those named resolve_ throw SqlError. A session's copy finds and lists only the objects
-// of its database, beside the system schemas, roles and databases.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+// temporary schema that `search_path` lacks. A session's copy finds and lists only the objects of
+// its database, beside the system schemas, roles and databases.
 class Catalog {
  public:
   Catalog();

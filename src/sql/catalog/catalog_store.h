@@ -34,13 +34,10 @@ inline constexpr std::string_view salt_secret_key =
     "\x01"
     "k";
 
-<<<<<<< HEAD
 // The inverse of make_descriptor_key().
 [[nodiscard]] Oid read_descriptor_oid(std::string_view key);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+
 [[nodiscard]] Schema make_public_schema(Oid oid, Oid database_oid);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 // Nullopt before the bootstrap. Throws if the format version is unknown.
 [[nodiscard]] std::optional<CatalogHeader> read_catalog_header(Transaction& transaction);

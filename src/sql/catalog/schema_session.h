@@ -117,17 +117,10 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] StatementContext& get_context() const { return context_; }
   // Throws 0A000 unless allows_user_code.
   [[nodiscard]] RoutineRunner& get_routine_runner() const;
-<<<<<<< HEAD
   // For MaintenanceScope. A null runner is created when it is needed.
   void exchange_routine_runner(std::unique_ptr<RoutineRunner>& runner) {
     routine_runner_.swap(runner);
   }
-  // Switches context.catalog within a statement; the previous catalog stays alive.
-  void replace_catalog(std::shared_ptr<const Catalog> catalog);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Switches context.catalog within a statement; the previous catalog stays alive.
-  void replace_catalog(std::shared_ptr<const Catalog> catalog);
-=======
   [[nodiscard]] SessionMerger& get_merger() { return merger_; }
   // Certifies look-ups in context.transaction.
   [[nodiscard]] CatalogObserver& get_observer() { return *this; }
@@ -135,7 +128,6 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   // a copy of it. The previous catalogs stay alive.
   void replace_catalog(std::shared_ptr<const Catalog> catalog,
                        std::shared_ptr<const Catalog> certified_catalog);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   [[nodiscard]] bool has_deferred_checks() const { return !deferred_checks_.empty(); }
   [[nodiscard]] bool has_deferred_triggers() const;

@@ -19,20 +19,18 @@ inline constexpr std::string_view temporary_schema_alias = "pg_temp";
   return is_temporary_schema_name(catalog.get_schema(schema_oid).name);
 }
 
-<<<<<<< HEAD
 // The session uses it under any role.
-[[nodiscard]] inline Schema make_temporary_schema(Oid oid, std::string name) {
+[[nodiscard]] inline Schema make_temporary_schema(Oid oid, std::string name, Oid database_oid) {
   return {.oid = oid,
           .name = std::move(name),
           .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
-                                               static_cast<std::uint16_t>(Privilege::create)}}}};
+                                               static_cast<std::uint16_t>(Privilege::create)}}},
+          .database_oid = database_oid};
 }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+
 // The temporary schema that `oid` is, or that holds that object; otherwise null. Reports no
 // look-up.
 [[nodiscard]] const Schema* find_temporary_schema(const Catalog& catalog, Oid oid);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 // Returns `name` unless it is the alias and the session has a temporary schema.
 [[nodiscard]] inline std::string_view expand_schema_alias(std::string_view name,
