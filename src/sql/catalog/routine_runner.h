@@ -57,14 +57,10 @@ class RoutineRunner {
   [[nodiscard]] virtual int count_running_triggers() const = 0;
   // Throws if the body is invalid, and sets body_references. `routine` has its definition.
   virtual void validate_routine(Routine& routine) = 0;
-<<<<<<< HEAD
   [[nodiscard]] virtual SessionImage capture_session() const = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // The function's only query, if that may replace a call. Its parameters are the call's arguments.
   [[nodiscard]] virtual std::optional<AnalyzedStatement> analyze_inlinable_body(
       const Routine& routine) = 0;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // See TypeCatalog.
   virtual void check_domain_value(const Value& value, Oid domain_oid) = 0;
   // Returns false if `action` throws an error that `is_handled` accepts, and then undoes the writes

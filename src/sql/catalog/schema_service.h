@@ -1,12 +1,7 @@
 #pragma once
 
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-#include <atomic>
-=======
 #include <atomic>
 #include <functional>
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include <memory>
 #include <vector>
 
@@ -49,7 +44,6 @@ class SchemaService {
   [[nodiscard]] virtual std::unique_ptr<RoutineRunner> create_routine_runner(
       StatementContext& context) const = 0;
 
-<<<<<<< HEAD
   // This node allocates no OID below `oid` any more, even if a rollback frees it.
   void reserve_oids_below(Oid oid) {
     for (Oid current = min_free_oid;
@@ -57,17 +51,8 @@ class SchemaService {
     }
   }
   std::atomic<Oid> min_free_oid = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Set once, by the module that can run routines.
-  std::atomic<std::unique_ptr<RoutineRunner> (*)(StatementContext&)> create_routine_runner =
-      nullptr;
-=======
-  // Set once, by the module that can run routines.
-  std::atomic<std::unique_ptr<RoutineRunner> (*)(StatementContext&)> create_routine_runner =
-      nullptr;
   // Changes whenever the cluster is restored, recovered or started from copies. Set before any use.
   std::function<std::uint64_t()> get_history_id = [] { return 0; };
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate::sql

@@ -51,15 +51,9 @@ struct StatementContext {
   Oid calling_role_oid = 0;
   // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
   Oid defining_role_oid = 0;
-<<<<<<< HEAD
-  // The routines that are running.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // The routines that are running. Only the statement outside all of them is confirmed.
-=======
   // Nonzero in the worker of a subscription.
   Oid subscription_oid = 0;
-  // The routines that are running. Only the statement outside all of them is confirmed.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // The routines that are running.
   std::uint32_t routine_depth = 0;
   // Only a statement at this routine_depth is confirmed.
   std::uint32_t confirmed_routine_depth = 0;

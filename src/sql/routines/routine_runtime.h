@@ -28,13 +28,9 @@ class RoutineRuntime final : public RoutineRunner {
   [[nodiscard]] bool try_run_action(absl::FunctionRef<void()> action,
                                     absl::FunctionRef<bool(const SqlError&)> is_handled) override;
   void validate_routine(Routine& routine) override;
-<<<<<<< HEAD
   [[nodiscard]] SessionImage capture_session() const override { return host->capture_session(); }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   [[nodiscard]] std::optional<AnalyzedStatement> analyze_inlinable_body(
       const Routine& routine) override;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   // That of the innermost trigger.
   [[nodiscard]] std::unique_ptr<RowGenerator> read_transition_table(bool is_new) const;

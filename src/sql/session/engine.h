@@ -12,12 +12,8 @@
 
 #include "common/time.h"
 #include "sql/catalog/descriptors.h"
-<<<<<<< HEAD
 #include "sql/catalog/job_attempts.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/feed/log_status.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 namespace quorate {
 class TransactionManager;

@@ -39,12 +39,9 @@ class IndexEntryEncoder {
   // Assigns the entry's key to `key`, unless the entry is absent. Not for a GIN index.
   EntryKind encode_key(std::string& key, std::span<const Value> row, std::string_view clustered_key,
                        EvaluationContext& context) const;
-<<<<<<< HEAD
   // The same for a stored row, which may violate a constraint that a domain has gained since.
   EntryKind encode_existing_key(std::string& key, std::span<const Value> row,
                                 std::string_view clustered_key, EvaluationContext& context) const;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // For each entry of the row, assigns its key to `key` and calls `visitor` with its EntryKind.
   void visit_entries(std::string& key, std::span<const Value> row, std::string_view clustered_key,
                      EvaluationContext& context, const auto& visitor) const {
@@ -63,11 +60,26 @@ class IndexEntryEncoder {
   [[nodiscard]] std::vector<std::string> list_token_keys(std::span<const Value> row,
                                                          std::string_view clustered_key,
                                                          EvaluationContext& context) const;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // The same for a stored row; see encode_existing_key().
+  void visit_existing_entries(std::string& key, std::span<const Value> row,
+                              std::string_view clustered_key, EvaluationContext& context,
+                              const auto& visitor) const {
+    if (has_tokens()) [[unlikely]] {
+      for (const std::string& token_key : list_existing_token_keys(row, clustered_key, context)) {
+        key = token_key;
+        visitor(EntryKind::non_unique);
+      }
+    } else if (const EntryKind kind = encode_existing_key(key, row, clustered_key, context);
+               kind != EntryKind::absent) {
+      visitor(kind);
+    }
+  }
+  [[nodiscard]] std::vector<std::string> list_existing_token_keys(std::span<const Value> row,
+                                                                  std::string_view clustered_key,
+                                                                  EvaluationContext& context) const;
   [[nodiscard]] std::vector<TimeZone> list_constant_zones() const;
   // Whether an expression may use ICU or Snowball.
   [[nodiscard]] bool calls_text_libraries() const;
-  [[nodiscard]] bool calls_routine() const;
   // False if both rows certainly have the same entry, given the same clustered key.
   [[nodiscard]] bool is_affected(std::span<const Value> old_row,
                                  std::span<const Value> new_row) const;
@@ -86,37 +98,24 @@ class IndexEntryEncoder {
   // The columns that the keys and the predicate read, ascending.
   [[nodiscard]] const std::vector<ColumnIndex>& get_columns() const { return columns_; }
 
-<<<<<<< HEAD
-  // A bit for each key that is encoded as NULL instead of being computed.
-  std::uint64_t omitted_key_mask = 0;
-
- private:
-||||||| d6f20180 (Return the tree to the released 69fd303e)
- private:
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   [[nodiscard]] Value evaluate_key(std::size_t key_index, std::span<const Value> row,
                                    EvaluationContext& context) const;
+
+  // A bit for each key that is encoded as NULL instead of being computed.
+  std::uint64_t omitted_key_mask = 0;
 
  private:
   // Returns whether the row satisfies the predicate. The caller must reset pin_zone_rules.
   bool begin_entries(std::span<const Value> row, EvaluationContext& context) const;
   void visit_expression_parts(absl::FunctionRef<void(const Expression&)> visitor) const;
-  [[nodiscard]] Value evaluate_definition(const StandaloneExpression& expression,
-                                          std::span<const Value> row,
-                                          EvaluationContext& context) const;
 
   const Relation* table_;
   const Index* index_;
   bool has_expressions_;
-<<<<<<< HEAD
   bool is_unverified_;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   bool has_foreign_text_rules_;
   bool has_tokens_ = !index_->token_method.empty();
   CollationId character_rules_;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   bool depends_on_settings_ = false;
   bool calls_routine_ = false;
   // Per key; unbound for a column.
