@@ -149,14 +149,10 @@ struct TransactionOptions {
   ConfirmationScope confirmation_scope = ConfirmationScope::transaction;
   // Set by the sequencer for a replay.
   bool is_replay = false;
-<<<<<<< HEAD
   // For a replay, whether its first execution has been READ COMMITTED.
   bool has_been_read_committed = false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // If set, the transaction starts on this snapshot instead of the latest.
   const std::shared_ptr<const Snapshot>* imported_snapshot = nullptr;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 // Numbers the replayable commands of one transaction, from 1.

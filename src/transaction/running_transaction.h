@@ -37,21 +37,11 @@ struct RunningTransaction : Workspace {
 
   // Adds the ranges that open cursors have passed to the reads.
   virtual void record_cursor_ranges() = 0;
-<<<<<<< HEAD
   // Call between statements, when locks have been absent before `later`. Throws ConflictError
   // unless all that a READ COMMITTED transaction has read, in any snapshot or outside one, is known
   // to be equal there. No existing view can be read afterwards.
   virtual void revalidate_reads(const Snapshot& later) = 0;
   [[nodiscard]] virtual bool is_in_statement() const = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Throws ConflictError if a row that any snapshot of a READ COMMITTED transaction has shown
-  // differs in `later`.
-  virtual void validate_query_reads(const Snapshot& later) = 0;
-=======
-  // Throws ConflictError if a row that a READ COMMITTED transaction has read in a snapshot before
-  // `later` differs there.
-  virtual void validate_query_reads(const Snapshot& later) = 0;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // See Transaction for these.
   virtual bool refresh_snapshot() = 0;
   virtual void refresh_after_grants() = 0;

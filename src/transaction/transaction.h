@@ -201,16 +201,10 @@ class Transaction {
   void set_isolation_level(IsolationLevel level);
   // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
   [[nodiscard]] bool is_read_committed() const;
-<<<<<<< HEAD
-  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
-  // commit with writes then certifies the later queries.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
-=======
   // While `is_enabled`, ReadIntent::plain means ReadIntent::uncertified.
   void skip_plain_read_certification(bool is_enabled);
-  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
+  // commit with writes then certifies the later queries.
   void keep_snapshot();
   // Unless `is_enabled`, the first write ends READ COMMITTED. Reads after a write are certified.
   void enable_write_locks(bool is_enabled);

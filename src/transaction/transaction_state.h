@@ -222,7 +222,6 @@ struct Transaction::State final : RunningTransaction {
   // Precondition: the reads hold in `latest`.
   void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool move_to_snapshot(std::shared_ptr<const Snapshot> latest);
-  void replace_snapshot(std::shared_ptr<const Snapshot> latest);
   bool refresh_snapshot() override;
   void refresh_after_grants() override;
 
@@ -250,14 +249,10 @@ struct Transaction::State final : RunningTransaction {
   bool follows_unlocked_writes = false;
   // The running statement has added to query_reads.
   bool has_statement_queried = false;
-<<<<<<< HEAD
   // A view has been created on `snapshot` while that lacked a grant.
   bool has_view_after_grant = false;
   bool has_removals = false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   bool skips_plain_reads = false;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   bool is_finished = false;
   bool locks_writes = true;
   // See CatalogMerge.

@@ -95,25 +95,11 @@ class TransactionLocks {
   // delays later ones until the transaction ends. It only spares them a conflict, so neither the
   // snapshot nor the commit depends on it.
   void exclude_table_writers(std::vector<std::string> keys, WriterExclusionMode mode);
-<<<<<<< HEAD
   // For a lock that exclude_table_writers() would pass. Makes that call with `key` wait for this
   // transaction. Waits only for an exclusion that this node knows of. Returns false if the
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Call before locking rows at READ COMMITTED. Makes exclude_table_writers() with `key` wait for
-  // this transaction. Waits only for an exclusion that this node knows of. Returns false if the
-=======
-  // For READ COMMITTED. Makes exclude_table_writers() with `key` wait for
-  // this transaction. Waits only for an exclusion that this node knows of. Returns false if the
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // catalog has then changed, so that the statement must be retried.
-<<<<<<< HEAD
-  [[nodiscard]] bool announce_row_locks(std::string key,
+  [[nodiscard]] bool announce_table_use(std::string key,
                                         LockWaitPolicy policy = LockWaitPolicy::wait);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  [[nodiscard]] bool announce_row_locks(std::string key);
-=======
-  [[nodiscard]] bool announce_table_use(std::string key);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
@@ -219,9 +205,6 @@ class TransactionLocks {
   // that the transaction has read, written or locked has changed. Returns false unless locks were
   // lost and all of them lock rows at READ COMMITTED.
   [[nodiscard]] bool reacquire_lost_locks();
-  // Call before the commit. A statement or cursor keeps its snapshot across reacquire_lost_locks().
-  // Throws ConflictError if what it has read since then had changed before the new grants.
-  void validate_reads_under_lost_locks();
   // Call before the commit. Throws ConflictError if a key that was written without a lock has
   // changed before the current snapshot.
   void validate_unlocked_writes() const;
@@ -298,15 +281,9 @@ class TransactionLocks {
   std::unique_ptr<DeferredWriteLocks> deferred_write_locks_;
   ChangingRows changing_rows_;
   std::map<std::string, TableKeyLock> writer_exclusions_;
-<<<<<<< HEAD
-  std::map<std::string, TableKeyLock> row_lock_announcements_;
+  std::map<std::string, TableKeyLock> table_announcements_;
   // Of the latest entry of both maps.
   std::uint64_t table_key_position_ = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  std::map<std::string, TableKeyLock> row_lock_announcements_;
-=======
-  std::map<std::string, TableKeyLock> table_announcements_;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // Both are those of the running statement. The second counts its advisory locks of the session's
   // scope.
   std::vector<std::string> conflicting_keys_;
@@ -331,8 +308,6 @@ class TransactionLocks {
   std::uint64_t contended_position_ = 0;
   // What this node had applied after the latest grant.
   SequenceNumber grant_sequence_number_;
-  // This node's latest snapshot after the last reacquisition of a query's row lock, or null.
-  std::shared_ptr<const Snapshot> reacquisition_snapshot_;
   // The position before the running statement, if that is being retried.
   std::optional<std::uint64_t> retry_position_;
   int retry_count_ = 0;

@@ -88,18 +88,14 @@ class WriteDependencies {
     // Set only if existing_keys were merged into ranges.
     std::shared_ptr<const Snapshot> snapshot;
     bool has_unlocked_keys = false;
-<<<<<<< HEAD
     // Otherwise the locks on the parents keep children out of `searches`.
     bool has_unlocked_searches = false;
     // Its request includes a key that its snapshot has.
     bool locks_existing_keys = false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     // Those need no lock, and do not count as unlocked.
     bool has_generated_keys = false;
     // Its request has only keys of require_table_lock().
     bool locks_only_tables = false;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   };
   // Returns the dependencies since the last call, and assigns those that need a lock to `request`.
   [[nodiscard]] Statement take_statement(LockRequest& request);
