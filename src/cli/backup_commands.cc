@@ -116,43 +116,12 @@ void back_up_cluster(const Configuration& configuration, const std::string& node
 void archive_log(const Configuration& configuration, const std::filesystem::path& directory,
                  bool exits_when_current) {
   BackupDirectory backup(directory, AccessMode::read_write);
-<<<<<<< HEAD
-  Log& log = backup.get_log();
-  const BackupDescription& description = backup.get_description();
-  const SequenceNumber target = exits_when_current
-                                    ? submit_barrier(configuration)
-                                    : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
-  std::optional<SequenceNumber> catch_up_target;
-  if (backup.needs_catch_up()) {
-    catch_up_target = exits_when_current ? target : submit_barrier(configuration);
+  std::optional<SequenceNumber> barrier;
+  if (exits_when_current || backup.needs_catch_up()) {
+    barrier = submit_barrier(configuration);
   }
-  const std::uint64_t archive_id =
-      (description.manifest.checkpoint_id & checkpoint_id_mask) |
-      (hash_value(std::filesystem::canonical(directory)) & ~checkpoint_id_mask);
-  LogFetcher fetcher(configuration, description.cluster_id, archive_id,
-                     exits_when_current ? catch_up_stall_timeout : archive_stall_timeout);
-  LogPosition last_position = log.get_state().last_position;
-  const SequenceNumber& last = last_position.sequence_number;
-  fmt::print("Archiving from sequence number {}\n", last + 1);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  Log& log = backup.get_log();
-  const BackupDescription& description = backup.get_description();
-  const SequenceNumber target = exits_when_current
-                                    ? submit_barrier(configuration)
-                                    : SequenceNumber{std::numeric_limits<std::uint64_t>::max()};
-  const std::uint64_t archive_id =
-      (description.manifest.checkpoint_id & checkpoint_id_mask) |
-      (hash_value(std::filesystem::canonical(directory)) & ~checkpoint_id_mask);
-  LogFetcher fetcher(configuration, description.cluster_id, archive_id,
-                     exits_when_current ? catch_up_stall_timeout : archive_stall_timeout);
-  LogPosition last_position = log.get_state().last_position;
-  const SequenceNumber& last = last_position.sequence_number;
-  fmt::print("Archiving from sequence number {}\n", last + 1);
-=======
-  Archiver archiver(
-      configuration, backup.get_description(), std::filesystem::canonical(directory),
-      exits_when_current ? std::optional(submit_barrier(configuration)) : std::nullopt);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  Archiver archiver(configuration, backup.get_description(), std::filesystem::canonical(directory),
+                    exits_when_current ? barrier : std::nullopt);
   // Reading a large archive takes long, and new entries must not wait for it.
   std::atomic<bool> is_exiting = false;
   std::future<void> verification =
@@ -160,63 +129,6 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
         backup.read_archive(last_verified, [&](const std::vector<Batch>&) { return !is_exiting; });
       });
   const absl::Cleanup cancel_verification = [&] { is_exiting = true; };
-<<<<<<< HEAD
-  do {
-    if (verification.valid() && verification.wait_for(0s) == std::future_status::ready) {
-      verification.get();
-    }
-    const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
-    if (!batches.empty()) {
-      require_ok(log.append(batches));
-      last_position = batches.back().get_last_position();
-    } else if (last > target) {
-      throw OperationError(
-          "the archive ends at entry {}, but the cluster at entry {}: its data directories were "
-          "rolled back; take a new backup",
-          last, target);
-    }
-    // The next request tells the node that these entries are archived.
-    backup.check_paths();
-    if (catch_up_target && last >= *catch_up_target) {
-      backup.finish_catch_up();
-      catch_up_target.reset();
-    }
-    // A short answer means that the archive is current; a pause lets the next one be large.
-    std::size_t byte_count = 0;
-    for (const Batch& batch : batches) {
-      byte_count += batch.get_bytes().size();
-    }
-    if (byte_count < std::size_t{1} << 20U && last < target) {
-      std::this_thread::sleep_for(archive_poll_interval);
-    }
-  } while (last < target);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  do {
-    if (verification.valid() && verification.wait_for(0s) == std::future_status::ready) {
-      verification.get();
-    }
-    const std::vector<Batch> batches = fetcher.fetch_batches(last_position);
-    if (!batches.empty()) {
-      require_ok(log.append(batches));
-      last_position = batches.back().get_last_position();
-    } else if (last > target) {
-      throw OperationError(
-          "the archive ends at entry {}, but the cluster at entry {}: its data directories were "
-          "rolled back; take a new backup",
-          last, target);
-    }
-    // The next request tells the node that these entries are archived.
-    backup.check_paths();
-    // A short answer means that the archive is current; a pause lets the next one be large.
-    std::size_t byte_count = 0;
-    for (const Batch& batch : batches) {
-      byte_count += batch.get_bytes().size();
-    }
-    if (byte_count < std::size_t{1} << 20U && last < target) {
-      std::this_thread::sleep_for(archive_poll_interval);
-    }
-  } while (last < target);
-=======
   const SequenceNumber last = archiver.copy_log(
       backup.get_last_position(),
       [&](std::span<const Batch> batches) {
@@ -228,9 +140,11 @@ void archive_log(const Configuration& configuration, const std::filesystem::path
           backup.append_batches(batches);
         }
         backup.check_paths();
+        if (barrier && backup.get_last_sequence_number() >= *barrier && backup.needs_catch_up()) {
+          backup.finish_catch_up();
+        }
       },
       /*poll_interval=*/std::chrono::milliseconds(200));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (verification.valid()) {
     verification.get();
   }

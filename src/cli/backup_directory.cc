@@ -80,7 +80,6 @@ std::optional<std::string> BackupDirectory::find_log_damage() const {
   return std::nullopt;
 }
 
-<<<<<<< HEAD
 bool BackupDirectory::needs_catch_up() const {
   return std::filesystem::exists(files_->get_path(backup_format::catch_up_name));
 }
@@ -88,8 +87,8 @@ bool BackupDirectory::needs_catch_up() const {
 void BackupDirectory::finish_catch_up() {
   require_ok(files_->remove_file(backup_format::catch_up_name));
   require_ok(files_->sync_directory());
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 SequenceNumber BackupDirectory::get_last_sequence_number() const {
   const LogPosition base = description_.manifest.state.position;
   return (log_->get_base_position() == base ? get_last_position() : base).sequence_number;
@@ -105,7 +104,6 @@ WallTime BackupDirectory::read_last_time() const {
 void BackupDirectory::append_batches(std::span<const Batch> batches) {
   const auto lock = lock_log_end(*manifest_file_, AccessMode::read_write);
   require_ok(log_->append(batches));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void BackupDirectory::check_paths() {

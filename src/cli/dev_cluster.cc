@@ -202,14 +202,10 @@ void DevCluster::start_nodes(const Configuration& configuration,
     if (const auto process_id = find_exiting_process(directory_ / (name + ".pid"))) {
       wait_for_exit(*process_id, stop_timeout);
     }
-<<<<<<< HEAD
     stopped_names.push_back(name);
   }
   std::map<std::string, pid_t> started_processes;
   for (const std::string& name : stopped_names) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     std::vector<std::string> command;
     if (!read_emulated_sites().empty()) {
       command = make_emulator_command("exec");

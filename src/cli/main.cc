@@ -14,12 +14,8 @@
 #include "cli/maintenance_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
-<<<<<<< HEAD
-#include "runtime/fiber.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "cli/repository/repository_commands.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "runtime/fiber.h"
 #include "server/errors.h"
 #include "server/node_process.h"
 
@@ -208,11 +204,8 @@ class CommandLine {
     add_change("update", "Apply a node's weight, site and peer_address from the file", update_node);
     add_change("remove", "Remove a node", remove_node);
     add_change("confirm", "Attest that a restarted node's disk was not restored", confirm_node);
-<<<<<<< HEAD
     add_change("move-log", "Move a stopped node's log after a change of log_directory",
                move_node_log);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     add_change("drain", "Stop serving clients; the node keeps voting", drain_node);
     add_change("resume", "Serve clients again", resume_node);
     group = add_group("sequencer", "Choose the node that orders the commits");
@@ -306,7 +299,6 @@ class CommandLine {
         backup->callback({});
       });
     }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
   void define_backup_commands() {

@@ -78,15 +78,6 @@ std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file)
   return is_exiting ? std::optional(process_id) : std::nullopt;
 }
 
-std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file) {
-  pid_t process_id = 0;
-  std::ifstream(pid_file) >> process_id;
-  const bool is_exiting = read_whole_file(fmt::format("/proc/{}/comm", process_id)) ==
-                              read_whole_file("/proc/self/comm") &&
-                          read_whole_file(fmt::format("/proc/{}/cmdline", process_id)).empty();
-  return is_exiting ? std::optional(process_id) : std::nullopt;
-}
-
 bool wait_for_exit(pid_t process_id, Duration timeout) {
   pollfd request{.fd = static_cast<int>(syscall(SYS_pidfd_open, process_id, 0)), .events = POLLIN};
   if (request.fd < 0) {

@@ -22,13 +22,7 @@ bool run_process(const std::vector<std::string>& arguments, const std::filesyste
 // Returns the process in `pid_file` if it runs with all `expected_arguments`, which guards against
 // a reused process ID.
 std::optional<pid_t> find_process(const std::filesystem::path& pid_file,
-<<<<<<< HEAD
                                   const std::vector<std::string>& expected_arguments);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-                                  const std::string& expected_argument);
-=======
-                                  const std::string& expected_argument);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 // Returns the process in `pid_file` if it is a node that has begun to exit.
 std::optional<pid_t> find_exiting_process(const std::filesystem::path& pid_file);
 // Returns false if the process, which need not be a child, still runs after `timeout`.

@@ -4,27 +4,10 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
-<<<<<<< HEAD
-#include <absl/time/time.h>
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
-#include <absl/time/time.h>
-=======
-#include <absl/strings/match.h>
-#include <absl/strings/str_replace.h>
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 #include "cli/cluster_client.h"
-<<<<<<< HEAD
-#include "cli/copy_progress.h"
-#include "cli/target_time_check.h"
-#include "common/codec.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-#include "cli/copy_progress.h"
-=======
 #include "cli/output.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "common/codec.h"
 #include "common/random.h"
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
@@ -39,22 +22,8 @@
 namespace quorate {
 namespace {
 
-<<<<<<< HEAD
 // In the directory of a salvage's report, until the recovery record names that report.
 constexpr const char* unconfirmed_marker_name = "unconfirmed";
-
-// Between clocks that differ by no more, as synchronized ones do, a restore follows the faster.
-constexpr Duration max_ordinary_clock_difference = std::chrono::milliseconds(100);
-
-struct ReplayLimit {
-  SequenceNumber sequence_number;
-  WallTime time = WallTime::max();
-
-  [[nodiscard]] bool excludes_batch(const Batch& batch) const {
-    return batch.get_header().first_sequence_number > sequence_number ||
-           batch.get_header().timestamp > time;
-  }
-};
 
 // What the repetition of an interrupted forced recovery cannot tell from the changed stores.
 struct RecoveryRecord {
@@ -71,145 +40,6 @@ struct RecoveryRecord {
   }
 };
 
-WallTime parse_time(const std::string& text) {
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
-      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", text, &time, nullptr)) {
-    throw OperationError("--time={:?}: expected a time with a zone, such as 2027-01-07T18:30:00Z",
-                         text);
-  }
-  return WallTime(Duration(absl::ToUnixMicros(time)));
-}
-
-// Fails unless the backup can reach the target, so that a bad target changes nothing.
-ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
-  const StorageState& base = backup.get_description().manifest.state;
-  const Log& log = backup.get_log();
-  const SequenceNumber first = base.position.sequence_number;
-  const LogState state = log.get_state();
-  const SequenceNumber last =
-      state.base_position == base.position ? state.last_position.sequence_number : first;
-  ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
-  if (const auto damage = backup.find_log_damage();
-      damage && !target.sequence_number && !target.time) {
-    throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
-                         *damage, last);
-  }
-  if (backup.needs_catch_up() && !target.sequence_number && !target.time) {
-    throw OperationError(
-        "the backup was interrupted, and lacks commits from before its last attempt; run `quorate "
-        "backup` again, or restore what it has with --sequence-number={}",
-        last);
-  }
-  if (limit.sequence_number < first || limit.sequence_number > last) {
-    throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
-                         first, last);
-  }
-  if (target.time) {
-    limit.time = parse_time(*target.time);
-    WallTime reached_time = base.timestamp;
-    std::optional<SequenceNumber> first_uncertain_entry;
-    backup.read_archive(last, [&](const std::vector<Batch>& batches) {
-      for (const Batch& batch : batches) {
-        if (first_uncertain_entry || limit.excludes_batch(batch) ||
-            read_latest_time(batch) <= limit.time) {
-          continue;
-        }
-        first_uncertain_entry = batch.get_header().first_sequence_number;
-        if (read_latest_time(batch) - batch.get_header().timestamp >
-            max_ordinary_clock_difference) {
-          throw OperationError(
-              "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
-              "--sequence-number={} restores all entries before it",
-              *target.time, batch.get_header().first_sequence_number,
-              format_time(batch.get_header().timestamp), format_time(read_latest_time(batch)),
-              batch.get_header().first_sequence_number.value - 1);
-        }
-      }
-      reached_time = batches.back().get_header().timestamp;
-      return limit.time < base.timestamp || reached_time < limit.time;
-    });
-    if (limit.time < base.timestamp || limit.time > reached_time) {
-      throw OperationError("--time={}: the backup covers {} to {}", *target.time,
-                           format_time(base.timestamp), format_time(reached_time));
-    }
-    require_unambiguous_time(backup, limit.sequence_number, limit.time, *target.time);
-    if (first_uncertain_entry) {
-      limit.sequence_number = *first_uncertain_entry - 1;
-      fmt::print(
-          "The restore ends before entry {}, which the faster of two clocks dates after {}.\n",
-          *first_uncertain_entry, *target.time);
-    }
-  }
-  return limit;
-}
-
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-struct ReplayLimit {
-  SequenceNumber sequence_number;
-  WallTime time = WallTime::max();
-
-  [[nodiscard]] bool excludes_batch(const Batch& batch) const {
-    return batch.get_header().first_sequence_number > sequence_number ||
-           batch.get_header().timestamp > time;
-  }
-};
-
-WallTime parse_time(const std::string& text) {
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) &&
-      !absl::ParseTime("%Y-%m-%d %H:%M:%E*S%Ez", text, &time, nullptr)) {
-    throw OperationError("--time={:?}: expected a time with a zone, such as 2027-01-07T18:30:00Z",
-                         text);
-  }
-  return WallTime(Duration(absl::ToUnixMicros(time)));
-}
-
-// Fails unless the backup can reach the target, so that a bad target changes nothing.
-ReplayLimit resolve_target(BackupDirectory& backup, const RestoreTarget& target) {
-  const StorageState& base = backup.get_description().manifest.state;
-  const Log& log = backup.get_log();
-  const SequenceNumber first = base.position.sequence_number;
-  const LogState state = log.get_state();
-  const SequenceNumber last =
-      state.base_position == base.position ? state.last_position.sequence_number : first;
-  ReplayLimit limit{.sequence_number = {target.sequence_number.value_or(last.value)}};
-  if (const auto damage = backup.find_log_damage();
-      damage && !target.sequence_number && !target.time) {
-    throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
-                         *damage, last);
-  }
-  if (limit.sequence_number < first || limit.sequence_number > last) {
-    throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
-                         first, last);
-  }
-  if (target.time) {
-    limit.time = parse_time(*target.time);
-    WallTime reached_time = base.timestamp;
-    backup.read_archive(last, [&](const std::vector<Batch>& batches) {
-      for (const Batch& batch : batches) {
-        if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
-          throw OperationError(
-              "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
-              "--sequence-number={} restores all entries before it",
-              *target.time, batch.get_header().first_sequence_number,
-              format_time(batch.get_header().timestamp), format_time(read_latest_time(batch)),
-              batch.get_header().first_sequence_number.value - 1);
-        }
-      }
-      reached_time = batches.back().get_header().timestamp;
-      return limit.time < base.timestamp || reached_time < limit.time;
-    });
-    if (limit.time < base.timestamp || limit.time > reached_time) {
-      throw OperationError("--time={}: the backup covers {} to {}", *target.time,
-                           format_time(base.timestamp), format_time(reached_time));
-    }
-  }
-  return limit;
-}
-
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 void start_new_cluster(const Configuration& configuration, const NodeConfiguration& node,
                        DataDirectory& data_directory, std::string_view mutations,
                        bool has_lost_rows) {

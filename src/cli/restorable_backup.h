@@ -29,6 +29,8 @@ class RestorableBackup {
   virtual void read_archive(SequenceNumber last, BatchHandler handle_batches) const = 0;
   // Why the archive ends early. Further damage is found only by read_archive().
   [[nodiscard]] virtual std::optional<std::string> find_log_damage() const = 0;
+  // Whether the command that resumed the backup has yet to archive the commits before its start.
+  [[nodiscard]] virtual bool needs_catch_up() const { return false; }
 };
 
 }  // namespace quorate

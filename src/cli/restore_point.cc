@@ -8,12 +8,16 @@
 #include "cli/copy_progress.h"
 #include "cli/output.h"
 #include "cli/repository/repository_backup.h"
+#include "cli/target_time_check.h"
 #include "replication/entry.h"
 #include "replication/offline_recovery.h"
 #include "server/errors.h"
 
 namespace quorate {
 namespace {
+
+// Between clocks that differ by no more, as synchronized ones do, a restore follows the faster.
+constexpr Duration max_ordinary_clock_difference = std::chrono::milliseconds(100);
 
 // Oldest first, and at least one.
 std::vector<std::unique_ptr<RestorableBackup>> open_backups(const Configuration& configuration,
@@ -38,6 +42,12 @@ ReplayLimit resolve_target(const RestorableBackup& backup, const RestoreTarget& 
     throw OperationError("the archived log is damaged ({}); --sequence-number={} restores the rest",
                          *damage, last);
   }
+  if (backup.needs_catch_up() && !target.sequence_number && !target.time) {
+    throw OperationError(
+        "the backup was interrupted, and lacks commits from before its last attempt; run `quorate "
+        "backup` again, or restore what it has with --sequence-number={}",
+        last);
+  }
   if (limit.sequence_number < first || limit.sequence_number > last) {
     throw OperationError("--sequence-number={}: the backup covers {} to {}", limit.sequence_number,
                          first, last);
@@ -45,9 +55,16 @@ ReplayLimit resolve_target(const RestorableBackup& backup, const RestoreTarget& 
   if (target.time) {
     limit.time = parse_time("--time", *target.time);
     WallTime reached_time = base.timestamp;
+    std::optional<SequenceNumber> first_uncertain_entry;
     backup.read_archive(last, [&](const std::vector<Batch>& batches) {
       for (const Batch& batch : batches) {
-        if (!limit.excludes_batch(batch) && read_latest_time(batch) > limit.time) {
+        if (first_uncertain_entry || limit.excludes_batch(batch) ||
+            read_latest_time(batch) <= limit.time) {
+          continue;
+        }
+        first_uncertain_entry = batch.get_header().first_sequence_number;
+        if (read_latest_time(batch) - batch.get_header().timestamp >
+            max_ordinary_clock_difference) {
           throw OperationError(
               "--time={}: the nodes' clocks disagreed, and entry {} was ordered between {} and {}; "
               "--sequence-number={} restores all entries before it",
@@ -62,6 +79,13 @@ ReplayLimit resolve_target(const RestorableBackup& backup, const RestoreTarget& 
     if (limit.time < base.timestamp || limit.time > reached_time) {
       throw OperationError("--time={}: the backup covers {} to {}", *target.time,
                            format_time(base.timestamp), format_time(reached_time));
+    }
+    require_unambiguous_time(backup, limit.sequence_number, limit.time, *target.time);
+    if (first_uncertain_entry) {
+      limit.sequence_number = *first_uncertain_entry - 1;
+      fmt::print(
+          "The restore ends before entry {}, which the faster of two clocks dates after {}.\n",
+          *first_uncertain_entry, *target.time);
     }
   }
   return limit;

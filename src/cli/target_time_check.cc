@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "cli/backup_commands.h"
+#include "cli/output.h"
 #include "replication/entry.h"
 #include "server/errors.h"
 
@@ -117,7 +117,7 @@ class ClockHistory {
 
 }  // namespace
 
-void require_unambiguous_time(const BackupDirectory& backup, SequenceNumber last_entry,
+void require_unambiguous_time(const RestorableBackup& backup, SequenceNumber last_entry,
                               WallTime target_time, std::string_view target_text) {
   ClockHistory history(backup.get_description().manifest.state, target_time);
   try {

@@ -125,13 +125,7 @@ def repeat_transfer(options, cluster, joiner, directory_copy=None):
 
 
 def measure_catch_up(options):
-<<<<<<< HEAD
-    """T7: a node misses --backlog entries. One log retains them at first, and then none does."""
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    """T7: a node misses --backlog entries."""
-=======
-    """A node misses --backlog entries."""
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    """A node misses --backlog entries. One log retains them at first, and then none does."""
     with measure.create_cluster(options, ["east-2"]) as cluster:
         joiner, donor = cluster.nodes[:2]
         measure.collect_report(

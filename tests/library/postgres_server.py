@@ -13,16 +13,10 @@ from typing import Any
 import psycopg
 from cluster import ADMIN_PASSWORD, REPOSITORY_DIRECTORY, Node, reserve_loopback_address, wait_until
 
-<<<<<<< HEAD
 POSTGRES_BINARY_DIRECTORY = Path(
     os.environ.get("QUORATE_POSTGRES_DIRECTORY", "/usr/lib/postgresql/15/bin")
 )
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
-=======
-POSTGRES_BINARY_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 POSTGRES_17_DIRECTORY = REPOSITORY_DIRECTORY / "build/postgresql-17/bin"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 # PostgreSQL and PgBouncer refuse to run as root.
 UNPRIVILEGED_USER: dict[str, Any] = {"user": "nobody"} if os.geteuid() == 0 else {}
 

@@ -97,17 +97,6 @@ FEATURE_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl, "replay": load_tr
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
 FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
 FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
-<<<<<<< HEAD
-ALL_SINGLE_CLIENT_WORKLOADS = (
-    SINGLE_CLIENT_WORKLOADS
-    | LONG_SINGLE_CLIENT_WORKLOADS
-    | FEATURE_WORKLOADS
-    | HEAVY_WORKLOADS
-    | LOCKED_READ_WORKLOADS
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-ALL_SINGLE_CLIENT_WORKLOADS = (
-    SINGLE_CLIENT_WORKLOADS | LONG_SINGLE_CLIENT_WORKLOADS | FEATURE_WORKLOADS | HEAVY_WORKLOADS
-=======
 # A run that starts on the previous release adds these once the cluster version is 4.
 VERSION_4_WORKLOADS = (
     {"routine": call_routine, "create": create_table} | TABLE_WORKLOADS | NOTIFICATION_WORKLOADS
@@ -136,10 +125,10 @@ ALL_SINGLE_CLIENT_WORKLOADS = (
     | FEATURE_WORKLOADS
     | VERSION_4_WORKLOADS
     | HEAVY_WORKLOADS
+    | LOCKED_READ_WORKLOADS
 )
 ALL_TWO_CLIENT_WORKLOADS = (
     TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS | VERSION_4_TWO_CLIENT_WORKLOADS
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 )
 LONG_WORKLOAD_NAMES = [
     *WORKLOAD_NAMES,
@@ -242,15 +231,11 @@ def record_run(
         workloads = [*workloads, *HEAVY_WORKLOADS]
         final_queries = final_queries | HEAVY_FINAL_QUERIES
         settings = SETTINGS | HEAVY_SETTINGS
-<<<<<<< HEAD
     if LOCKED_READ_WORKLOADS.keys() & workloads:
         schema += LOCKED_READ_SCHEMA
         final_queries = final_queries | LOCKED_READ_FINAL_QUERIES
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     if has_feed or has_backup:
         settings = settings | FEED_SETTINGS
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
         volume_stack = stack.enter_context(contextlib.ExitStack())
@@ -353,14 +338,10 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=Random().randrange(10**6))
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES + HEAVY_FAULT_NAMES)
     parser.add_argument("--heavy", action="store_true", help="add bulk writes and their faults")
-<<<<<<< HEAD
     parser.add_argument("--locked-reads", action="store_true", help="add READ COMMITTED routines")
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     parser.add_argument("--feed", action="store_true", help="replay the change feed")
     parser.add_argument("--standby", action="store_true", help="--feed, and a subscribed cluster")
     parser.add_argument("--backup", action="store_true", help="archive, back up and restore")
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     parser.add_argument("--upgrade-from", type=Path, help="directory of the previous release")
     parser.add_argument("--power-loss", action="store_true", help="kills discard unsynced writes")
     parser.add_argument("--rate", type=int, help="add evening-sort at this many writes per second")
@@ -395,17 +376,13 @@ def main() -> int:
             initial_binary_directory=arguments.upgrade_from and arguments.upgrade_from.resolve(),
             has_power_loss=arguments.power_loss,
             benchmark_options=benchmark_options if arguments.rate else None,
-<<<<<<< HEAD
             workloads=[*LONG_WORKLOAD_NAMES, *LOCKED_READ_WORKLOADS]
             if arguments.locked_reads
             else None,
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
             uses_version_4=True,
             has_feed=arguments.feed,
             has_standby=arguments.standby,
             has_backup=arguments.backup,
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         )
     (directory / "record.json").write_text(json.dumps(dataclasses.asdict(record)))
     print("faults:", dict(Counter(name for name, _ in record.faults)))
@@ -414,20 +391,12 @@ def main() -> int:
     print("observations:", dict(Counter(record.observations)))
     print("feed transactions:", {slot: len(feed) for slot, feed in record.feeds.items()})
     violation_count = 0
-<<<<<<< HEAD
-    heavy_checks = [check_heavy_writes] if arguments.heavy else []
-    locked_read_checks = LOCKED_READ_CHECKS if arguments.locked_reads else []
-    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks + locked_read_checks:
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    heavy_checks = [check_heavy_writes] if arguments.heavy else []
-    for check in CHECKS + LONG_CHECKS + FEATURE_CHECKS + heavy_checks:
-=======
     checks = CHECKS + LONG_CHECKS + FEATURE_CHECKS + VERSION_4_CHECKS
     checks += [check_heavy_writes] if arguments.heavy else []
     checks += [check_feeds] if arguments.feed else []
     checks += [check_standby] if arguments.standby else []
+    checks += LOCKED_READ_CHECKS if arguments.locked_reads else []
     for check in checks:
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         violations = list(check(record))
         violation_count += len(violations)
         print(f"{check.__name__}: {len(violations)} violations", *violations[:3], sep="\n    ")

@@ -63,7 +63,6 @@ def test_node_stops_when_a_closed_segment_with_unflushed_entries_is_deleted(star
     connection.execute("CREATE TABLE t (body text)")
     log_directory = get_data_directory(cluster, 0) / "log"
     active_segment = max(log_directory.glob("*.segment"))
-<<<<<<< HEAD
     row_count = 0
     while sum(path > active_segment for path in log_directory.glob("*.segment")) < 2:
         row_count += connection.execute("INSERT INTO t VALUES (repeat('x', 500000))").rowcount
@@ -74,14 +73,6 @@ def test_node_stops_when_a_closed_segment_with_unflushed_entries_is_deleted(star
     run_command(cluster, "recover", "--node", "east-1", "--confirm", "dev")
     cluster.run_dev("up")
     assert cluster.try_execute(0, "SELECT count(*) FROM t").rows == [(row_count,)]
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-    while sum(path > active_segment for path in log_directory.glob("*.segment")) < 2:
-        connection.execute("INSERT INTO t VALUES (repeat('x', 500000))")
-    active_segment.unlink()
-    assert wait_for_state(cluster, 0, "exited")
-    assert active_segment.name in get_log_path(cluster, 0).read_text()
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 
 @pytest.mark.parametrize("name", ["", "log", "storage"])
