@@ -22,13 +22,9 @@ class QueryWriter final : public ExpressionWriter {
   };
 
   void write_query(const ResolvedQuery& query, ResultNames result_names);
-<<<<<<< HEAD
   void write_returned_value(const ResolvedQuery& query);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // Writes only the WHERE clause. Outside its subqueries, columns are not qualified.
   void write_policy_condition(const ResolvedQuery& query);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
  private:
   // The clauses of a query are indented by this much.
@@ -36,18 +32,7 @@ class QueryWriter final : public ExpressionWriter {
 
   // query_writer.cc
   [[nodiscard]] std::optional<std::string> find_reference(
-<<<<<<< HEAD
-      const ResolvedExpression& expression) const override {
-    return expression.kind == ResolvedKind::parameter ? format_parameter(expression.index)
-                                                      : names_.find_reference(expression);
-  }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      const ResolvedExpression& expression) const override {
-    return names_.find_reference(expression);
-  }
-=======
       const ResolvedExpression& expression) const override;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   void write_subquery_body(const ResolvedQuery& query) override { write_query(query, {{}, false}); }
   void write_window_reference(std::size_t window_index) override;
   void write_window(const WindowDefinition& window);

@@ -97,19 +97,9 @@ class ExpressionLowering {
   ExpressionPtr lower_field_selection(const ResolvedExpression& selection);
   ExpressionPtr lower_subscript(const ResolvedExpression& subscript);
   ExpressionPtr widen_compared_value(const ExpressionPtr& value, Type type);
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Evaluates `value` once, however often the result of `make_body` uses its argument.
-  ExpressionPtr make_let(const ExpressionPtr& value,
-                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
-=======
-  // Evaluates `value` once, however often the result of `make_body` uses its argument.
-  ExpressionPtr make_let(const ExpressionPtr& value,
-                         absl::FunctionRef<ExpressionPtr(const ExpressionPtr&)> make_body);
 
   const Relation* locale_table_;
   std::optional<DatabaseLocale> locale_;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate::sql

@@ -153,14 +153,10 @@ struct ProjectNode {
   // The top of a volatile subquery in FROM that is neither correlated nor rescanned, so every
   // reader sees one result.
   bool runs_once = false;
-<<<<<<< HEAD
   // It assigns before each start of its child, which may read the slots, instead of for each row.
   bool assigns_at_start = false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // Its child applies row security, so only conditions that cannot reveal a row may move below it.
   bool is_security_barrier = false;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 // Physical inner and left joins are nested loops without conditions: the right child applies them,

@@ -54,7 +54,6 @@ struct HashKey {
 // A condition on `slots` alone that `disjunction` implies and that cannot fail, or null.
 [[nodiscard]] ExpressionPtr derive_restriction(const Expression& disjunction, const SlotSet& slots);
 
-<<<<<<< HEAD
 // Those of `keys` that are slots whose equal values can differ, as 1.0 and 1.00 do.
 [[nodiscard]] SlotSet collect_inexact_slots(const ExpressionList& keys);
 [[nodiscard]] SlotSet collect_inexact_slots(const std::vector<Assignment>& keys);
@@ -62,11 +61,9 @@ struct HashKey {
 // must not run before rows are grouped by them, because it could remove a part of a group.
 [[nodiscard]] bool can_distinguish_equal_values(const Expression& condition,
                                                 const SlotSet& inexact_slots);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+
 // Whether only its result, and no error or effect, can depend on the values in `row_slots`.
 [[nodiscard]] bool is_leakproof(const Expression& expression, const SlotSet& row_slots);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 [[nodiscard]] bool contains_subquery(const Expression& expression);
 
