@@ -94,14 +94,10 @@ class ClientChannel {
   // Appends whole messages that retract_output() returned.
   virtual void restore_output(std::string_view messages) = 0;
 
-<<<<<<< HEAD
   // Sending rows or notices does not flush less output than this.
   std::size_t min_flush_size = 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // The session keeps it equal to its client_encoding. Null for UTF-8.
   const TextEncoding* text_encoding = nullptr;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 };
 
 }  // namespace quorate::sql

@@ -21,14 +21,8 @@ bool materialize_holdable_cursors(SessionState& session);
 // `portal` holds FETCH or MOVE. Sends the result and returns false or, for a FETCH with
 // `has_row_limit`, stores the rows in `portal` and returns true.
 [[nodiscard]] bool run_fetch_command(SessionState& session, Portal& portal, bool has_row_limit);
-<<<<<<< HEAD
 // Call in the frame of each command that reads from `cursor`, unless its rows are materialized.
 void prepare_cursor_execution(SessionState& session, Portal& cursor);
-// Returns the command tag.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-// Returns the command tag.
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 // These three run within a routine. The first needs a new cursor that has its parameters.
 void open_nested_cursor(SessionState& session, Portal& cursor);
 // Throws unless the routine may move or close it.

@@ -90,18 +90,14 @@ struct Session::State {
   // been sent.
   std::optional<std::uint64_t> completion_begin;
   std::uint64_t completion_end = 0;
-<<<<<<< HEAD
   // Set if routines with this lock_timeout have made the first `write_count` writes.
   struct WriteLockTimeout {
     Duration timeout;
     std::uint64_t write_count = 0;
   };
   std::optional<WriteLockTimeout> write_lock_timeout;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // Of the events that the transaction has written, and perhaps rolled back.
   std::vector<std::string> audit_event_keys;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // The role that logged in.
   Oid authenticated_role_oid = 0;
   // What RESET returns to.

@@ -81,13 +81,9 @@ class StatementEnvironment {
   [[nodiscard]] Engine::State& get_engine() { return engine_; }
   [[nodiscard]] EngineShard& get_shard() { return shard_; }
 
-<<<<<<< HEAD
   ClientTypes client_types;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // Receives the client_encoding of the settings. Null in a replay.
   ClientChannel* client_channel = nullptr;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
  private:
   // Makes the transaction depend on the privileges whose absence shortened the search path.
@@ -103,13 +99,7 @@ class StatementEnvironment {
   std::shared_ptr<const Settings> settings_;
   std::uint64_t catalog_version_ = 0;
   std::shared_ptr<const std::string> temporary_schema_name_;
-<<<<<<< HEAD
-  // The names of the search path, each followed by a zero byte.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // The names of search_path_, each followed by a zero byte.
-=======
-  // The database and the names of search_path_, each followed by a zero byte.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  // The database and the names of the search path, each followed by a zero byte.
   std::string search_path_key_;
   // The schemas of the setting on which the current role lacks USAGE.
   std::vector<Oid> skipped_schema_oids_;

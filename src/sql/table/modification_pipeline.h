@@ -36,13 +36,9 @@ class StatementModifications {
   void finish_statement(StatementContext& context);
 
   [[nodiscard]] StatementTriggers& get_triggers(StatementContext& context);
-<<<<<<< HEAD
   [[nodiscard]] bool has_deferrable_trigger_events() const {
     return triggers_ && triggers_->has_deferrable_events();
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // See StatementTriggers::end_operation().
   void end_operation(Oid relation_oid, TriggerEvent event,
                      std::span<const ColumnIndex> updated_columns, StatementContext& context);
@@ -90,13 +86,9 @@ class ModificationPipeline {
   void begin_operation(TriggerEvent event, std::span<const ColumnIndex> updated_columns = {});
   // Call it after the last change. The pipeline may then begin other operations.
   void end_operations();
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 
   // For a caller that fires no statement triggers, in place of begin_operation().
   void set_updated_columns(const std::vector<ColumnIndex>& columns) { updated_columns_ = columns; }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   // These return false if a trigger has skipped the change. An update or a delete throws 27000 if a
   // routine has changed the row since it was read.

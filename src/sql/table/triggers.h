@@ -92,26 +92,16 @@ class StatementTriggers {
   // operation has queued before. Returns whether it has queued an event.
   [[nodiscard]] bool end_operation(Oid relation_oid, TriggerEvent event,
                                    std::span<const ColumnIndex> updated_columns = {});
-<<<<<<< HEAD
   [[nodiscard]] bool has_deferrable_events() const { return has_deferrable_events_; }
   // Examines the first event that is neither examined nor fired. Returns true if its trigger is
   // deferred, which passes the event to the transaction.
   [[nodiscard]] bool try_defer_queued_trigger();
   // `is_deferred` is that result for the event, which is then only removed.
   void fire_queued_trigger(bool is_deferred = false);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Returns how many AFTER row triggers the change has queued.
-  [[nodiscard]] std::size_t record_change(const Change& change);
-  void fire_queued_trigger();
-  // Fires the AFTER STATEMENT triggers.
-=======
-  void fire_queued_trigger();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // For TRUNCATE, which has no other events: ends each operation, and fires its triggers.
   void finish_operations();
 
  private:
-<<<<<<< HEAD
   struct QueuedEvent {
     std::list<Operation>::iterator operation;
     // Null for the statement triggers.
@@ -122,25 +112,13 @@ class StatementTriggers {
 
   // Advances `position` to the next event.
   [[nodiscard]] QueuedEvent read_event(std::size_t& position);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   [[nodiscard]] Operation* find_open_operation(Oid relation_oid, TriggerEvent event);
   [[nodiscard]] Operation& get_operation(const Change& change);
   [[nodiscard]] bool is_selected(const TriggerPlan::BoundTrigger& bound, const Operation& operation,
                                  TriggerTiming timing, const Change& change) const;
   void queue_event(Operation& operation, std::int64_t trigger_index);
-<<<<<<< HEAD
-  Value call_trigger(Operation& operation, const Trigger& trigger, Value old_row, Value new_row);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-                                 TriggerTiming timing, const Change* change) const;
-  void fire_statement_triggers(const Operation& operation, TriggerTiming timing);
-  Value call_trigger(const Operation& operation, const Trigger& trigger, Value old_row,
-                     Value new_row);
-=======
   Value call_trigger(Operation& operation, const Trigger& trigger, Value old_row, Value new_row,
                      std::span<const ColumnIndex> updated_columns = {});
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
   StatementContext& context_;
   // A closed one is removed after its last event.

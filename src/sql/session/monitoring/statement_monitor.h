@@ -71,12 +71,8 @@ class StatementMonitor final : public TransactionClient {
   std::optional<Duration> lock_timeout_override;
 
  private:
-<<<<<<< HEAD
   void start_timeout();
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   void audit_statement(const CompiledStatement& statement);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   void log_slow_request(std::string_view statement_text);
 
   StatementEnvironment& environment_;
