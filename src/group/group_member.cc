@@ -73,15 +73,7 @@ void GroupMember::advance_clock(MonotonicTime current_time, WallTime wall_time) 
 void GroupMember::handle_tick() {
   failure_detector_.record_tick();
   failure_detector_.update_reachability();
-<<<<<<< HEAD
   context_.nodes.record_reference_time(context_.get_latest_view(), get_clock_reading());
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  context_.nodes.record_reference_time(context_.get_latest_view(), wall_time_,
-                                       context_.current_time);
-=======
-  context_.nodes.record_reference_time(context_.get_latest_view(), context_.wall_time,
-                                       context_.current_time);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   DiskQueue& disk = context_.disk;
   if (context_.current_time >= next_record_time_) {
     next_record_time_ = context_.current_time + context_.options.peer_record_interval;
@@ -250,15 +242,7 @@ absl::Status GroupMember::move_sequencer(NodeId node) {
 }
 
 ClusterTime GroupMember::estimate_cluster_time() const {
-<<<<<<< HEAD
   return context_.nodes.estimate_cluster_time(context_.get_latest_view(), get_clock_reading());
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), wall_time_,
-                                              context_.current_time);
-=======
-  return context_.nodes.estimate_cluster_time(context_.get_latest_view(), context_.wall_time,
-                                              context_.current_time);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 SequenceNumber GroupMember::get_quorum_applied_sequence_number() const {

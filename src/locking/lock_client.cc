@@ -301,34 +301,19 @@ std::set<std::int32_t> LockClient::list_blocking_processes(std::int32_t process_
   const auto add_process = [&](const LockRequest& blocker) {
     process_ids.insert(blocker.process_id);
   };
-<<<<<<< HEAD
-  for (const auto& [number, own] : requests_) {
-    const LockRequest& request = own.acquisition.request;
-    // A session usually continues while its references wait.
-    if (request.process_id != process_id || own.ticket->state != LockState::waiting ||
-        (request.kind == LockKind::reference && !own.ticket->is_awaited)) {
-      continue;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  for (const auto& [number, own] : requests_) {
-    const LockRequest& request = own.acquisition.request;
-    // A session does not wait for its references.
-    if (request.process_id != process_id || own.ticket->state != LockState::waiting ||
-        request.kind == LockKind::reference) {
-      continue;
-=======
-  // Only a request's own node knows that its session has stopped waiting.
+  // Only a request's own node knows whether its session waits, which it usually does not for its
+  // references.
   const auto is_waiting = [&](const QueuedLock& lock) {
+    const bool is_reference = lock.request.kind == LockKind::reference;
     if (lock.request.id.client != client_id_) {
-      return !lock.is_granted();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+      return !is_reference && !lock.is_granted();
     }
     const auto own = requests_.find(lock.request.id.number);
-    return own != requests_.end() && own->second.ticket->state == LockState::waiting;
+    return own != requests_.end() && own->second.ticket->state == LockState::waiting &&
+           (!is_reference || own->second.ticket->is_awaited);
   };
   for (const auto& [id, lock] : table_copy_.get_locks()) {
-    // A session does not wait for its references.
-    if (lock.request.process_id == process_id && lock.request.kind != LockKind::reference &&
-        is_waiting(lock)) {
+    if (lock.request.process_id == process_id && is_waiting(lock)) {
       table_copy_.visit_blockers(lock, /*visits_only_first=*/false, add_process);
     }
   }

@@ -68,17 +68,7 @@ absl::StatusOr<std::vector<FileDescriptor>> open_listeners(const SqlServerOption
     constexpr int max_retransmission_timeout_option = 44;
     set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
   }
-<<<<<<< HEAD
   return listeners;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return descriptor;
-=======
-  // Bounds the interval between the probes of a closed window, which otherwise grows to 2 minutes.
-  // Kernels before Linux 6.15 refuse TCP_RTO_MAX_MS.
-  constexpr int max_retransmission_timeout_option = 44;
-  set_socket_option(descriptor, IPPROTO_TCP, max_retransmission_timeout_option, 5000);
-  return descriptor;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 pgwire::ClientOrigin describe_address(const sockaddr_storage& address, socklen_t address_size) {

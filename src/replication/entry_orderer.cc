@@ -60,30 +60,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       is_active_ && group.get_promised_epoch() == epoch_,
       "entries certified in epoch={} cannot be ordered in promised_epoch={}: is_active={}", epoch_,
       group.get_promised_epoch(), is_active_);
-<<<<<<< HEAD
-  const auto advance_timestamp = [&] {
-    const ClusterTime time = group.estimate_cluster_time();
-    if (release_key_.empty()) {
-      timestamp_ = std::max(timestamp_, time.earliest);
-    }
-    const bool is_uncertain =
-        time.latest - timestamp_ > max_unrecorded_clock_difference ||
-        (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
-    encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
-    return time;
-  };
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  const auto advance_timestamp = [&] {
-    const ClusterTime time = group.estimate_cluster_time();
-    if (release_key_.empty()) {
-      timestamp_ = std::max(timestamp_, time.earliest);
-    }
-    const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
-    encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
-  };
-=======
   const ClusterTime time = group.estimate_cluster_time();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
     for (const OpenBatch& batch : open_batches_) {
@@ -110,16 +87,10 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                  last_sequence_number_);
   group.order_view_change();
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
-<<<<<<< HEAD
-  record_clock_step(advance_timestamp(), group.get_wall_time(), current_time);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  advance_timestamp();
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  record_clock_step(time, group.get_wall_time(), current_time);
   return byte_count;
 }
 
-<<<<<<< HEAD
 // Only this node's two clocks measure a step, so no delay on a link can look like one. The others'
 // clocks must have followed. Two equal readings exclude a pause between the reads of the two.
 void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time,
@@ -137,8 +108,8 @@ void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(time.latest)});
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(step)});
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 bool EntryOrderer::try_advance_timestamp(const GroupMember& group) {
   const ClusterTime time = group.estimate_cluster_time();
   const std::scoped_lock lock(mutex_);
@@ -151,18 +122,20 @@ bool EntryOrderer::try_advance_timestamp(const GroupMember& group) {
 
 // The first entry of an open batch has already decided whether the clocks disagree.
 bool EntryOrderer::can_set_timestamp(const ClusterTime& time) const {
-  return open_batches_.empty() ||
-         (time.earliest < open_batch_expiry_ && encoded_latest_time_.empty() &&
-          time.latest - timestamp_ <= max_clock_disagreement);
+  return open_batches_.empty() || (time.earliest < open_batch_expiry_ &&
+                                   encoded_latest_time_.empty() && !is_timestamp_uncertain(time));
+}
+
+bool EntryOrderer::is_timestamp_uncertain(const ClusterTime& time) const {
+  return time.latest - timestamp_ > max_unrecorded_clock_difference ||
+         (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
 }
 
 void EntryOrderer::set_timestamp(const ClusterTime& time) {
   if (release_key_.empty()) {
     timestamp_ = std::max(timestamp_, time.earliest);
   }
-  const bool is_uncertain = time.latest - timestamp_ > max_clock_disagreement;
-  encoded_latest_time_ = is_uncertain ? encode(time.latest) : "";
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  encoded_latest_time_ = is_timestamp_uncertain(time) ? encode(time.latest) : "";
 }
 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {

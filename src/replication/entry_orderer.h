@@ -69,6 +69,7 @@ class EntryOrderer final : public OrderingService {
   void append_refusal(const Entry& entry);
   // These require mutex_.
   [[nodiscard]] bool can_set_timestamp(const ClusterTime& time) const;
+  [[nodiscard]] bool is_timestamp_uncertain(const ClusterTime& time) const;
   void set_timestamp(const ClusterTime& time);
   // See read_clock_step(). Precondition: no batch is open.
   void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);

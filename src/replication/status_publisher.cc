@@ -91,7 +91,6 @@ ClusterLoad StatusPublisher::collect_cluster_load() {
     period_start_commit_count_ = commit_count;
   }
   load.has_small_commits = has_small_commits_;
-  load.view_id = applier_.get_view().view_id;
   return load;
 }
 

@@ -30,13 +30,8 @@ constexpr std::string_view status_page =
 }  // namespace
 
 Node::Node(const Configuration& configuration, const NodeConfiguration& node,
-<<<<<<< HEAD
-           std::function<void()> request_restart, const std::function<void()>& handle_lock)
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-           std::function<void()> request_restart)
-=======
-           ReloadableSettings& settings, std::function<void()> request_restart)
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+           ReloadableSettings& settings, std::function<void()> request_restart,
+           const std::function<void()>& handle_lock)
     : configuration_(configuration),
       node_(node),
       reloadable_settings_(settings),
@@ -263,8 +258,6 @@ void Node::start_services() {
             return measure_free_memory(budget) + static_cast<std::int64_t>(budget / 16);
           },
       .temporary_directory = temporary_directory,
-<<<<<<< HEAD
-      .max_connection_count = settings.max_connections,
       .virtual_tables = {make_nodes_view(*replica_, node_.name)},
       .job_attempt_store = {[this] {
                               return read_line(data_directory_.get_root_files(), "unfinished-jobs");
@@ -273,12 +266,6 @@ void Node::start_services() {
                               write_file_atomically(data_directory_.get_root_files(),
                                                     "unfinished-jobs", line + '\n');
                             }}};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      .max_connection_count = settings.max_connections,
-      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
-=======
-      .virtual_tables = {make_nodes_view(*replica_, node_.name)}};
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   engine_ = std::make_unique<sql::Engine>(*transaction_manager_, std::move(engine_options));
   reloader_ = std::make_unique<ConfigurationReloader>(configuration_, node_, reloadable_settings_,
                                                       *credentials_, *engine_);

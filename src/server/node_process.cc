@@ -114,12 +114,8 @@ void configure_logging(const std::string& level) {
 
 void run_node_process(const Configuration& configuration, std::string_view node_name) {
   const NodeConfiguration& node_configuration = configuration.get_node(node_name);
-<<<<<<< HEAD
-  install_fatal_signal_handler();
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   ReloadableSettings settings = node_configuration.settings.reloadable;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  install_fatal_signal_handler();
   const sigset_t signals = block_control_signals();
   install_logger(BackgroundLogSink::start_sink(STDERR_FILENO), settings.log_level);
   const absl::Cleanup flush_messages = [] { spdlog::default_logger_raw()->flush(); };
@@ -128,50 +124,25 @@ void run_node_process(const Configuration& configuration, std::string_view node_
                           .memory_budget);
   int signal_number = restart_signal;
   Configuration current_configuration = configuration;
-  const Duration drain_timeout = node_configuration.settings.drain_timeout;
   HttpEndpoint http_endpoint;
   while (signal_number == restart_signal) {
     std::atomic<bool> is_starting = true;
     WorkerThread watchdog("watchdog");
-    watch_pending_signals(watchdog, drain_timeout, is_starting);
+    watch_pending_signals(watchdog, settings.drain_timeout, is_starting);
     reload_nodes(current_configuration, node_name);
-<<<<<<< HEAD
     // The lock comes first, so that a second process for this node reports it and not the port.
     Node node(
-        current_configuration, node_configuration, [] { kill(getpid(), restart_signal); },
+        current_configuration, node_configuration, settings, [] { kill(getpid(), restart_signal); },
         [&] { http_endpoint.start_listening(node_configuration.http_address); });
     is_starting = false;
     http_endpoint.set_node(&node);
     const absl::Cleanup detach_node = [&http_endpoint] { http_endpoint.set_node(nullptr); };
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    std::optional<WorkerThread> watchdog;
-    Node node(current_configuration, node_configuration, [] { kill(getpid(), restart_signal); });
-=======
-    std::optional<WorkerThread> watchdog;
-    Node node(current_configuration, node_configuration, settings,
-              [] { kill(getpid(), restart_signal); });
     const ThreadPlacer thread_placer([&node] { return node.measure_write_load(); });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     while (sigwait(&signals, &signal_number) != 0 || signal_number == SIGHUP) {
       node.reload_configuration();
     }
     spdlog::info("draining: signal={}", signal_number);
-<<<<<<< HEAD
-    schedule_exit(watchdog, drain_timeout);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    // A hung disk must not keep the process alive. Exiting at any instant is safe.
-    watchdog.emplace("watchdog")
-        .post_after(node_configuration.settings.drain_timeout + stop_timeout, [] {
-          spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
-          std::_Exit(EXIT_FAILURE);
-        });
-=======
-    // A hung disk must not keep the process alive. Exiting at any instant is safe.
-    watchdog.emplace("watchdog").post_after(node.get_drain_timeout() + stop_timeout, [] {
-      spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
-      std::_Exit(EXIT_FAILURE);
-    });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    schedule_exit(watchdog, node.get_drain_timeout());
     node.drain_and_leave();
   }
   spdlog::info("stopped");

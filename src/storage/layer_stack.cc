@@ -28,14 +28,12 @@ constexpr std::size_t max_populated_ahead_size = std::size_t{64} << 20U;
 // Only a flush removes the files of a discarded range.
 constexpr Duration max_discard_flush_delay = std::chrono::seconds(5);
 
-bool has_discards(const UnflushedTable& table) {
-  return std::ranges::any_of(table.discarded_ranges.get_ranges(), [](const DiscardedRange& range) {
-    return !range.begin.starts_with(fragment_key_prefix);
-  });
-}
-
 bool has_only_fragments(const DiscardedRange& range) {
   return range.begin.starts_with(fragment_key_prefix) && range.end <= key_space_end;
+}
+
+bool has_discards(const UnflushedTable& table) {
+  return !std::ranges::all_of(table.discarded_ranges.get_ranges(), has_only_fragments);
 }
 
 }  // namespace
@@ -354,18 +352,6 @@ std::vector<UnflushedTable> LayerStack::get_tables_to_flush(bool includes_discar
   if (sealed_.empty()) {
     return {};
   }
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  const auto has_discards = [](const UnflushedTable& table) {
-    return std::ranges::any_of(
-        table.discarded_ranges.get_ranges(),
-        [](const DiscardedRange& range) { return !range.begin.starts_with(fragment_key_prefix); });
-  };
-=======
-  const auto has_discards = [](const UnflushedTable& table) {
-    return !std::ranges::all_of(table.discarded_ranges.get_ranges(), has_only_fragments);
-  };
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   auto end = sealed_.begin() + 1;
   if (includes_discards) {
     if (!is_applying_ && has_discards(active_) && sealed_.size() < max_staged_table_count) {

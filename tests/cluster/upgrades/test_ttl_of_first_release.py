@@ -222,7 +222,6 @@ def start_previous_release_without_log(start_cluster):
     return cluster
 
 
-<<<<<<< HEAD
 def test_shorter_ttl_through_previous_release_keeps_unverified_rows(start_cluster):
     """The change is refused unless the verification has ended."""
     cluster = start_previous_release_without_log(start_cluster)
@@ -254,21 +253,6 @@ def test_previous_release_resumes_expiry_after_return(start_cluster):
         assert execute_with_retry(connection, f"ALTER TABLE sessions {action}").sqlstate == SUCCESS
 
     assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(50_000,)]
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-@pytest.mark.known_bug(
-    "release 0.3.0 subtracts from deadlines that are not yet verified", strict=False
-)
-def test_shorter_ttl_through_previous_release_keeps_unverified_rows(start_cluster):
-    """Passes if the verification ends first."""
-    cluster = start_previous_release_without_log(start_cluster)
-    upgrade_nodes(cluster, [0])
-
-    cluster.open_connection(1).execute("ALTER TABLE sessions SET (ttl = '90 days')")
-
-    wait_until_verified(cluster)
-    assert_row_counts(cluster, 50_000)
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 
 @pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
