@@ -170,6 +170,16 @@ std::vector<RowSegment> slice_segments(const std::vector<RowSegment>& segments,
   return slices;
 }
 
+std::vector<RowSegment> list_present_segments(std::vector<std::optional<RowSegment>> candidates) {
+  std::vector<RowSegment> segments;
+  for (std::optional<RowSegment>& candidate : candidates) {
+    if (candidate) {
+      segments.push_back(*std::move(candidate));
+    }
+  }
+  return segments;
+}
+
 }  // namespace
 
 WriteMemoryPool& BulkInserter::get_memory_pool() const {
@@ -255,44 +265,14 @@ std::vector<RowSegment> BulkInserter::sort_rows(const std::vector<RowSegment>& s
     const std::vector<RowSegment> slices =
         slice_segments(segments, spans, {bounds[index], bounds[index + 1]});
     if (!slices.empty()) {
-<<<<<<< HEAD
-      PartitionMerge merge(state_, options, tasks);
-      RowSegment partition = merge.merge_slices(slices);
-      duplicates[index] = merge.find_duplicate(partition);
-      partitions[index] = merge.remove_expired_puts(std::move(partition));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      PartitionMerge merge(state_, options, tasks);
-      duplicates[index] =
-          merge.find_duplicate(partitions[index].emplace(merge.merge_slices(slices)));
-=======
       partitions[index] =
           merge_row_segments(slices, options.prefix_replacements, get_memory_pool());
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   };
   run_background_tasks(partitions.size(), lane_count, merge_partition, options.check_interrupts);
-  std::vector<RowSegment> merged;
-  for (std::optional<RowSegment>& partition : partitions) {
-    if (partition) {
-      merged.push_back(*std::move(partition));
-    }
-  }
-<<<<<<< HEAD
-  // Each file is checked after its last use. The commit checks those that the writes keep.
+  // Each file is checked after its last use.
   verify_segment_files(segments);
-  std::erase(duplicates, std::nullopt);
-  if (!duplicates.empty()) {
-    verify_segment_files(merged);
-    return std::ranges::min(duplicates);
-  }
-  if (state_.is_read_committed() || merged.empty()) {
-    put_each_row(merged, options);
-    verify_segment_files(merged);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (state_.is_read_committed()) {
-    put_each_row(merged, options);
-=======
-  return merged;
+  return list_present_segments(std::move(partitions));
 }
 
 std::optional<DuplicateKey> BulkInserter::insert_sorted_rows(std::vector<RowSegment> segments,
@@ -301,18 +281,31 @@ std::optional<DuplicateKey> BulkInserter::insert_sorted_rows(std::vector<RowSegm
     return std::nullopt;
   }
   std::vector<std::optional<DuplicateKey>> duplicates(segments.size());
+  std::vector<std::optional<RowSegment>> live_parts(segments.size());
   const auto check_segment = [&](std::size_t index, const BackgroundTasks& tasks) {
-    duplicates[index] = DuplicateSearch(state_, options, tasks).find_duplicate(segments[index]);
+    DuplicateSearch search(state_, options, tasks);
+    duplicates[index] = search.find_duplicate(segments[index]);
+    live_parts[index] = search.remove_expired_puts(segments[index]);
   };
   run_background_tasks(segments.size(), get_background_thread_count(), check_segment,
                        options.check_interrupts);
   std::erase(duplicates, std::nullopt);
   if (!duplicates.empty()) {
+    verify_segment_files(segments);
     return std::ranges::min(duplicates);
   }
-  if (state_.is_read_committed()) {
+  // The commit checks the files that the writes keep.
+  std::vector<RowSegment> replaced_segments;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (!live_parts[index] || live_parts[index]->get_count() != segments[index].get_count()) {
+      replaced_segments.push_back(segments[index]);
+    }
+  }
+  verify_segment_files(replaced_segments);
+  segments = list_present_segments(std::move(live_parts));
+  if (state_.is_read_committed() || segments.empty()) {
     put_each_row(segments, options);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    verify_segment_files(segments);
     return std::nullopt;
   }
   state_.adds_rows = true;

@@ -94,16 +94,10 @@ BulkLoader::BulkLoader(const WritePlan& plan, const CopyRowParser& parser,
     certify_enum_labels(column.type);
   }
   visit_row_expressions(plan, parser, [&](const StandaloneExpression& expression) {
-<<<<<<< HEAD
-    uses_workers_ &= expression.volatility != Volatility::volatile_call;
-    visit_expression(*expression.root,
-                     [&](const Expression& part) { certify_enum_labels(part.type); });
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    uses_workers_ &= expression.volatility != Volatility::volatile_call;
-=======
     uses_workers_ &=
         expression.volatility != Volatility::volatile_call && !expression.root->calls_routine;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    visit_expression(*expression.root,
+                     [&](const Expression& part) { certify_enum_labels(part.type); });
   });
   // A worker has no catalog for the constraints of a domain or the fields of a row.
   uses_workers_ &= std::ranges::none_of(plan.table->columns, [](const Column& column) {

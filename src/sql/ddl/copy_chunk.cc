@@ -164,19 +164,11 @@ std::optional<SqlError> ChunkEncoder::encode_records(CopyChunk& chunk, Builders&
       for (auto builder = builders.begin() + 1;
            const IndexEntryEncoder& index_encoder : plan_.secondary_indexes) {
         const std::string_view clustered_key = strip_storage_prefix(row_key);
-<<<<<<< HEAD
-        if (const EntryKind kind =
-                index_encoder.encode_key(entry_key, row, clustered_key, evaluation);
-            kind == EntryKind::unique || (kind != EntryKind::absent && !is_expired)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-        if (const EntryKind kind =
-                index_encoder.encode_key(entry_key, row, clustered_key, evaluation);
-            kind != EntryKind::absent) {
-=======
         index_encoder.visit_entries(entry_key, row, clustered_key, evaluation, [&](EntryKind kind) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
-          builder->add_put(entry_key, get_entry_value(kind, clustered_key), expiry,
-                           kind == EntryKind::unique ? row_number : 0);
+          if (kind == EntryKind::unique || !is_expired) {
+            builder->add_put(entry_key, get_entry_value(kind, clustered_key), expiry,
+                             kind == EntryKind::unique ? row_number : 0);
+          }
         });
         ++builder;
       }

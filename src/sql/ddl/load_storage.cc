@@ -201,15 +201,9 @@ std::vector<RowSegment> LoadStorage::sort_batch(const std::vector<RowSegment>& s
 }
 
 void LoadStorage::start_batch(std::vector<RowSegment> segments) {
-<<<<<<< HEAD
   // Without the table's lock the load cannot commit, however many batches follow.
   context_.transaction->get_locks().throw_if_lock_lost();
-  lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) {
-=======
   lane_.tasks.submit_task([this, segments = std::move(segments)](std::size_t) mutable {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     // Other threads free what a commit allocates, so it must not add up as the session's.
     const std::int64_t initial_size = get_fiber_allocated_size();
     commit_batch(std::move(segments));
@@ -220,7 +214,6 @@ void LoadStorage::start_batch(std::vector<RowSegment> segments) {
 void LoadStorage::commit_batch(std::vector<RowSegment> segments) try {
   Transaction batch = transaction_manager_.begin({.starts_with_write = true, .client = &lane_});
   require_reservation(batch, first_storage_id_);
-<<<<<<< HEAD
   for (const RowSegment& segment : segments) {
     for (std::size_t index = 0; table_.expiry && index < segment.get_count(); ++index) {
       if (const WallTime expiry = segment.get_put(index).expiry; expiry != expired_put_expiry) {
@@ -228,12 +221,7 @@ void LoadStorage::commit_batch(std::vector<RowSegment> segments) try {
       }
     }
   }
-  duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  duplicate_ = BulkInserter(batch).insert_rows(segments, insert_options_);
-=======
   duplicate_ = BulkInserter(batch).insert_sorted_rows(std::move(segments), insert_options_);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (!duplicate_) {
     batch.commit();
   }

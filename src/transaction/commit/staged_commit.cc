@@ -32,7 +32,7 @@ std::string StagedCommit::take_fragments() {
       written_keys_.append_key(entry->key, options_.cover_size);
       if (entry->latest_write != nullptr) {
         builder_.add_mutation(entry->get_mutation());
-        if (entry->latest_write->run_size != 0) {
+        if (entry->get_write().run_size != 0) {
           add_bulk_puts();
         }
       }

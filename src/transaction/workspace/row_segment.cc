@@ -108,9 +108,10 @@ std::vector<MergedPut> merge_puts(std::span<const RowSegment> segments, std::siz
   std::vector<MergedPut> puts;
   puts.reserve(put_count);
   for (std::uint32_t segment_index = 0; const RowSegment& segment : segments) {
+    const std::string_view encoded_puts = segment.get_encoded_puts();
     for (std::uint32_t index = 0; index < segment.get_count(); ++index) {
-      puts.push_back({load_head_within(segment.get_key(index), segment.get_encoded_puts()),
-                      segment_index, index});
+      puts.push_back(
+          {load_head_within(segment.get_key(index), encoded_puts), segment_index, index});
     }
     ++segment_index;
   }
@@ -189,8 +190,10 @@ RowSegment merge_row_segments(std::span<const RowSegment> segments,
 }
 
 std::size_t RowSegment::count_puts_within(std::size_t max_size) const {
-  return std::ranges::upper_bound(entries_, entries_.front().offset + max_size, {},
-                                  &Entry::offset) -
+  const auto read_offset = [this](const Entry& entry) {
+    return read_entry(&entry - entries_.data()).offset;
+  };
+  return std::ranges::upper_bound(entries_, read_entry(0).offset + max_size, {}, read_offset) -
          entries_.begin() - 1;
 }
 

@@ -50,7 +50,9 @@ class RowSegment {
     __builtin_prefetch(bytes_ + entries_[index].offset);
   }
   [[nodiscard]] std::string_view get_encoded_puts() const {
-    return {bytes_ + entries_.front().offset, get_encoded_size()};
+    const std::string_view puts(bytes_ + read_entry(0).offset, get_encoded_size());
+    verify_bytes(puts.data(), puts.size());
+    return puts;
   }
   [[nodiscard]] Mutation get_put(std::size_t index) const {
     Decoder decoder(get_encoded_put(index));

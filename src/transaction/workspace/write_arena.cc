@@ -11,10 +11,6 @@
 #include "transaction/errors.h"
 #include "transaction/snapshot_reads.h"
 
-#if __has_feature(address_sanitizer)
-#include <sanitizer/asan_interface.h>
-#endif
-
 namespace quorate {
 namespace {
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "runtime/fiber.h"
@@ -217,6 +218,9 @@ void WriteBuffer::omit_keys(KeyIntervalSet keys) {
     yield_if_time_slice_expired();
   }
   visit_discards(count_mutation);
+  for (LogRecordReader records(*this); const BufferedWrite* write = records.read_next();) {
+    count_mutation(write->mutation);
+  }
 }
 
 const BufferedWrite* WriteBuffer::find(std::string_view key, WritePosition position) const {
@@ -263,11 +267,13 @@ void WriteBuffer::spill_to_files(const std::filesystem::path& directory,
   }
 }
 
-WriteBuffer::LogRecordReader::LogRecordReader(const WriteBuffer& writes) {
+WriteBuffer::LogRecordReader::LogRecordReader(const WriteBuffer& writes) : writes_(writes) {
+  writes.require_complete_rollbacks();
   const BufferedWrite* write = writes.last_write_;
   for (std::size_t count = 0; std::cmp_less(count, writes.log_record_count_);
        write = write->previous_write) {
-    if (write->mutation.kind == MutationKind::log_record && count++ % group_size == 0) {
+    if (writes.load_write(write)->mutation.kind == MutationKind::log_record &&
+        count++ % group_size == 0) {
       group_ends_.push_back(write);
     }
   }
@@ -280,7 +286,7 @@ const BufferedWrite* WriteBuffer::LogRecordReader::read_next() {
     }
     for (const BufferedWrite* write = group_ends_.back();
          write != nullptr && group_.size() < group_size; write = write->previous_write) {
-      if (write->mutation.kind == MutationKind::log_record) {
+      if (writes_.load_write(write)->mutation.kind == MutationKind::log_record) {
         group_.push_back(write);
       }
     }
@@ -288,6 +294,7 @@ const BufferedWrite* WriteBuffer::LogRecordReader::read_next() {
   }
   const BufferedWrite* record = group_.back();
   group_.pop_back();
+  std::ignore = read_write_mutation(writes_.arena_, record);
   return record;
 }
 

@@ -101,13 +101,14 @@ class WriteBuffer {
   class LogRecordReader {
    public:
     explicit LogRecordReader(const WriteBuffer& writes);
-    // Null at the end.
+    // Null at the end. Verifies the record's fields, key and value.
     [[nodiscard]] const BufferedWrite* read_next();
 
    private:
     // The writes are linked backwards, so they are reversed in groups of this many records.
     static constexpr std::size_t group_size = 4096;
 
+    const WriteBuffer& writes_;
     // The last record of each unread group, latest first.
     absl::InlinedVector<const BufferedWrite*, 1> group_ends_;
     absl::InlinedVector<const BufferedWrite*, 8> group_;

@@ -84,14 +84,14 @@ std::optional<WriteIndexEntry> WriteIndex::Reader::read_any_entry() {
 
 std::optional<RowSegment> WriteIndex::Reader::read_slice(std::size_t max_size) {
   const std::optional<WriteIndexEntry> entry =
-      run_positions_.empty() ? std::nullopt : peek_run_entry();
+      run_positions_.empty() || index_->omitted_keys_ != nullptr ? std::nullopt : peek_run_entry();
   if (!entry || index_->skip_undone_writes(*entry).latest_write != entry->latest_write) {
     return std::nullopt;
   }
   RunPosition& position = run_positions_[leading_run_index_];
+  const std::string_view runs_end = other_runs_key_;
   std::optional<RowSegment> slice = position.run->get_slice(
-      position.index, node_key_.empty() ? other_runs_key_ : std::min(node_key_, other_runs_key_),
-      max_size);
+      position.index, node_key_.empty() ? runs_end : std::min(node_key_, runs_end), max_size);
   position.index += slice ? slice->get_count() : 0;
   return slice;
 }

@@ -83,7 +83,6 @@ TEST(BulkWindowTest, OccasionalDelayShrinksItOnlyBesideSmallCommits) {
   }
 }
 
-<<<<<<< HEAD
 // Returns the size after outcomes that each take `latency`.
 std::size_t record_outcomes(BulkWindow& window, Duration latency, MonotonicTime time) {
   for (int index = 0; index < 200; ++index) {
@@ -118,18 +117,6 @@ TEST(BulkPacerTest, RefusalDoesNotCountAsTheBaseLatency) {
   ASSERT_TRUE(pacer.try_admit(mebibyte, start_time + 1s));
   pacer.record_outcome(mebibyte, 30ms, start_time + 1030ms);
   EXPECT_GT(pacer.get_window_size(), BulkWindow::min_size);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-TEST(BulkWindowTest, RestartIgnoresTheLatenciesOfEarlierAdmissions) {
-  BulkWindow window;
-  window.record_outcome(mebibyte / 4, window.get_size(), 12ms, start_time);
-  window.restart_measurement(start_time + 1s);
-  window.record_outcome(mebibyte / 4, window.get_size(), 2ms, start_time + 1001ms);
-  for (int index = 0; index < 200; ++index) {
-    window.record_outcome(mebibyte / 4, window.get_size(), 30ms, start_time + 2s);
-  }
-  EXPECT_EQ(window.get_size(), BulkWindow::max_size);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 class AdmissionTest : public testing::Test {
