@@ -226,14 +226,7 @@ bool materialize_holdable_cursors(SessionState& session) {
     }
     if (cursor->execution && !cursor->is_past_end) {
       run_in_portal(session, *cursor, [&] {
-<<<<<<< HEAD
         prepare_cursor_execution(session, *cursor);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-        if (!cursor->execution) {
-          open_execution(session, *cursor);
-        }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         materialize_rows(*cursor, context);
       });
     }
@@ -302,12 +295,6 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
   const std::shared_ptr<const Plan>& plan = cursor.statement->plan;
   cursor.has_failed = true;
   cursor.context = &context;
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  cursor.write_position = transaction.get_write_position();
-=======
-  cursor.write_position = transaction.get_write_position();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   cursor.view_statement_count = session.statement_count;
   const auto open_cursor = [&] {
     absl::Cleanup rewind_cursor = [&cursor] { cursor.rewind(); };
@@ -318,14 +305,8 @@ void open_nested_cursor(SessionState& session, Portal& cursor) {
     }
     const StatementFrame frame(transaction, &*cursor.view);
     cursor.execution.emplace(plan, cursor.parameters, context);
-<<<<<<< HEAD
     if (plan->is_writing || (transaction.is_read_committed() &&
                              session.statement_retry_count >= max_streaming_retry_count)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (cursor.is_scrollable || plan->is_writing) {
-=======
-    if (plan->is_writing) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       materialize_rows(cursor, context);
     }
     std::move(rewind_cursor).Cancel();

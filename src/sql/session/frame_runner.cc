@@ -46,12 +46,7 @@ class FrameRunner final : public RetryController {
         transaction_(session.transaction),
         portal_(portal),
         is_for_write_(is_for_write),
-<<<<<<< HEAD
         began_at_read_committed_(get_attempt().is_read_committed()),
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-        is_portal_resumed_(portal != nullptr && portal->position > 0),
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         is_portal_resumed_(portal != nullptr && portal->has_produced_rows()),
         has_earlier_view_(portal != nullptr && portal->view),
         was_snapshot_used_(transaction_.has_used_snapshot),

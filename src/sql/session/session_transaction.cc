@@ -275,18 +275,12 @@ void SessionTransaction::attach_attempt(SnapshotRequest request) {
     std::ignore = take_snapshot(request);
     std::ignore = attempt_->refresh_snapshot();
   }
-<<<<<<< HEAD
+  if (!request.has_view && environment_.get_settings().min_position != 0 &&
+      !attempt_->is_in_statement()) [[unlikely]] {
+    refresh_for_min_position(request.is_for_write);
+  }
   // At READ COMMITTED, a view keeps its snapshot, but the routines that it calls take later ones.
   if (!request.has_view || attempt_->is_read_committed()) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (!request.has_view) {
-=======
-  if (!request.has_view) {
-    if (environment_.get_settings().min_position != 0 && !attempt_->is_in_statement())
-        [[unlikely]] {
-      refresh_for_min_position(request.is_for_write);
-    }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     attempt_->refresh_after_grants(request.is_for_write);
   }
   if (!request.has_view) {

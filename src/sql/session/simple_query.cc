@@ -7,13 +7,9 @@
 
 #include "sql/parser/tokens.h"
 #include "sql/session/prepared/literal_template.h"
-<<<<<<< HEAD
 #include "sql/session/prepared/statement_types.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/session/replication/feed_session.h"
 #include "sql/session/replication/replication_commands.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/statement_runner.h"
 #include "sql/session/transaction_commands.h"
 #include "sql/types/text.h"

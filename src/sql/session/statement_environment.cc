@@ -71,14 +71,10 @@ StatementEnvironment::StatementEnvironment(Engine::State& engine)
 void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings) {
   const std::shared_ptr<const Settings> previous = std::exchange(settings_, std::move(settings));
   evaluation_.settings = settings_->value_settings;
-<<<<<<< HEAD
   evaluation_.settings_version = settings_->version;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (client_channel != nullptr) {
     client_channel->text_encoding = evaluation_.settings.client_encoding;
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   context_.is_replica = settings_->is_replica;
   context_.allows_row_security = settings_->allows_row_security;
   if (context_.calling_role_oid == 0 && context_.defining_role_oid == 0) {
@@ -106,15 +102,15 @@ void StatementEnvironment::attach_transaction(Transaction& transaction) {
   certify_skipped_schemas();
 }
 
-<<<<<<< HEAD
 void StatementEnvironment::detach_transaction() {
   context_.transaction = nullptr;
   if (search_paths_.size() > 1) [[unlikely]] {
     context_.search_path = search_paths_.at(search_path_key_);
     std::erase_if(search_paths_,
                   [&](const auto& entry) { return entry.first != search_path_key_; });
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+  }
+}
+
 // DROP DATABASE can miss a session that logs in meanwhile, or whose node it cannot reach.
 void StatementEnvironment::require_existing_database() {
   const Catalog& catalog = *schema_.get_uncertified_catalog();
@@ -123,7 +119,6 @@ void StatementEnvironment::require_existing_database() {
       engine_.sessions.terminate_session(client->get_process_id());
     }
     std::ignore = catalog.get_database();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 }
 
@@ -136,16 +131,8 @@ void StatementEnvironment::update_search_path() {
   const Oid role_oid = context_.defining_role_oid != 0 ? context_.defining_role_oid
                                                        : settings_->get_current_role_oid();
   context_.resolution_epoch = 0;
-<<<<<<< HEAD
   std::vector<std::string> schema_names;
-  search_path_key_.clear();
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  search_path_.clear();
-  search_path_key_.clear();
-=======
-  search_path_.clear();
   search_path_key_ = encode(context_.database_oid) + '\0';
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   skipped_schema_oids_.clear();
   const auto add_schema = [&](std::string_view name) {
     search_path_key_.append(schema_names.emplace_back(name)).push_back('\0');

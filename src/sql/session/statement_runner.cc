@@ -183,23 +183,11 @@ void run_utility(SessionState& session, Portal& portal) {
       revalidate_portal(session, portal);
     }
     SessionUtilityClient client(session);
-<<<<<<< HEAD
-    tag = execute_utility_statement(
-        portal.statement->parsed, environment.get_context(), client,
+    tag = execute_audited_statement(
+        session, portal.statement->parsed, client,
         {.is_only_statement = is_only_statement,
          .parameter_types = portal.statement->list_client_parameter_types(),
          .parameters = portal.parameters});
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    tag = execute_utility_statement(portal.statement->parsed, environment.get_context(), client,
-                                    {.is_only_statement = is_only_statement,
-                                     .parameter_types = portal.statement->get_parameter_types(),
-                                     .parameters = portal.parameters});
-=======
-    tag = execute_audited_statement(session, portal.statement->parsed, client,
-                                    {.is_only_statement = is_only_statement,
-                                     .parameter_types = portal.statement->get_parameter_types(),
-                                     .parameters = portal.parameters});
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   });
   if (node.node_case == PG_QUERY__NODE__NODE_LOCK_STMT) {
     record_locked_tables(session, *node.lock_stmt);

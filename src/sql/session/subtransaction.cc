@@ -1,12 +1,8 @@
 #include "sql/session/subtransaction.h"
 
-<<<<<<< HEAD
 #include <algorithm>
 
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/session/notifications/session_listener.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {
@@ -15,15 +11,9 @@ Subtransaction::Subtransaction(SessionState& session)
     : settings_(session.transaction.get_settings().create_checkpoint()),
       constraint_timing_(session.environment.get_schema().constraint_timing),
       fired_trigger_count_(session.environment.get_schema().fired_trigger_count),
-<<<<<<< HEAD
       type_change_count_(session.environment.get_schema().type_change_count),
-      portal_count_(session.portals.get_created_count()) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      portal_count_(session.portals.get_created_count()) {
-=======
       portal_count_(session.portals.get_created_count()),
       listen_command_count_(session.listener ? session.listener->get_command_count() : 0) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (Transaction* attempt = session.transaction.find_attempt()) {
     savepoint_ = attempt->create_savepoint();
   }

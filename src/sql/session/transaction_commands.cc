@@ -3,23 +3,15 @@
 #include "sql/ddl/temporary_objects.h"
 #include "sql/ddl/transient_routines.h"
 #include "sql/parser/nodes.h"
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/session/audit/audit_events.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/cursor_commands.h"
 #include "sql/session/frame_runner.h"
 #include "sql/session/notifications/session_listener.h"
 #include "sql/session/prepared/statement_types.h"
 #include "sql/session/replication/feed_session.h"
 #include "sql/session/settings/setting_commands.h"
-<<<<<<< HEAD
-#include "sql/types/scoped_assignment.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/access_counters.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -160,18 +152,14 @@ void commit_transaction(SessionState& session) {
       }
       omit_transient_routines(*session.transaction.find_attempt(), context);
     }
-<<<<<<< HEAD
-    const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
-                                        find_routine_lock_timeout(session));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     if (!session.audit_event_keys.empty()) [[unlikely]] {
       stamp_audit_events(session);
     }
     if (session.listener) [[unlikely]] {
       session.listener->prepare_commit();
     }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    const ScopedAssignment lock_timeout(session.monitor.lock_timeout_override,
+                                        find_routine_lock_timeout(session));
     if (const std::optional<std::string> replay_result = session.transaction.commit_attempt(
             {prepare_commit(session), &session.replay_log, session.monitor.get_remaining_time()})) {
       session.replay_log.replace_output(*replay_result);

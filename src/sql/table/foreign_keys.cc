@@ -198,19 +198,9 @@ class ChildFinder {
         }
         order.push_back(static_cast<std::size_t>(found - columns.begin()));
       }
-<<<<<<< HEAD
-      if (!index.is_ready || !index.predicate.empty() || order.size() <= prefix_order_.size()) {
+      if (!index.is_ready || !index.predicate.empty() || !index.token_method.empty() ||
+          has_foreign_text_rules(index) || order.size() <= prefix_order_.size()) {
         continue;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      if (index.is_ready && index.predicate.empty() && order.size() > prefix_order_.size()) {
-        prefix_order_ = std::move(order);
-        best_index = &index;
-=======
-      if (index.is_ready && index.predicate.empty() && index.token_method.empty() &&
-          !has_foreign_text_rules(index) && order.size() > prefix_order_.size()) {
-        prefix_order_ = std::move(order);
-        best_index = &index;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       }
       std::optional<IndexEntryEncoder> encoder;
       if (index.has_expressions() &&
@@ -422,14 +412,10 @@ class ActionRunner {
       return true;
     });
     pipeline_.end_operations();
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     if (root_pipeline_) {
       root_pipeline_->end_operations();
       root_pipeline_.reset();
     }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
  private:

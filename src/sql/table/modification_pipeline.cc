@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
-<<<<<<< HEAD
 #include <absl/cleanup/cleanup.h>
 
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/access_counters.h"
 #include "sql/table/partition_router.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
@@ -119,27 +115,28 @@ void ModificationPipeline::begin_operation(TriggerEvent event,
   }
   statement_.get_triggers(context_).begin_operation(plan_.triggers, event, updated_columns);
   begun_events_.push_back(event);
-<<<<<<< HEAD
 }
 
 void ModificationPipeline::end_operations() {
+  if (router_ != nullptr) [[unlikely]] {
+    router_->end_operations();
+  }
   // Those of MERGE and of ON CONFLICT end in the reverse order of their start.
   for (; !begun_events_.empty(); begun_events_.pop_back()) {
     statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
-<<<<<<< HEAD
-inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
-                                                       std::span<Value> new_row) {
+bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
+                                                std::span<Value> new_row) {
   return plan_.triggers == nullptr || call_before_triggers(old_row, new_row);
 }
 
 bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
                                                 std::span<Value> new_row) {
+  if (!old_row.empty()) {
+    require_current_row(old_row);
+  }
   TransactionLocks& locks = context_.transaction->get_locks();
   WriteDependencies* dependencies = old_row.empty() ? nullptr : locks.find_write_dependencies();
   const LockMode mode = new_row.empty() ? LockMode::exclusive : LockMode::share_row_exclusive;
@@ -168,29 +165,6 @@ bool ModificationPipeline::call_before_triggers(std::span<const Value> old_row,
     locks.record_unchanged_row(key, mode);
   }
   return false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-inline bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
-                                                       std::span<Value> new_row) {
-  return plan_.triggers == nullptr ||
-         statement_.get_triggers(context_).fire_row_triggers(
-             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
-=======
-void ModificationPipeline::end_operations() {
-  if (router_ != nullptr) [[unlikely]] {
-    router_->end_operations();
-  }
-  // Those of MERGE and of ON CONFLICT end in the reverse order of their start.
-  for (; !begun_events_.empty(); begun_events_.pop_back()) {
-    statement_.end_operation(plan_.table->oid, begun_events_.back(), updated_columns_, context_);
-  }
-}
-
-bool ModificationPipeline::fire_before_triggers(std::span<const Value> old_row,
-                                                std::span<Value> new_row) {
-  return plan_.triggers == nullptr ||
-         statement_.get_triggers(context_).fire_row_triggers(
-             TriggerTiming::before, {*plan_.table, updated_columns_, old_row, new_row});
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 bool ModificationPipeline::is_repeated_row(std::span<const Value> row) {
@@ -279,14 +253,8 @@ bool ModificationPipeline::try_insert_row(std::span<Value> row,
 }
 
 bool ModificationPipeline::update_row(std::span<const Value> old_row, std::span<Value> new_row) {
-<<<<<<< HEAD
-  if (plan_.triggers != nullptr) {
-    require_current_row(old_row);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (router_ != nullptr) [[unlikely]] {
     return router_->update_row(old_row, new_row);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   if (!fire_before_triggers(old_row, new_row)) {
     return false;
@@ -304,14 +272,8 @@ void ModificationPipeline::store_update(std::span<const Value> old_row, std::spa
 }
 
 bool ModificationPipeline::delete_row(std::span<const Value> old_row) {
-<<<<<<< HEAD
-  if (plan_.triggers != nullptr) {
-    require_current_row(old_row);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (router_ != nullptr) [[unlikely]] {
     return router_->delete_row(old_row);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   if (!fire_before_triggers(old_row, {})) {
     return false;
@@ -364,9 +326,6 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
 }
 
 void ModificationPipeline::record_change(std::span<const Value> old_row, std::span<Value> new_row) {
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   count_access(context_.catalog, plan_.table->oid,
                old_row.empty()   ? AccessCounter::inserted_rows
                : new_row.empty() ? AccessCounter::deleted_rows
@@ -376,7 +335,6 @@ void ModificationPipeline::record_change(std::span<const Value> old_row, std::sp
       exclusion.check_change(old_row, new_row, context_);
     }
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   StatementTriggers::QueuedEventCounts trigger_counts;
   if (plan_.triggers != nullptr) [[unlikely]] {
     trigger_counts = statement_.get_triggers(context_).record_change(

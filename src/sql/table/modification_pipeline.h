@@ -137,7 +137,6 @@ class ModificationPipeline {
   std::unique_ptr<PartitionRouter> router_;
   // Empty without triggers or partitions.
   std::vector<ColumnIndex> updated_columns_;
-  std::vector<TriggerEvent> begun_events_;
   bool is_row_skipped_ = false;
 };
 

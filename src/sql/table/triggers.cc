@@ -144,14 +144,7 @@ bool StatementTriggers::is_selected(const TriggerPlan::BoundTrigger& bound,
 }
 
 Value StatementTriggers::call_trigger(Operation& operation, const Trigger& trigger, Value old_row,
-<<<<<<< HEAD
-                                      Value new_row) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-Value StatementTriggers::call_trigger(const Operation& operation, const Trigger& trigger,
-                                      Value old_row, Value new_row) {
-=======
                                       Value new_row, std::span<const ColumnIndex> updated_columns) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   operation.is_closed |= !trigger.old_table_name.empty() || !trigger.new_table_name.empty();
   return SchemaSession::from_context(context_).get_routine_runner().call_trigger(
       {*operation.plan->relation, trigger, operation.event, std::move(old_row), std::move(new_row),
@@ -203,15 +196,7 @@ StatementTriggers::QueuedEventCounts StatementTriggers::record_change(const Chan
   for (std::int64_t index = 0; index < std::ssize(plan.triggers); ++index) {
     if (is_selected(plan.triggers[index], operation, TriggerTiming::after, change)) {
       queue_event(operation, index);
-<<<<<<< HEAD
       has_deferrable_events_ |= plan.triggers[index].trigger->is_deferrable;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (is_selected(plan.triggers[index], operation, TriggerTiming::after, &change)) {
-      queue_.append_value(Value::from_integer(static_cast<std::int64_t>(operation.index)),
-                          context_);
-      queue_.append_value(Value::from_integer(index), context_);
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       queue_.append_value(make_record(plan, change.old_row), context_);
       queue_.append_value(make_record(plan, change.new_row), context_);
       ++(plan.triggers[index].trigger->name < foreign_key_trigger_prefix
@@ -220,35 +205,8 @@ StatementTriggers::QueuedEventCounts StatementTriggers::record_change(const Chan
     }
   }
   return counts;
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return queued_count;
-=======
 }
 
-bool StatementTriggers::end_operation(Oid relation_oid, TriggerEvent event,
-                                      std::span<const ColumnIndex> updated_columns) {
-  Operation* operation = find_open_operation(relation_oid, event);
-  if (operation == nullptr) {
-    return false;
-  }
-  const TriggerPlan& plan = *operation->plan;
-  operation->after_statement_triggers.clear();
-  for (const TriggerPlan::BoundTrigger& bound : plan.triggers) {
-    if (is_selected(bound, *operation, TriggerTiming::after, {*plan.relation, updated_columns})) {
-      operation->after_statement_triggers.push_back(bound.trigger);
-    }
-  }
-  if (operation->after_statement_triggers.empty()) {
-    return false;
-  }
-  queue_event(*operation, statement_event_index);
-  ++operation->queued_statement_event_count;
-  return true;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
-}
-
-<<<<<<< HEAD
 bool StatementTriggers::end_operation(Oid relation_oid, TriggerEvent event,
                                       std::span<const ColumnIndex> updated_columns) {
   Operation* operation = find_open_operation(relation_oid, event);
@@ -300,35 +258,6 @@ void StatementTriggers::fire_queued_trigger(bool is_deferred) {
   if (row_trigger != nullptr) {
     if (!is_deferred) {
       call_trigger(operation, *row_trigger, std::move(old_row), std::move(new_row));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-void StatementTriggers::fire_queued_trigger() {
-  const auto read_next = [this] { return queue_.read_value(queue_position_++); };
-  const Operation& operation = operations_[read_next().get_integer()];
-  const Trigger& trigger = *operation.plan->triggers[read_next().get_integer()].trigger;
-  Value old_row = read_next();
-  Value new_row = read_next();
-  if (SchemaSession& session = SchemaSession::from_context(context_);
-      trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
-    defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
-                  session);
-  } else {
-    call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
-=======
-void StatementTriggers::fire_queued_trigger() {
-  const auto read_next = [this] { return queue_.read_value(queue_position_++); };
-  const auto iterator = std::ranges::find(operations_, read_next().get_integer(), &Operation::id);
-  Operation& operation = *iterator;
-  if (const std::int64_t index = read_next().get_integer(); index != statement_event_index) {
-    const Trigger& trigger = *operation.plan->triggers[index].trigger;
-    Value old_row = read_next();
-    Value new_row = read_next();
-    if (SchemaSession& session = SchemaSession::from_context(context_);
-        trigger.is_deferrable && session.constraint_timing.is_deferred(trigger)) {
-      defer_trigger(operation.plan->relation->oid, trigger.oid, operation.event, old_row, new_row,
-                    session);
-    } else {
-      call_trigger(operation, trigger, std::move(old_row), std::move(new_row));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   } else if (--operation.queued_statement_event_count == 0) {
     for (const Trigger* trigger : operation.after_statement_triggers) {

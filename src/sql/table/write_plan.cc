@@ -77,28 +77,18 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
   if (table.parent_oid != 0 && changes_rows) {
     plan.partition_constraint.emplace(table, context);
   }
-<<<<<<< HEAD
   // Listing a foreign key makes the writer depend on its other table.
   if (changes_rows && !(table.ignores_foreign_keys && table.enforced_foreign_key_oids.empty())) {
-    plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
-    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
+    if (!table.partitioning) {
+      plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
+    }
+    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table, routing_table);
     const auto is_disabled = [&](const ForeignKey& foreign_key) {
       return table.ignores_foreign_keys &&
              std::ranges::count(table.enforced_foreign_key_oids, foreign_key.constraint->oid) == 0;
     };
     std::erase_if(plan.outgoing_foreign_keys, is_disabled);
     std::erase_if(plan.incoming_foreign_keys, is_disabled);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (changes_rows && !table.ignores_foreign_keys) {
-    plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
-    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table);
-=======
-  if (changes_rows && !table.ignores_foreign_keys) {
-    if (!table.partitioning) {
-      plan.outgoing_foreign_keys = list_outgoing_foreign_keys(*context.catalog, table);
-    }
-    plan.incoming_foreign_keys = list_incoming_foreign_keys(*context.catalog, table, routing_table);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   return std::make_shared<const WritePlan>(std::move(plan));
 }
