@@ -278,12 +278,7 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
                            : analyze_expression(*node));
   }
   const bool has_subarrays = std::ranges::any_of(
-<<<<<<< HEAD
       get_types(elements), [this](Type type) { return coercer_.is_subarray_type(type); });
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-      get_types(elements), [](Type type) { return is_array_type(type) && !is_domain_type(type); });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (element_type) {
     if (!is_vector_type(*element_type) && has_subarrays) {
       element_type = get_array_type(*element_type);
@@ -297,21 +292,11 @@ ResolvedPtr ExpressionAnalyzer::analyze_array(const PgQuery__AArrayExpr& array,
   } else {
     element_type = coercer_.coerce_to_common_type(elements, "ARRAY");
   }
-<<<<<<< HEAD
   return make_resolved(ResolvedKind::array_constructor,
                        has_subarrays || is_domain_type(*element_type)
                            ? coercer_.resolve_stacked_type(*element_type)
                            : get_array_type(*element_type),
                        std::move(elements));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return make_resolved(ResolvedKind::array_constructor, get_stacked_type(*element_type),
-                       std::move(elements));
-=======
-  return make_resolved(
-      ResolvedKind::array_constructor,
-      has_subarrays ? get_stacked_type(*element_type) : get_array_type(*element_type),
-      std::move(elements));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_row(const PgQuery__RowExpr& row, StarPosition position) {

@@ -115,18 +115,8 @@ QueryAnalyzer::AnalyzedItem QueryAnalyzer::analyze_from_item(const Node& node) {
 
 const Relation& QueryAnalyzer::resolve_relation(const PgQuery__RangeVar& range) {
   try {
-<<<<<<< HEAD
-    if (*range.catalogname != '\0' && range.catalogname != database_name) {
-      throw_unsupported("a cross-database reference");
-    }
-    const BoundNameScope bound_name(context_, options_.bound_names, range.relname);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (*range.catalogname != '\0' && range.catalogname != database_name) {
-      throw_unsupported("a cross-database reference");
-    }
-=======
     context_.catalog->require_current_database(range.catalogname);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    const BoundNameScope bound_name(context_, options_.bound_names, range.relname);
     const Relation& relation =
         context_.catalog->resolve_relation({range.schemaname, range.relname}, context_.search_path);
     if (options_.name_record != nullptr && *range.schemaname == '\0') {

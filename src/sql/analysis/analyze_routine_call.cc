@@ -1,12 +1,8 @@
 #include <algorithm>
 #include <deque>
 
-<<<<<<< HEAD
 #include "sql/analysis/bound_names.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/analysis/collation_derivation.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/analysis/expression_analyzer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"

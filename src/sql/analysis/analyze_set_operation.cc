@@ -191,18 +191,15 @@ QueryPtr QueryAnalyzer::analyze_recursive_query(const PgQuery__CommonTableExpr& 
                                  format_type(type, coercer_.get_type_catalog())))
           .with_hint("Cast the output of the non-recursive term to the correct type.");
     }
-<<<<<<< HEAD
-    if (type != initial_type && std::ranges::count(base_type_indexes, index) == 0) {
-      base_type_indexes.push_back(index);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     if (type.collation != initial_type.collation &&
         (initial_type.collation || type.collation.has_unicode_rules())) {
       throw_sql_error(
           SqlState::collation_mismatch,
           R"(recursive query "{}" column {} has collation "{}" in non-recursive term but collation "{}" overall)",
           binding.name, index + 1, initial_type.collation.get_name(), type.collation.get_name());
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    }
+    if (type != initial_type && std::ranges::count(base_type_indexes, index) == 0) {
+      base_type_indexes.push_back(index);
     }
   }
   if (base_type_indexes.size() > base_type_count) {

@@ -4,12 +4,8 @@
 #include <array>
 #include <tuple>
 
-<<<<<<< HEAD
 #include "sql/analysis/bound_names.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/analysis/collation_derivation.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/analysis/statement_limits.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/analysis/type_names.h"

@@ -50,6 +50,9 @@ void QueryWriter::write_policy_condition(const ResolvedQuery& query) {
 }
 
 std::optional<std::string> QueryWriter::find_reference(const ResolvedExpression& expression) const {
+  if (expression.kind == ResolvedKind::parameter) {
+    return format_parameter(expression.index);
+  }
   std::optional<std::string> text = names_.find_reference(expression);
   if (policy_query_ != nullptr && query_ == policy_query_ &&
       expression.kind == ResolvedKind::column) {

@@ -65,7 +65,6 @@ std::string_view get_encoded_tree(const StoredDefinition& definition) {
   throw std::move(error);
 }
 
-<<<<<<< HEAD
 // Release 0.4.0 kept the conversion to the former type of a column that joined or left a domain.
 ResolvedPtr correct_domain(const ResolvedPtr& root, Type type) {
   if (root->type.domain_oid == type.domain_oid) {
@@ -78,8 +77,8 @@ ResolvedPtr correct_domain(const ResolvedPtr& root, Type type) {
                                                .notation = Notation::implicit,
                                                .type = type,
                                                .arguments = {value}});
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 // A tid means nothing after its session.
 void reject_row_locators(const auto& tree) {
   walk_expressions(tree, [](const ResolvedExpression& node, std::size_t /*depth*/) {
@@ -88,7 +87,6 @@ void reject_row_locators(const auto& tree) {
     }
     return true;
   });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -136,7 +134,8 @@ StoredDefinition store_query(const ResolvedQuery& query, StatementContext& conte
 }
 
 QueryPtr load_query(const StoredDefinition& definition, StatementContext& context) {
-  return decode_query_tree(get_encoded_tree(definition), context);
+  RowTypeAdapter adapter(context);
+  return decode_query_tree(get_encoded_tree(definition), context, &adapter);
 }
 
 ResolvedPtr load_expression(const StoredDefinition& definition, const Relation& table,
@@ -172,14 +171,7 @@ ResolvedPtr load_default_value(const Column& column, const Relation& table,
 
 QueryPtr load_view_query(const Relation& view, StatementContext& context) {
   if (!view.view_query.is_text()) {
-<<<<<<< HEAD
-    RowTypeAdapter adapter(context);
-    return decode_query_tree(get_encoded_tree(view.view_query), context, &adapter);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    return decode_query_tree(get_encoded_tree(view.view_query), context);
-=======
     return load_query(view.view_query, context);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   try {
     return resolve_view_text(view, context);

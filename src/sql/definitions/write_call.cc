@@ -120,26 +120,20 @@ void ExpressionWriter::write_call(const ResolvedExpression& call) {
   }
   const FunctionDefinition& overload = call.get_overload();
   const CallDetails& details = *call.call;
-<<<<<<< HEAD
-  const bool is_ordered_set = is_ordered_set_aggregate(overload.name);
-  const bool is_hidden =
-      !context_.catalog->list_routines({{}, overload.name}, list_schemas_before_builtins(context_))
-           .empty();
-  write_text(overload.name == "_pg_expandarray" ? "information_schema."
-             : is_hidden                        ? "pg_catalog."
-                                                : "",
-             quote_identifier(overload.name), "(", details.is_distinct ? "DISTINCT " : "",
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  const bool is_ordered_set = is_ordered_set_aggregate(overload.name);
-  write_text(overload.name == "_pg_expandarray" ? "information_schema." : "",
-             quote_identifier(overload.name), "(", details.is_distinct ? "DISTINCT " : "",
-=======
   const bool is_ordered_set = routine == nullptr && is_ordered_set_aggregate(overload.name);
-  write_text(overload.name == "_pg_expandarray" ? "information_schema." : "",
-             routine != nullptr ? format_routine_name(*routine, context_)
-                                : quote_identifier(overload.name),
-             "(", details.is_distinct ? "DISTINCT " : "",
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  if (routine != nullptr) {
+    write_text(format_routine_name(*routine, context_));
+  } else {
+    const bool is_hidden =
+        !context_.catalog
+             ->list_routines({{}, overload.name}, list_schemas_before_builtins(context_))
+             .empty();
+    write_text(overload.name == "_pg_expandarray" ? "information_schema."
+               : is_hidden                        ? "pg_catalog."
+                                                  : "",
+               quote_identifier(overload.name));
+  }
+  write_text("(", details.is_distinct ? "DISTINCT " : "",
              overload.kind == FunctionKind::aggregate && call.arguments.empty() ? "*" : "");
   write_list(std::span(call.arguments)
                  .first(call.arguments.size() - (is_ordered_set ? details.order_keys.size() : 0)));

@@ -1,10 +1,6 @@
 #include "sql/executor/plan_instance.h"
-<<<<<<< HEAD
 #include "sql/planner/conflict_arbiters.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/change_capture.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/foreign_keys.h"
 #include "sql/table/modification_pipeline.h"
 #include "sql/table/write_plan.h"

@@ -23,16 +23,13 @@ void record_queried_tables(const PlanBody& body, Transaction& transaction) {
 }  // namespace
 
 void PlanAuthorization::check_role(const PlanBody& body, StatementContext& context) {
-<<<<<<< HEAD
-  if (context.transaction != nullptr && context.transaction->is_read_committed()) [[unlikely]] {
-    record_queried_tables(body, *context.transaction);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (body.row_security_table != nullptr && !context.allows_row_security) [[unlikely]] {
     throw_sql_error(SqlState::insufficient_privilege,
                     "query would be affected by row-level security policy for table \"{}\"",
                     body.row_security_table->name);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  }
+  if (context.transaction != nullptr && context.transaction->is_read_committed()) [[unlikely]] {
+    record_queried_tables(body, *context.transaction);
   }
   if (role_oid_ == context.role_oid) {
     context.catalog->repeat_reads(catalog_reads_);
@@ -47,18 +44,14 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
     require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
                       privilege);
-<<<<<<< HEAD
     // A standard body reaches it without the search path.
     reject_other_temporary_schema(context.catalog->get_schema(relation->schema_oid).name,
                                   context.search_path);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     if (relation->is_unpopulated && (!body.explain || body.explain->is_analyzing)) {
       throw SqlError(SqlState::object_not_in_prerequisite_state,
                      fmt::format("materialized view \"{}\" has not been populated", relation->name))
           .with_hint("Use the REFRESH MATERIALIZED VIEW command.");
     }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   for (const Oid oid : body.used_schema_oids) {
     require_privilege(*context.catalog, context.role_oid, context.catalog->get_schema(oid),

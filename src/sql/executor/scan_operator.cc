@@ -8,12 +8,8 @@
 #include "sql/executor/row_hash_table.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery_runner.h"
-<<<<<<< HEAD
-#include "sql/executor/view_indexes.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/executor/token_scan.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/executor/view_indexes.h"
 #include "sql/planner/optimizer.h"
 #include "sql/table/access_counters.h"
 #include "sql/table/index_cursor.h"
@@ -103,9 +99,15 @@ class RangeMerger {
   IndexCursor* current_ = nullptr;
 };
 
-<<<<<<< HEAD
-void require_index_in_view(Transaction& transaction, const Relation& table, const Index& index) {
-  if (std::ranges::count(list_indexes_after_view(transaction, table), index.storage_id) == 0) {
+// Throws if a routine reads through a view that precedes the index of `scan`.
+void require_index_in_view(const ScanNode& scan, const StatementContext& context) {
+  if (context.routine_depth == 0 || !context.transaction->may_view_precede_catalog()) [[likely]] {
+    return;
+  }
+  Transaction& transaction = *context.transaction;
+  const Relation& table = *scan.table->relation;
+  if (std::ranges::count(list_indexes_after_view(transaction, table),
+                         scan.index->index->storage_id) == 0) {
     return;
   }
   const std::string key = make_descriptor_key(table.oid);
@@ -115,22 +117,22 @@ void require_index_in_view(Transaction& transaction, const Relation& table, cons
   throw_sql_error(SqlState::object_in_use,
                   "cannot read \"{}\" for a query that began before this transaction changed it",
                   table.name);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 ReadIntent get_read_intent(const ScanNode& scan, PlanInstance& instance) {
   const StatementContext& context = instance.get_context();
   if (std::ranges::count(instance.skip_locked_slots, scan.table->get_root_slot()) != 0 &&
-      !context.certifies_skipping_search) {
-    return ReadIntent::uncertified;
+      !context.certifies_skipping_search &&
+      instance.skip_locked_intent == ReadIntent::skipping_search) {
+    return ReadIntent::skipping_search;
   }
-  if (context.is_retried_search && context.is_snapshot_current) {
+  if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {
     const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
     if (modify != nullptr && modify->old_row_slot == scan.table->get_root_slot()) {
       return ReadIntent::search;
     }
   }
   return ReadIntent::plain;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 class IndexScanOperator final : public Operator {
@@ -160,22 +162,13 @@ class IndexScanOperator final : public Operator {
 
   void open() override {
     has_range_ = is_key_unmatched_ = false;
-<<<<<<< HEAD
-    entry_count_ = 0;
     returned_row_keys_.clear();
-    if (const StatementContext& context = instance.get_context();
-        context.routine_depth > 0 && context.transaction->may_view_precede_catalog()) [[unlikely]] {
-      require_index_in_view(*context.transaction, *scan_.table->relation, *scan_.index->index);
-    }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    entry_count_ = 0;
-=======
+    require_index_in_view(scan_, instance.get_context());
     report_entry_count();
     // A worker continues the scan of another operator.
     count_access(instance.get_context().catalog, counted_oid_,
                  is_sequential_ ? AccessCounter::sequential_scans : AccessCounter::scans,
                  control_.resumes || control_.keys ? 0 : 1);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     if (control_.resumes) {
       return;
     }
@@ -301,39 +294,8 @@ class IndexScanOperator final : public Operator {
     }
   }
 
-<<<<<<< HEAD
-  [[nodiscard]] ReadIntent get_read_intent() const {
-    const StatementContext& context = instance.get_context();
-    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
-        !context.certifies_skipping_search &&
-        instance.skip_locked_intent == ReadIntent::skipping_search) {
-      return ReadIntent::skipping_search;
-    }
-    if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {
-      const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
-      if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
-        return ReadIntent::search;
-      }
-    }
-    return ReadIntent::plain;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  [[nodiscard]] ReadIntent get_read_intent() const {
-    const StatementContext& context = instance.get_context();
-    if (std::ranges::count(instance.skip_locked_slots, scan_.table->first_slot) != 0 &&
-        !context.certifies_skipping_search) {
-      return ReadIntent::uncertified;
-    }
-    if (context.is_retried_search && context.is_snapshot_current) {
-      const auto* modify = std::get_if<ModifyNode>(&instance.get_body().root->details);
-      if (modify != nullptr && modify->old_row_slot == scan_.table->first_slot) {
-        return ReadIntent::search;
-      }
-    }
-    return ReadIntent::plain;
-=======
   [[nodiscard]] bool is_target() const {
     return std::ranges::count(instance.target_slots, scan_.table->get_root_slot()) != 0;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
 
   // Reads the ranges one after the other.
@@ -565,6 +527,7 @@ class TokenScanOperator final : public Operator {
 
   void open() override {
     reset();
+    require_index_in_view(scan_, instance.get_context());
     mode_ = {.intent = get_read_intent(scan_, instance)};
     next_key_.clear();
     candidates_ = open_token_stream(scan_, instance, mode_);
@@ -621,13 +584,13 @@ class TokenScanOperator final : public Operator {
   std::string row_key_;
 };
 
-// Produces the table's rows once per execution.
 // Includes the copies that pg_catalog lists.
 bool is_quorate_view(const Relation& relation) {
   return relation.schema_oid == quorate_schema_oid ||
          (relation.schema_oid == pg_catalog_schema_oid && relation.name.starts_with("quorate_"));
 }
 
+// Produces the table's rows once per execution.
 class VirtualScanOperator final : public Operator {
  public:
   VirtualScanOperator(const ScanNode& scan, PlanInstance& plan_instance)

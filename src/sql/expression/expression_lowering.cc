@@ -91,7 +91,7 @@ ExpressionPtr ExpressionLowering::dispatch_expression(const ResolvedExpression& 
     case ResolvedKind::collation:
       return lower_expression(*expression.arguments[0]);
     case ResolvedKind::operator_call:
-      return apply_operator(expression, expression.call->function, lower_arguments(expression));
+      return apply_operator(expression, lower_function(expression), lower_arguments(expression));
     case ResolvedKind::function_call:
       return lower_call(lower_function(expression), lower_arguments(expression));
     case ResolvedKind::value_function:
@@ -239,16 +239,8 @@ ExpressionPtr ExpressionLowering::lower_row_comparison(const ResolvedList& compa
   }
   const std::string_view name = comparisons[0]->get_overload().name;
   const auto compare_field = [&](std::string_view field_operator, std::size_t index) {
-<<<<<<< HEAD
-    return apply_operator(*comparisons[index],
-                          replace_operator(comparisons[index]->call->function, field_operator),
+    return apply_operator(*comparisons[index], lower_function(*comparisons[index], field_operator),
                           operands[index]);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    return make_call(replace_operator(comparisons[index]->call->function, field_operator),
-                     operands[index]);
-=======
-    return make_call(lower_function(*comparisons[index], field_operator), operands[index]);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   };
   if (name == "=" || name == "<>" || operands.size() == 1) {
     ExpressionList conditions;

@@ -8,13 +8,9 @@
 #include "sql/functions/builtins.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/postgresql_functions.h"
-<<<<<<< HEAD
-#include "sql/types/scoped_assignment.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/functions/text_search/registration.h"
 #include "sql/types/row_locator.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {

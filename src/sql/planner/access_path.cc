@@ -195,20 +195,17 @@ class AccessPathPlanner {
       if (!index.index->is_ready || depends_on_settings(index, estimator_) ||
           optimizer_.context_.catalog->is_index_unverified(index.index->oid) ||
           !is_implied(index.predicate_conjuncts, conditions_, is_known_true) ||
-<<<<<<< HEAD
-          may_have_foreign_zone_rules(index) ||
+          may_have_foreign_zone_rules(index) || has_foreign_text_rules(*index.index) ||
           std::ranges::any_of(index.predicate_conjuncts, [this](const ExpressionPtr& conjunct) {
             return calls_unnamed_routine(conjunct);
           })) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-          may_have_foreign_zone_rules(index)) {
-=======
-          may_have_foreign_zone_rules(index) || has_foreign_text_rules(*index.index)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         continue;
       }
       IndexMatch& match = matches.emplace_back(match_index(index, requirements));
-<<<<<<< HEAD
+      if (!index.index->token_method.empty() && match.scan.token_conditions.empty()) {
+        matches.pop_back();
+        continue;
+      }
       for (std::size_t position = 0; position < index.index->keys.size(); ++position) {
         if (calls_unnamed_routine(index.keys[position])) {
           match.scan.omitted_key_mask |= std::uint64_t{1} << position;
@@ -218,10 +215,6 @@ class AccessPathPlanner {
       // Such a scan would fetch every row.
       if (match.scan.omitted_key_mask != 0 && !is_keyed(match.scan) &&
           (request_.ordering.empty() || !match.is_ordered)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-      if (!index.index->token_method.empty() && match.scan.token_conditions.empty()) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         matches.pop_back();
         continue;
       }

@@ -210,18 +210,12 @@ ConflictTarget QueryLowering::lower_conflict_target(const ConflictClause& clause
                                                     const ModifyTarget& target) {
   if (!clause.constraint_name.empty()) {
     require_privilege(*target.old_row.relation, Privilege::select, get_reading_role());
-<<<<<<< HEAD
-    return {.arbiters = {&resolve_arbiter_constraint(*target.node.table, clause.constraint_name)}};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    return {&resolve_arbiter_constraint(*target.node.table, clause.constraint_name)};
-=======
     const Index& index = resolve_arbiter_constraint(*target.node.table, clause.constraint_name);
     if (!index.is_unique && clause.action.command == CommandKind::update) {
       throw SqlError(SqlState::wrong_object_type,
                      "ON CONFLICT DO UPDATE not supported with exclusion constraints");
     }
-    return {&index};
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    return {.arbiters = {&index}};
   }
   if (clause.keys.empty()) {
     return {};

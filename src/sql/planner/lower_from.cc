@@ -67,7 +67,6 @@ ExpressionPtr make_json_object_check(const ExpressionPtr& json_type_name) {
                           .function = {.definition = &definition}});
 }
 
-<<<<<<< HEAD
 // Is true without evaluating `definition`, but the optimizer substitutes both or neither.
 ExpressionPtr make_definition_guard(const ExpressionPtr& definition) {
   ExpressionPtr guard = make_constant(Value::from_bool(true), types::boolean);
@@ -76,14 +75,13 @@ ExpressionPtr make_definition_guard(const ExpressionPtr& definition) {
                    ExpressionKind::coalesce, types::boolean,
                    {guard, make_expression(ExpressionKind::is_null, types::boolean, {definition})})
              : guard;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 // False if the row type that a view's function returns has changed since the view's creation.
 bool has_current_shape(const ResolvedExpression& call, const StatementContext& context) {
   return call.kind != ResolvedKind::record_columns ||
          (is_composite_type(call.type) &&
           *context.evaluation->catalog->find_record_shape(call.type.oid) == *call.record_shape);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -319,22 +317,16 @@ PlanNodePtr QueryLowering::lower_from_function(const FromItem& item, const Funct
     if (call->kind == ResolvedKind::set_call) {
       lowered.function = lower_function(*call);
       lowered.arguments = lower_arguments(*call);
-<<<<<<< HEAD
-      register_call(lowered.function, call->type);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      body_.calls_routine |= lowered.function.definition->routine_oid != 0;
-=======
       if (std::optional<LoweredQuery> query =
               source.calls.size() == 1 && !source.has_ordinality &&
                       has_current_shape(*element, context_)
                   ? try_inline_function(lowered.function, lowered.arguments)
                   : std::nullopt) {
         return define_derived_table(
-            item, *std::move(query), item.is_lateral,
+            item, *std::move(query), item.is_lateral, /*is_simple=*/false,
             [&](std::size_t index) -> std::string_view { return item.column_names[index]; });
       }
-      body_.calls_routine |= lowered.function.definition->routine_oid != 0;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+      register_call(lowered.function, call->type);
     } else {
       lowered.arguments = {lower_expression(*call)};
     }

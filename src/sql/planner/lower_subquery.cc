@@ -3,12 +3,8 @@
 #include "sql/analysis/tree_traversal.h"
 #include "sql/functions/registry.h"
 #include "sql/planner/query_lowering.h"
-<<<<<<< HEAD
-#include "sql/types/field_similarity.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/planner/row_locators.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/types/field_similarity.h"
 
 namespace quorate::sql {
 namespace {

@@ -305,19 +305,13 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
 
 PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                            ExpressionList conditions, Request request) {
-<<<<<<< HEAD
-  ExpressionList pushed = push_conditions(conditions, projection.assignments, {}, {});
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  ExpressionList pushed = push_conditions(conditions, projection.assignments, {});
-=======
   ExpressionList pushed =
       projection.is_security_barrier
           ? extract_conditions(conditions,
                                [&](const Expression& condition) {
                                  return is_leakproof(condition, child->produced_slots);
                                })
-          : push_conditions(conditions, projection.assignments, {});
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+          : push_conditions(conditions, projection.assignments, {}, {});
   if (!request.ordering.empty()) {
     request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
     if (request.ordering.empty()) {

@@ -71,9 +71,9 @@ LoweredQuery QueryLowering::lower_query(const ResolvedQuery& query, LevelOptions
 }
 
 ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference) {
-  body_.calls_routine |= reference.call != nullptr &&
-                         reference.call->function.overload != nullptr &&
-                         reference.get_overload().routine_oid != 0;
+  if (reference.call != nullptr && reference.call->function.overload != nullptr) {
+    register_call(reference.call->function, reference.type);
+  }
   switch (reference.kind) {
     case ResolvedKind::aggregate_call:
     case ResolvedKind::grouping_call:
@@ -81,12 +81,6 @@ ExpressionPtr QueryLowering::lower_reference(const ResolvedExpression& reference
     case ResolvedKind::window_call:
       return lower_window_call(reference);
     case ResolvedKind::set_call:
-<<<<<<< HEAD
-      register_call(reference.call->function, reference.type);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      body_.calls_routine |= reference.get_overload().routine_oid != 0;
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       return lower_set_call(reference);
     case ResolvedKind::subquery:
       return lower_subquery(reference);
@@ -108,35 +102,21 @@ ExpressionPtr QueryLowering::lower_range_read(const ResolvedExpression& referenc
     return relabel_expression(range.get_column(reference.index), reference.type);
   }
   ExpressionPtr value =
-<<<<<<< HEAD
       is_column ? relabel_expression(range.definitions[reference.index], reference.type)
       : reference.kind == ResolvedKind::table_oid
-          ? make_constant(Value::from_integer(range.relation->oid), types::oid)
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      reference.kind == ResolvedKind::table_oid
-          ? make_constant(Value::from_integer(range.relation->oid), types::oid)
-=======
-      reference.kind == ResolvedKind::table_oid
           ? (range.relation->partitioning && range.table != nullptr
                  ? range.table->find_presence_marker()
                  : make_constant(Value::from_integer(range.relation->oid), types::oid))
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       : reference.relation_oid != 0
           ? make_relation_row(*range.relation,
                               [&](ColumnIndex index) { return range.get_column(index); })
           : make_row(lower_expressions(reference.arguments), reference.record_shape);
-<<<<<<< HEAD
+  if (!is_column && reference.type.is(types::tid)) {
+    value = make_row_locator(range, std::move(value), *context_.catalog);
+  }
   const ExpressionPtr& guard =
       is_skippable ? range.definition_guards[reference.index] : range.presence_test;
   if (guard == nullptr) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (range.presence_test == nullptr) {
-=======
-  if (reference.type.is(types::tid)) {
-    value = make_row_locator(range, std::move(value), *context_.catalog);
-  }
-  if (range.presence_test == nullptr) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return value;
   }
   return finish_expression(ExpressionKind::case_when, reference.type,

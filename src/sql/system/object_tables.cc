@@ -7,12 +7,8 @@
 #include "sql/catalog/domain.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
-<<<<<<< HEAD
 #include "sql/catalog/routine.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/catalog/token_classes.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/definitions/stored_definition.h"
 #include "sql/system/routine_tables.h"
 #include "sql/system/system_tables.h"
@@ -189,17 +185,13 @@ void scan_extensions(SystemScan& scan) {
   for (const auto& entry : scan.catalog.get_relations()) {
     const Relation& relation = *entry.second;
     std::ranges::for_each(relation.columns, check_type, &Column::type);
-<<<<<<< HEAD
     std::ranges::for_each(relation.triggers, check_expression, &Trigger::condition);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
     for (const Index& index : relation.indexes) {
       needs_trigrams |= std::ranges::any_of(index.keys, [](const IndexKey& key) {
         return key.operator_class.ends_with("_trgm_ops");
       });
     }
     needs_btree_gist |= std::ranges::any_of(relation.indexes, &Index::is_declared_as_gist);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     visit_definitions(
         relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
           const LoadedDefinition loaded = load_definition(relation, definition, site, scan.context);

@@ -21,7 +21,6 @@ def test_time_at_time_zone_succeeds_or_is_unsupported(start_cluster):
         "ARRAY(SELECT x)",
         "array_fill(x, ARRAY[2])",
         "array_append(NULL, x)",
-<<<<<<< HEAD
         pytest.param(
             "count_dimensions(x)",
             marks=pytest.mark.known_bug("stored expressions may depend on a routine's result"),
@@ -60,26 +59,3 @@ def test_check_gets_no_stacked_array_of_domain(shared_cluster):
         outcome = try_execute(connection, "INSERT INTO trips VALUES ('{1}')")
         connection.execute("ROLLBACK")
     assert outcome.sqlstate in (SUCCESS, FEATURE_NOT_SUPPORTED), outcome
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-        "count_dimensions(x)",
-        "count_arguments(x, x)",
-        "'{}'::route[]",
-        "'{}'::_route",
-    ],
-)
-def test_array_of_domain_over_array_is_unsupported(shared_cluster, expression):
-    with shared_cluster.nodes[0].open_connection() as connection:
-        connection.execute(
-            """BEGIN;
-            CREATE DOMAIN route AS int[];
-            CREATE FUNCTION count_dimensions(anyelement) RETURNS int LANGUAGE sql
-              AS 'SELECT array_ndims(ARRAY[$1])';
-            CREATE FUNCTION count_arguments(VARIADIC anyarray) RETURNS int LANGUAGE sql
-              AS 'SELECT cardinality($1)';
-            SELECT count_dimensions(ARRAY[1])"""
-        )
-        outcome = try_execute(connection, f"SELECT {expression} FROM (SELECT '{{1}}'::route x) t")
-        connection.execute("ROLLBACK")
-    assert outcome.sqlstate == FEATURE_NOT_SUPPORTED, outcome
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
