@@ -364,9 +364,9 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
     if (named_schema.empty() && is_temporary_schema_name(schema_name)) {
       continue;
     }
-<<<<<<< HEAD
-    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
-    if (observer_ != nullptr && schema_oid != 0 && schema_oid != pg_catalog_schema_oid) {
+    const Oid schema_oid = find_schema_oid(schema_name);
+    if (observer_ != nullptr && schema_oid != 0 && schema_oid != pg_catalog_schema_oid &&
+        !is_temporary_schema_name(schema_name)) {
       observer_->record_read(make_name_key({NameKind::routine, schema_oid, name.name}));
     }
     for (const Oid oid : oids) {
@@ -374,17 +374,7 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
         continue;
       }
       if (const Routine* routine = find_routine(oid);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    const Oid schema_oid = find_oid({NameKind::schema, 0, schema_name});
-    for (const Oid oid : *oids) {
-      const Routine* routine = find_routine(oid);
-      if (routine->schema_oid == schema_oid &&
-=======
-    const Oid schema_oid = find_schema_oid(schema_name);
-    for (const Oid oid : *oids) {
-      const Routine* routine = find_routine(oid);
-      if (routine != nullptr && routine->schema_oid == schema_oid &&
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+          routine != nullptr &&
           signatures.insert(routine->list_input_type_oids()).second) {
         routines.push_back(routine);
       }

@@ -16,13 +16,13 @@
 namespace quorate::sql {
 namespace {
 
-<<<<<<< HEAD
 // For a caller that reads only the relation's name and row type. CatalogEditor writes the key of
 // the name when those change, so a new index or constraint does not abort the caller's transaction.
 const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
   const Catalog uncertified(catalog, nullptr);
   const Relation* relation = uncertified.find_relation(oid);
-  if (relation == nullptr || oid < first_user_oid || !catalog.has_version_5_rules()) {
+  if (relation == nullptr || oid < first_user_oid || !catalog.has_version_5_rules() ||
+      is_temporary_object(uncertified, oid)) {
     return catalog.find_relation(oid);
   }
   catalog.repeat_reads(
@@ -33,8 +33,8 @@ const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
 // The system catalogs show the names and OIDs of every session's temporary objects.
 SearchPath select_lookup_path(const std::string& schema_name, SearchPath search_path) {
   return is_temporary_schema_name(schema_name) ? SearchPath(&schema_name, 1) : search_path;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 // `pool` may be null.
 void charge_memory(QueryMemoryPool* pool, std::ptrdiff_t size_change) {
   if (pool == nullptr) {
@@ -48,7 +48,6 @@ void charge_memory(QueryMemoryPool* pool, std::ptrdiff_t size_change) {
     throw SqlError(SqlState::out_of_memory, "out of memory")
         .with_detail("The transaction has returned too many values of ctid.");
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -266,18 +265,10 @@ void SchemaSession::finish_rollback() {
   type_change_count = 0;
   constraint_timing.defers_all.reset();
   constraint_timing.defers_named.clear();
-<<<<<<< HEAD
   first_freed_oid = std::exchange(first_uncommitted_oid_, {});
   if (first_freed_oid) {
-    forget_freed_oids(*first_freed_oid);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
-    forget_freed_oids(*first_oid);
-=======
-  if (const std::optional<Oid> first_oid = std::exchange(first_uncommitted_oid_, {})) {
     forget_uncommitted_enums(nullptr);
-    forget_freed_sequences(*first_oid);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    forget_freed_sequences(*first_freed_oid);
   }
   row_locators_.finish_transaction();
   merger_.finish_transaction(context_.search_path);

@@ -219,6 +219,7 @@ void SessionMerger::reserve_identifiers(Transaction& transaction) try {
     Reservation reservation = reservation_;
     reservation.identifier_count = count;
     if (reservation.next_oid == reservation.end_oid) {
+      header.raise_allocators({.next_oid = service_.min_free_oid});
       require_free_oids(header, 2 * count);
       reservation.next_oid = header.next_oid;
       reservation.end_oid = header.next_oid += 2 * count;
@@ -257,6 +258,13 @@ bool SessionMerger::can_merge_changes(const Workspace& workspace, const Snapshot
   Transaction later_reader = begin_reader(service_, later);
   const std::shared_ptr<const Catalog> original_catalog = service_.get_catalog(original_reader);
   const std::shared_ptr<const Catalog> later_catalog = service_.get_catalog(later_reader);
+  // The rules decide how a statement resolves names, and which indexes it may read.
+  const CatalogHeader& original_header = original_catalog->get_header();
+  const CatalogHeader& later_header = later_catalog->get_header();
+  if (original_header.has_version_5_rules != later_header.has_version_5_rules ||
+      original_header.unverified_index_oids != later_header.unverified_index_oids) {
+    return false;
+  }
   EncodedDescriptors other_changes = list_changed_descriptors(*original_catalog, *later_catalog);
   std::erase_if(other_changes, [&](const auto& entry) {
     return std::ranges::count(workspace.own_entries, later_reader.read_commit_sequence_number(
@@ -277,8 +285,9 @@ void SessionMerger::write_merged_summary(Transaction& transaction) {
   const CatalogMerge merge(transaction);
   Transaction committed = merge.fork_snapshot_reader();
   const CatalogHeader committed_header = read_catalog_header(committed).value();
-  CatalogHeader header = read_catalog_header(transaction).value();
-  header.raise_allocators(committed_header);
+  // A merging transaction changes only the allocators.
+  CatalogHeader header = committed_header;
+  header.raise_allocators(read_catalog_header(transaction).value());
   header.version = generate_random_id();
   write_catalog_header(transaction, header);
   const std::set<Oid> oids = list_written_oids(merge.get_workspace());

@@ -11,12 +11,8 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
-<<<<<<< HEAD
-#include "sql/ddl/row_type_dependents.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/ddl/publications.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/table/column_defaults.h"
@@ -34,81 +30,6 @@ namespace {
 }
 
 // Gives existing rows their value: in the descriptor if it is the same for all, else by a rewrite.
-<<<<<<< HEAD
-void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {
-  const Relation& table = ddl.catalog.get_relation(old_table.oid);
-  const Column& column = table.columns[index];
-  Value value;
-  if (const ResolvedPtr definition = load_default_value(column, table, ddl.context)) {
-    const StandaloneExpression expression =
-        lower_standalone_expression(*definition, &table, ddl.context);
-    // The value must satisfy a domain only if there are rows.
-    if (expression.volatility == Volatility::volatile_call ||
-        (column.type.domain_oid != 0 &&
-         (column.default_expression.empty() || measure_table(ddl.context, old_table, 0) == 0)) ||
-        !expression.column_positions.empty()) {
-      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
-        return;
-      }
-      const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
-      rewrite_table(ddl.editor, ddl.context, old_table, table, std::span(&index, 1),
-                    [&](std::span<const Value>, std::span<Value> row) {
-                      defaults.complete_row(row, *ddl.context.evaluation);
-                    });
-      return;
-    }
-    value = expression.evaluate({}, *ddl.context.evaluation);
-  }
-  if (!value.is_null()) {
-    ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
-      append_stored_value(edited.columns[index].missing_value.emplace(), value);
-    });
-  } else if (column.is_not_null) {
-    // A failed online validation could not take the column back.
-    ddl.allows_online_change = false;
-    add_checked_constraint(ddl, table.oid, {.kind = ConstraintKind::not_null, .columns = {index}},
-                           false);
-  }
-}
-
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex index) {
-  const Relation& table = ddl.catalog.get_relation(old_table.oid);
-  const Column& column = table.columns[index];
-  Value value;
-  if (const ResolvedPtr definition = load_default_value(column, table, ddl.context)) {
-    const StandaloneExpression expression =
-        lower_standalone_expression(*definition, &table, ddl.context);
-    // The value must satisfy a domain only if there are rows.
-    if (expression.volatility == Volatility::volatile_call ||
-        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
-        !expression.column_positions.empty()) {
-      if (try_rewrite_column_online(ddl, old_table, index, column, *definition)) {
-        return;
-      }
-      const ColumnDefaults defaults(table, std::span(&index, 1), ddl.context);
-      rewrite_table(ddl.editor, ddl.context, old_table, table, std::span(&index, 1),
-                    [&](std::span<const Value>, std::span<Value> row) {
-                      defaults.complete_row(row, *ddl.context.evaluation);
-                    });
-      return;
-    }
-    value = expression.evaluate({}, *ddl.context.evaluation);
-  }
-  if (!value.is_null()) {
-    ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
-      append_stored_value(edited.columns[index].missing_value.emplace(), value);
-    });
-  } else if (column.is_not_null) {
-    // A failed online validation could not take the column back.
-    ddl.allows_online_change = false;
-    add_checked_constraint(ddl, table.oid, {.kind = ConstraintKind::not_null, .columns = {index}},
-                           false);
-  }
-}
-
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 // Whether every stored value of `source` is already a valid value of `target`.
 bool preserves_stored_values(Type source, Type target) {
   // A CHECK constraint can depend on the collation.
@@ -341,52 +262,7 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
                               Type type) {
-<<<<<<< HEAD
   require_no_typed_dependent(ddl.editor, table, index);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  for (const DefinitionSite& site :
-       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
-    // The statement may have dropped the dependent.
-    if (site.kind == DefinitionSite::Kind::view &&
-        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
-    if (site.kind >= DefinitionSite::Kind::trigger) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a trigger, a routine or a domain");
-    }
-    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
-        table.columns[site.element].generation == ColumnGeneration::stored) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a generated column");
-    }
-  }
-=======
-  for (const DefinitionSite& site :
-       ddl.get_dependency_graph().find_dependents({table.oid, index})) {
-    // The statement may have dropped the dependent.
-    if (site.kind == DefinitionSite::Kind::view &&
-        ddl.catalog.find_relation(site.relation_oid) != nullptr) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a view or rule");
-    }
-    if (site.kind == DefinitionSite::Kind::publication) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a publication");
-    }
-    if (site.kind >= DefinitionSite::Kind::trigger) {
-      throw_sql_error(
-          SqlState::feature_not_supported,
-          "cannot alter type of a column used by a trigger, a policy, a routine or a domain");
-    }
-    if (site.kind == DefinitionSite::Kind::column && site.relation_oid == table.oid &&
-        table.columns[site.element].generation == ColumnGeneration::stored) {
-      throw_sql_error(SqlState::feature_not_supported,
-                      "cannot alter type of a column used by a generated column");
-    }
-  }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (table.expiry && table.expiry->column == index && !type.is(types::timestamp) &&
       !type.is(types::timestamptz)) {
     throw_column_error(SqlState::datatype_mismatch, table, index, "is its ttl_column");
@@ -402,7 +278,8 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
         lower_standalone_expression(*definition, &table, ddl.context);
     // The value must satisfy a domain only if there are rows.
     if (expression.volatility == Volatility::volatile_call ||
-        (column.type.domain_oid != 0 && column.default_expression.empty()) ||
+        (column.type.domain_oid != 0 &&
+         (column.default_expression.empty() || measure_table(ddl.context, old_table, 0) == 0)) ||
         !expression.column_positions.empty()) {
       if (expression.volatility == Volatility::volatile_call) {
         require_unpublished_table(ddl, table, "a volatile default for a new column");

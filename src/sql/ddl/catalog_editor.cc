@@ -4,30 +4,18 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_cache.h"
-<<<<<<< HEAD
-#include "sql/catalog/schema_service.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/catalog/predefined_roles.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/catalog/schema_service.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
-<<<<<<< HEAD
 #include "sql/ddl/row_type_dependents.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/index_text_rules.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/index_zones.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_keys.h"
 #include "storage/expiry_history.h"
-<<<<<<< HEAD
-#include "transaction/locks/transaction_locks.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "transaction/catalog_merge.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/row_deadlines.h"
 
 namespace quorate::sql {
@@ -182,7 +170,6 @@ void pin_zones_of_new_storage(StatementContext& context, const Relation& table,
   }
 }
 
-<<<<<<< HEAD
 bool has_new_user_typed_field(const Relation& old_relation, const Relation& relation) {
   for (std::size_t index = 0; index < relation.columns.size(); ++index) {
     if (const Type type = relation.columns[index].type;
@@ -208,8 +195,8 @@ void declare_uncommitted_identifiers(TransactionLocks& locks, const Relation& ta
       locks.add_uncommitted_prefix(make_storage_prefix(index.storage_id));
     }
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 SessionMerger* select_merger(const StatementContext& context, bool prefers_merge) {
   SessionMerger& merger = SchemaSession::from_context(context).get_merger();
   CatalogMerge merge(*context.transaction);
@@ -218,7 +205,6 @@ SessionMerger* select_merger(const StatementContext& context, bool prefers_merge
     prefers_merge ? merge.enable_merges(merger) : merge.disable_merges();
   }
   return merge.is_enabled() ? &merger : nullptr;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -244,14 +230,13 @@ CatalogEditor::CatalogEditor(StatementContext& context, bool prefers_merge)
   context.resolution_epoch = 0;
 }
 
-<<<<<<< HEAD
 const DependencyGraph& CatalogEditor::get_dependency_graph() {
   if (dependency_graph_ == nullptr) {
     dependency_graph_ = std::make_shared<DependencyGraph>(old_catalog_, context_);
   }
   return *dependency_graph_;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
+}
+
 void CatalogEditor::record_read(std::string_view key) {
   if (key != catalog_header_key) {
     context_.transaction->certify_key(key);
@@ -262,7 +247,6 @@ void CatalogEditor::update_copies() {
   CatalogObserver& session = SchemaSession::from_context(context_).get_observer();
   *certified_catalog_ = Catalog(*catalog_, merger_ != nullptr ? &session : nullptr);
   observed_catalog_ = Catalog(*catalog_, merger_ != nullptr ? this : nullptr);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 Oid CatalogEditor::allocate_oid() {
@@ -271,25 +255,15 @@ Oid CatalogEditor::allocate_oid() {
                     "the catalog has reached its limit of {} relations, schemas, types and roles",
                     max_descriptor_count);
   }
-<<<<<<< HEAD
-  header_.next_oid = std::max<Oid>(
-      header_.next_oid, SchemaSession::from_context(context_).get_service().min_free_oid);
-  if (header_.next_oid > UINT32_MAX - 2) {
-    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
+  if (merger_ == nullptr) {
+    header_.raise_allocators(
+        {.next_oid = SchemaSession::from_context(context_).get_service().min_free_oid});
   }
-  return std::exchange(header_.next_oid, header_.next_oid + 2);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (header_.next_oid > UINT32_MAX - 2) {
-    throw_sql_error(SqlState::program_limit_exceeded, "all object identifiers have been used");
-  }
-  return std::exchange(header_.next_oid, header_.next_oid + 2);
-=======
   require_free_oids(header_, 2);
   const Oid oid =
       merger_ != nullptr ? merger_->allocate_oid(*context_.transaction) : header_.next_oid;
   header_.raise_allocators({.next_oid = oid + 2});
   return oid;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 StorageId CatalogEditor::allocate_storage_id() {
@@ -301,17 +275,13 @@ StorageId CatalogEditor::allocate_storage_id() {
 }
 
 void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
-<<<<<<< HEAD
-  SchemaSession::from_context(context_).has_put_type_or_role |=
-      !std::holds_alternative<Routine>(descriptor) && !std::holds_alternative<Schema>(descriptor);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (const auto* role = std::get_if<Role>(&descriptor);
       role != nullptr && is_predefined_role(role->oid)) {
     throw_sql_error(SqlState::reserved_name, "role name \"{}\" is reserved",
                     catalog_->resolve_role(role->oid).name);
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  SchemaSession::from_context(context_).has_put_type_or_role |=
+      !std::holds_alternative<Routine>(descriptor) && !std::holds_alternative<Schema>(descriptor);
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
     if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
       throw_sql_error(SqlState::program_limit_exceeded,
@@ -332,42 +302,27 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
-<<<<<<< HEAD
       SchemaSession::from_context(context_).type_change_count +=
           has_new_user_typed_field(*old_relation, *relation) ? 1 : 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
       renew_text_rules(context_, *old_relation, *relation);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       cancel_invalid_reclustering(*old_relation, *relation);
       inherit_index_verification(*context_.transaction, *old_relation, *relation);
     }
-    declare_uncommitted_identifiers(context_.transaction->get_locks(), *relation,
-                                    old_catalog_.get_header());
+    // No other transaction can get a merger's identifiers.
+    if (merger_ == nullptr) {
+      declare_uncommitted_identifiers(context_.transaction->get_locks(), *relation,
+                                      old_catalog_.get_header());
+    }
   }
-<<<<<<< HEAD
   std::vector<StoredDescriptor> dependents = adapt_dependents(*this, descriptor);
-  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
-                    std::get_if<Relation>(&descriptor));
-
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  retire_descriptor(std::visit([](const auto& alternative) { return alternative.oid; }, descriptor),
-                    std::get_if<Relation>(&descriptor));
-
-=======
   const Oid oid = std::visit([](const auto& alternative) { return alternative.oid; }, descriptor);
   retire_descriptor(oid, std::get_if<Relation>(&descriptor));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   add_descriptor(*catalog_, std::move(descriptor));
-<<<<<<< HEAD
+  keep_snapshot_if_permanent(oid);
+  update_copies();
   for (StoredDescriptor& dependent : dependents) {
     put_descriptor(std::move(dependent));
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  keep_snapshot_if_permanent(oid);
-  update_copies();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void CatalogEditor::remove_descriptor(Oid oid) {
@@ -425,30 +380,6 @@ void CatalogEditor::finish() {
     if (const Relation* relation = catalog_->find_relation(oid)) {
       pin_zones_of_new_storage(context_, *relation, old_catalog_.find_relation(oid));
     }
-<<<<<<< HEAD
-    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
-    // SchemaSession certifies only the name of a relation whose OID or row type is all it reads.
-    if (catalog_->has_version_5_rules()) {
-      const Relation* before = old_catalog_.find_relation(oid);
-      const Relation* after = catalog_->find_relation(oid);
-      if (before != nullptr &&
-          (after == nullptr || after->schema_oid != before->schema_oid ||
-           after->name != before->name || *after->make_row_shape() != *before->make_row_shape())) {
-        transaction.put(make_name_key({NameKind::relation, before->schema_oid, before->name}),
-                        encode(header_.version));
-      }
-    }
-    for (const CatalogName& name : catalog_->list_names(oid)) {
-      if (std::ranges::find(old_names, name) == old_names.end()) {
-        transaction.put(make_name_key(name), encode(header_.version));
-      }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
-    for (const CatalogName& name : catalog_->list_names(oid)) {
-      if (std::ranges::find(old_names, name) == old_names.end()) {
-        transaction.put(make_name_key(name), encode(header_.version));
-      }
-=======
     write_name_keys(oid);
   }
   merge.validate_statement_changes();
@@ -465,14 +396,27 @@ void CatalogEditor::keep_snapshot_if_permanent(Oid oid) {
 
 void CatalogEditor::write_name_keys(Oid oid) {
   // Only one session creates objects in a temporary schema, and a shared key could abort others.
-  if (is_temporary_object(*catalog_, oid)) {
+  // Nodes of release 0.5.0 certify the names of their temporary relations.
+  if (context_.transaction->get_cluster_version() >= ClusterVersion::v6 &&
+      (is_temporary_object(*catalog_, oid) || is_temporary_object(old_catalog_, oid))) {
     return;
+  }
+  // SchemaSession certifies only the name of a relation whose OID or row type is all it reads.
+  if (catalog_->has_version_5_rules()) {
+    const Relation* before = old_catalog_.find_relation(oid);
+    const Relation* after = catalog_->find_relation(oid);
+    if (before != nullptr &&
+        (after == nullptr || after->schema_oid != before->schema_oid ||
+         after->name != before->name || *after->make_row_shape() != *before->make_row_shape())) {
+      context_.transaction->put(
+          make_name_key({NameKind::relation, before->schema_oid, before->name}),
+          encode(header_.version));
+    }
   }
   const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
   for (const CatalogName& name : catalog_->list_names(oid)) {
     if (std::ranges::find(old_names, name) == old_names.end()) {
       context_.transaction->put(make_name_key(name), encode(header_.version));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
 }

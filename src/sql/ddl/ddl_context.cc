@@ -200,24 +200,8 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
     require_privilege(catalog, context.role_oid, catalog.get_database(), Privilege::temporary);
     const std::string name = client_.reserve_temporary_schema();
     if (catalog.find_schema(name) == nullptr) {
-<<<<<<< HEAD
-      editor.put_descriptor(make_temporary_schema(editor.allocate_oid(), name));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      // The session uses it under any role.
-      editor.put_descriptor(Schema{
-          .oid = editor.allocate_oid(),
-          .name = name,
-          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
-                                               static_cast<std::uint16_t>(Privilege::create)}}}});
-=======
-      // The session uses it under any role.
-      editor.put_descriptor(Schema{
-          .oid = editor.allocate_oid(),
-          .name = name,
-          .access = {.grants = {{.privileges = static_cast<std::uint16_t>(Privilege::usage) |
-                                               static_cast<std::uint16_t>(Privilege::create)}}},
-          .database_oid = catalog.get_database().oid});
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+      editor.put_descriptor(
+          make_temporary_schema(editor.allocate_oid(), name, catalog.get_database().oid));
     }
     return catalog.resolve_schema(name);
   }

@@ -6,12 +6,8 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/existing_rows.h"
-<<<<<<< HEAD
-#include "sql/ddl/row_type_dependents.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/ddl/partitioning.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
@@ -403,14 +399,8 @@ void ObjectDropper::remove_column(Oid table_oid, ColumnIndex column) {
   }
   for (const Index& index : table.indexes) {
     if (ddl_.catalog.find_table_of_index(index.oid) != nullptr &&
-<<<<<<< HEAD
         (element_oids.contains(index.oid) ||
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-        (index_oids.contains(index.oid) ||
-=======
-        (index_oids.contains(index.oid) ||
          std::ranges::count(index.included_columns, column) != 0 ||
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
          std::ranges::count(index.keys, column, &IndexKey::column) != 0)) {
       drop_index(table_oid, index.oid);
     }

@@ -72,12 +72,6 @@ std::string derive_verifier(const std::string& password) {
     return {};
   }
   return is_scram_verifier(password) ? password : make_scram_verifier(password);
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return password.empty() || password.starts_with(scram_verifier_prefix)
-             ? password
-             : make_scram_verifier(password);
-=======
 }
 
 void set_second_password(DdlContext& ddl, Role role, const PgQuery__AlterRoleSetStmt& statement) {
@@ -104,7 +98,6 @@ void set_second_password(DdlContext& ddl, Role role, const PgQuery__AlterRoleSet
     }
   }
   ddl.editor.put_descriptor(std::move(role));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 void apply_attribute(DdlContext& ddl, Role& role, const PgQuery__DefElem& option) {

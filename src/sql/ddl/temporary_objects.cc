@@ -10,13 +10,9 @@
 #include "sql/ddl/drop.h"
 #include "sql/ddl/step_client.h"
 #include "sql/table/row_codec.h"
-<<<<<<< HEAD
 #include "sql/table/table_lock.h"
-#include "transaction/locks/transaction_locks.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/types/evaluation_scope.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {

@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/temporary_schema.h"
+#include "transaction/catalog_merge.h"
 
 namespace quorate::sql {
 namespace {
@@ -23,14 +24,15 @@ bool is_transient_descriptor(const Mutation& write, const CatalogHeader& old_hea
   }
   const std::string name(expand_schema_alias(temporary_schema_alias, context.search_path));
   return write.kind == MutationKind::remove ||
-         write.value == encode(StoredDescriptor(make_temporary_schema(oid, name)));
+         write.value == encode(StoredDescriptor(make_temporary_schema(oid, name, context.database_oid)));
 }
 
 }  // namespace
 
 void omit_transient_routines(Transaction& transaction, const StatementContext& context) {
   const std::string header_key = make_descriptor_key(catalog_header_oid);
-  if (!transaction.has_written_key(header_key) ||
+  // A merger's OIDs are below the committed header's, and its changes abort no other transaction.
+  if (!transaction.has_written_key(header_key) || CatalogMerge(transaction).is_enabled() ||
       SchemaSession::from_context(context).has_put_type_or_role) {
     return;
   }

@@ -15,23 +15,15 @@
 #include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/copy.h"
 #include "sql/ddl/definition_changes.h"
-<<<<<<< HEAD
-#include "sql/ddl/schema_objects.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/ddl/feed_statements.h"
 #include "sql/ddl/partitioning.h"
 #include "sql/ddl/publications.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/ddl/schema_objects.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/statements.h"
-<<<<<<< HEAD
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/name_mentions.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/partitions.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/table_lock.h"
 #include "sql/table/triggers.h"
 #include "sql/types/evaluation_scope.h"
@@ -81,7 +73,6 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
     const auto is_granted = [&](Privilege privilege) {
       return has_privilege(*context.catalog, context.role_oid, table.access, privilege);
     };
-<<<<<<< HEAD
     const Privilege privilege = mode == LockMode::access_share       ? Privilege::select
                                 : is_granted(Privilege::delete_rows) ? Privilege::delete_rows
                                 : is_granted(Privilege::truncate)    ? Privilege::truncate
@@ -89,25 +80,9 @@ void lock_tables(const PgQuery__LockStmt& statement, const StatementContext& con
                                     ? Privilege::insert
                                     : Privilege::update;
     require_privilege(*context.catalog, context.role_oid, table, privilege);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    require_privilege(*context.catalog, context.role_oid, table,
-                      mode == LockMode::access_share ? Privilege::select : Privilege::update);
-=======
-    if (mode == LockMode::access_share ||
-        !(is_granted(Privilege::delete_rows) || is_granted(Privilege::truncate) ||
-          (mode == LockMode::row_exclusive && is_granted(Privilege::insert)))) {
-      require_privilege(*context.catalog, context.role_oid, table,
-                        mode == LockMode::access_share ? Privilege::select : Privilege::update);
-    }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     // The snapshot already keeps the table readable, so pg_dump pays no round trip per table.
     if (mode != LockMode::access_share) {
-<<<<<<< HEAD
-      if (table.kind == RelationKind::view) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
       if (table.kind == RelationKind::view && !table.is_materialized_view()) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
         throw_unsupported("LOCK TABLE of a view in a mode other than ACCESS SHARE");
       }
       require_relation_kind(table, RelationKind::table);
@@ -492,37 +467,12 @@ class StatementRunner {
     }
     DdlContext ddl(context_, client_, statement_.source_text, options_.is_only_statement);
     execute(ddl, syntax);
-<<<<<<< HEAD
+    propagate_to_partitions(ddl, *statement_.node);
     finish_catalog_edit(ddl,
                         waits_for_writers(*statement_.node)
                             ? std::optional(choose_exclusion_mode(ddl, *statement_.node))
                             : std::nullopt,
                         conflicts_with_row_locks(*statement_.node));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    check_row_type_changes(ddl);
-    check_indexed_functions(ddl);
-    preserve_text_definitions(ddl);
-    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
-    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
-      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
-                             choose_exclusion_mode(ddl, *statement_.node),
-                             conflicts_with_row_locks(*statement_.node));
-    }
-    ddl.editor.finish();
-=======
-    propagate_to_partitions(ddl, *statement_.node);
-    check_row_type_changes(ddl);
-    check_indexed_functions(ddl);
-    check_published_tables(ddl);
-    preserve_text_definitions(ddl);
-    // These wait for no writer in PostgreSQL, so a client may run them beside its own open block.
-    if (tag != "GRANT" && tag != "REVOKE" && tag != "COMMENT") {
-      wait_for_table_writers(*context_.transaction, list_changed_tables(ddl),
-                             choose_exclusion_mode(ddl, *statement_.node),
-                             conflicts_with_row_locks(*statement_.node));
-    }
-    ddl.editor.finish();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return tag;
   }
 
@@ -579,6 +529,7 @@ void finish_catalog_edit(DdlContext& ddl, std::optional<WriterExclusionMode> exc
                          bool conflicts_with_row_locks) {
   check_row_type_changes(ddl);
   check_indexed_functions(ddl);
+  check_published_tables(ddl);
   preserve_text_definitions(ddl);
   if (exclusion_mode) {
     wait_for_table_writers(*ddl.context.transaction, list_changed_tables(ddl), *exclusion_mode,

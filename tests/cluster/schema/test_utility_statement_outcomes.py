@@ -2,13 +2,13 @@
 
 import contextlib
 import shutil
-<<<<<<< HEAD
+import subprocess
 
 import psycopg
 import pytest
 from cluster import Cluster
 from outcomes import SUCCESS, fetch_value, try_execute
-from postgres_server import run_postgres
+from postgres_server import POSTGRES_BINARY_DIRECTORY, run_postgres
 
 FEATURE_NOT_SUPPORTED = "0A000"
 CREATE_FUNCTION = "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
@@ -94,45 +94,6 @@ def test_table_lock_needs_usage_of_schema(connection):
 def test_view_is_locked_only_in_access_share_mode(connection, mode, expected_sqlstate):
     connection.execute("CREATE TABLE parcels (id int); CREATE VIEW parcel_ids AS TABLE parcels")
     assert try_execute(connection, f"LOCK parcel_ids IN {mode} MODE").sqlstate == expected_sqlstate
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-import subprocess
-
-import psycopg
-import pytest
-from cluster import Cluster
-from outcomes import SUCCESS, fetch_value, try_execute
-from postgres_server import POSTGRES_BINARY_DIRECTORY, run_postgres
-
-FEATURE_NOT_SUPPORTED = "0A000"
-CREATE_FUNCTION = "CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'"
-
-on_both_servers = pytest.mark.parametrize("connection", ["quorate", "control"], indirect=True)
-
-
-@pytest.fixture(scope="module")
-def node(tmp_path_factory):
-    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=1) as cluster:
-        yield cluster.initialize_cluster().nodes[0]
-    shutil.rmtree(cluster.directory / "data")
-
-
-@pytest.fixture(scope="module")
-def postgres_address():
-    with run_postgres() as address:
-        yield address
-
-
-@pytest.fixture
-def connection(request, node):
-    """A connection whose transaction is rolled back after the test."""
-    is_control = getattr(request, "param", None) == "control"
-    address = (
-        request.getfixturevalue("postgres_address") if is_control else node.get_connection_string()
-    )
-    with contextlib.closing(psycopg.connect(address)) as connection:
-        yield connection
-        connection.rollback()
 
 
 @pytest.mark.known_bug("the caller needs EXECUTE on an aggregate's support functions")
@@ -145,27 +106,6 @@ def test_aggregate_calls_support_function_with_privilege_of_its_owner(connection
     )
     outcome = try_execute(connection, "SELECT sum_values(n) FROM generate_series(1, 3) n")
     assert (outcome.sqlstate, outcome.rows) == (SUCCESS, [(6,)])
-
-
-@pytest.mark.known_bug("GRANT and REVOKE by a non-owner give 42501 instead of a warning")
-@pytest.mark.parametrize(
-    ("statement", "expected_warning"),
-    [
-        ("GRANT SELECT ON parcels TO PUBLIC", "01007"),
-        ("REVOKE SELECT ON parcels FROM PUBLIC", "01006"),
-    ],
-    ids=["grant", "revoke"],
-)
-@on_both_servers
-def test_privilege_change_by_grantee_only_warns(connection, statement, expected_warning):
-    connection.execute(
-        "CREATE TABLE parcels (id int); CREATE ROLE clerk; GRANT SELECT ON parcels TO clerk;"
-        "SET ROLE clerk"
-    )
-    warnings = set()
-    connection.add_notice_handler(lambda notice: warnings.add(notice.sqlstate))
-    assert try_execute(connection, statement).sqlstate == SUCCESS
-    assert warnings == {expected_warning}
 
 
 @pytest.mark.known_bug("a dump stores skip_expiry only as an option of tables with a ttl")
@@ -186,20 +126,11 @@ def test_dump_restores_skip_expiry(node, options):
         connection.execute("ALTER TABLE events SET (ttl = '2 days')")
 
 
-@pytest.mark.parametrize(
-    ("mode", "expected_sqlstate"), [("ACCESS SHARE", SUCCESS), ("EXCLUSIVE", FEATURE_NOT_SUPPORTED)]
-)
-def test_view_is_locked_only_in_access_share_mode(connection, mode, expected_sqlstate):
-    connection.execute("CREATE TABLE parcels (id int); CREATE VIEW parcel_ids AS TABLE parcels")
-    assert try_execute(connection, f"LOCK parcel_ids IN {mode} MODE").sqlstate == expected_sqlstate
-
-
 def test_24_enum_labels_fit_between_two_labels(connection):
     connection.execute("CREATE TYPE stage AS ENUM ('first', 'last')")
     statement = "ALTER TYPE stage ADD VALUE 'label_{}' BEFORE 'last'"
     sqlstates = [try_execute(connection, statement.format(index)).sqlstate for index in range(25)]
     assert sqlstates == [SUCCESS] * 24 + ["54000"]
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 
 @pytest.mark.parametrize("sysid", [0, 1, 12345])

@@ -55,9 +55,5 @@ SET plpgsql.print_strict_params = on -- expect 0A000
 SET plpgsql.print_strict_params = off
 CREATE ROLE empty_password PASSWORD 'SCRAM-SHA-256$1:c2FsdA==$ZLuasIkXZj0o2fqXcPLYzzpuBYpt3tJtvx/2hUNTwXo=:F4IbwS68ORUj5EQrkiAz/2EVcQ4SbxB346aV8BbbDbk='
 CREATE ROLE plain_password PASSWORD 'SCRAM-SHA-256$1234'
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 SELECT rolname, left(rolpassword, 19) FROM pg_authid WHERE rolname LIKE '%\_password'
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 DROP ROLE empty_password, plain_password
