@@ -73,18 +73,10 @@ bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Sna
     replay.end_traced_command(/*is_replayable=*/true);
   }
   const State& replayed = *replay.state_;
-<<<<<<< HEAD
   // After READ COMMITTED, a query is certified if it follows a write, which the replay may lack.
   if (!have_equal_accesses(trace, commands, replayed.trace,
                            /*compares_read_kinds=*/read_committed == nullptr) ||
-      !writes.replace_values(replayed.writes)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (!have_equal_accesses(trace, commands, replayed.trace) ||
-      !writes.replace_values(replayed.writes)) {
-=======
-  if (!have_equal_accesses(trace, commands, replayed.trace) ||
       !writes.replace_values(replayed.writes, commands)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return false;
   }
   // For the deadlines of the rows' new versions.

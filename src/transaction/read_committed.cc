@@ -24,63 +24,7 @@ void validate_statement(Transaction::State& state, bool has_negative_answer) {
     std::ignore = state.wait_for_barrier();
   }
   state.reads.append_untraced_reads(reads);
-<<<<<<< HEAD
   state.retry_if_changed({state, *state.get_latest_snapshot()}, reads);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  try {
-    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
-  } catch (const ConflictError&) {
-    state.request_retry(RetryReason::changed_rows);
-    throw;
-  }
-}
-
-// These are few: schema objects, sequences and deadlines.
-void validate_certified_reads(Transaction::State& state, const Snapshot& latest) {
-  if (latest.get_timestamp() >= state.reads.get_earliest_expiry()) {
-    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
-  }
-  const bool has_same_catalog =
-      latest.get_catalog_version() == state.snapshot->get_catalog_version();
-  std::string reads;
-  state.reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    if (!has_same_catalog || !is_schema_key(read.key)) {
-      append_read(reads, read);
-    }
-  });
-  SnapshotComparison(state, latest).validate_reads(reads);
-=======
-  try {
-    SnapshotComparison(state, *state.get_latest_snapshot()).validate_reads(reads);
-  } catch (const ConflictError&) {
-    state.request_retry(RetryReason::changed_rows);
-    throw;
-  }
-}
-
-// These are few: schema objects, sequences and deadlines.
-void validate_certified_reads(Transaction::State& state, const Snapshot& latest) {
-  if (latest.get_timestamp() >= state.reads.get_earliest_expiry()) {
-    throw ConflictError({}, {}, state.snapshot->get_sequence_number());
-  }
-  const bool has_same_catalog =
-      latest.get_catalog_version() == state.snapshot->get_catalog_version();
-  std::string reads;
-  state.reads.visit_recorded_reads([&](const CertifiedRead& read) {
-    if (!has_same_catalog || !is_schema_key(read.key)) {
-      append_read(reads, read);
-    }
-  });
-  // The writes of temporary objects' definitions have no locks.
-  if (const WriteBuffer& writes = state.writes; state.catalog_merger != nullptr) {
-    const auto rows =
-        writes.scan({{}, first_row_key}, ScanDirection::forward, writes.get_position());
-    while (const StoredRow* row = rows ? read_next_row(*rows) : nullptr) {
-      append_read(reads, {.key = row->key});
-    }
-  }
-  SnapshotComparison(state, latest).validate_reads(reads);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace
@@ -97,6 +41,14 @@ void Transaction::State::validate_certified_reads(const Snapshot& latest) const 
       append_read(encoded_reads, read);
     }
   });
+  // The writes of temporary objects' definitions have no locks.
+  if (catalog_merger != nullptr) {
+    const auto rows =
+        writes.scan({{}, first_row_key}, ScanDirection::forward, writes.get_position());
+    while (const StoredRow* row = rows ? read_next_row(*rows) : nullptr) {
+      append_read(encoded_reads, {.key = row->key});
+    }
+  }
   SnapshotComparison(*this, latest).validate_reads(encoded_reads);
 }
 
@@ -245,7 +197,6 @@ void Transaction::State::leave_snapshot(const Snapshot& latest) {
   }
 }
 
-<<<<<<< HEAD
 void Transaction::State::revalidate_reads(const Snapshot& later) {
   QUORATE_ASSERT(!is_in_statement(), "lost locks are requested again within a statement");
   if (read_committed->has_untracked_access || !later.get_catalog_version() ||
@@ -257,15 +208,6 @@ void Transaction::State::revalidate_reads(const Snapshot& later) {
   query_reads.append_recorded_reads(snapshot_reads);
   read_committed->write_reads.append_recorded_reads(snapshot_reads);
   SnapshotComparison(*this, later).validate_reads(snapshot_reads);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-void Transaction::State::validate_query_reads(const Snapshot& later) {
-  compare_with_snapshot(later);
-=======
-void Transaction::State::validate_query_reads(const Snapshot& later) {
-  if (snapshot->get_sequence_number() < later.get_sequence_number()) {
-    compare_with_snapshot(later);
-  }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   read_committed->earlier_reads.validate_reads(later);
   for (ReadView* view : views) {
     view->precedes_lock_loss_ = true;
@@ -287,7 +229,11 @@ void Transaction::State::keep_snapshot() {
 }
 
 void Transaction::skip_plain_read_certification(bool is_enabled) {
-  state_->skips_plain_reads = is_enabled;
+  state_->skips_plain_reads =
+      is_enabled && prepare_skipping_search() == ReadIntent::skipping_search;
+  if (state_->skips_plain_reads) {
+    record_untracked_access();
+  }
 }
 
 void Transaction::keep_snapshot() {

@@ -53,16 +53,12 @@ void validate_scope(Transaction::State& state, ReadScope scope) {
 void Transaction::State::begin_statement_reads() {
   locks.begin_statement();
   has_statement_queried = false;
-<<<<<<< HEAD
+  statement_catalog_snapshot.reset();
   if (read_committed) [[unlikely]] {
     finish_view_reads();
     follows_unlocked_writes = read_committed->has_kept_snapshot &&
                               (writes.get_last_write() != nullptr || locks.has_deferred_locks());
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-  statement_catalog_snapshot.reset();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (is_read_committed() && !read_committed->write_reads.is_empty()) [[unlikely]] {
     finish_write_reads(/*is_discarded=*/false);
   }

@@ -42,17 +42,6 @@ bool Transaction::State::merges_schema_changes() const {
           (is_in_statement() && get_statement_effects().contains(Effect::schema_change)));
 }
 
-void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
-  if (merges_schema_changes() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
-    has_passed_catalog_changes = true;
-    if (is_in_statement() && !statement_catalog_snapshot) {
-      statement_catalog_snapshot = snapshot;
-    }
-  }
-  empty_ranges.clear();
-  snapshot = std::move(latest);
-}
-
 bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest) {
   if (is_snapshot_pinned()) {
     return false;
@@ -68,21 +57,18 @@ bool Transaction::State::move_to_snapshot(std::shared_ptr<const Snapshot> latest
 
 void Transaction::State::replace_snapshot(std::shared_ptr<const Snapshot> latest) {
   ++services.counters.refresh_count;
-<<<<<<< HEAD
+  if (merges_schema_changes() && latest->get_catalog_version() != snapshot->get_catalog_version()) {
+    has_passed_catalog_changes = true;
+    if (is_in_statement() && !statement_catalog_snapshot) {
+      statement_catalog_snapshot = snapshot;
+    }
+  }
   empty_ranges.clear();
   if (is_read_committed() && latest->get_sequence_number() != snapshot->get_sequence_number()) {
     trace.mark_accesses_outdated();
   }
   snapshot = std::move(latest);
   lacks_grants = lacks_holder_commits = has_view_after_grant = false;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  empty_ranges.clear();
-  snapshot = std::move(latest);
-  lacks_grants = false;
-=======
-  replace_snapshot(std::move(latest));
-  lacks_grants = false;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   pending_refresh = PendingRefresh::none;
 }
 

@@ -110,18 +110,10 @@ void charge_writes(Transaction::State& state) {
 void buffer_write(Transaction::State& state, Mutation mutation) {
   QUORATE_ASSERT(!state.is_finished, "transaction is written to after commit()");
   require_primary(state);
-<<<<<<< HEAD
-  // Only rows are locked.
-  if (state.is_read_committed() && !is_row_key(mutation.key) &&
-      !mutation.key.starts_with(index_zone_key_prefix)) [[unlikely]] {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Only rows are locked.
-  if (state.is_read_committed() && !is_row_key(mutation.key)) [[unlikely]] {
-=======
   // Only rows are locked. A schema change that merges decides for itself.
   if (state.is_read_committed() && !is_row_key(mutation.key) &&
+      !mutation.key.starts_with(index_zone_key_prefix) &&
       mutation.kind != MutationKind::log_record && !state.merges_schema_changes()) [[unlikely]] {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     state.keep_snapshot();
   }
   if (mutation.kind == MutationKind::put && !is_key_less(mutation.key, first_row_key)) {
@@ -414,10 +406,6 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   }
   state.locks.acquire_deferred_exclusions();
   state.locks.throw_if_lock_lost();
-  if (state.is_read_committed()) {
-    state.finish_write_reads(/*is_discarded=*/false);
-  }
-  state.locks.validate_reads_under_lost_locks();
   if (state.writes.is_empty() && !state.requires_certification) {
     if (!state.locks.has_explicit_locks()) {
       return {};
@@ -437,15 +425,10 @@ CommitResult Transaction::commit(const CommitOptions& options) {
   state.record_cursor_ranges();
   // A migration's queries decide which rows it converts before it drops their old form.
   // A serializable transaction has such reads from its cursors.
-<<<<<<< HEAD
-  const bool is_migration = state.writes.has_catalog_writes() || state.certifies_queries;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  if (state.writes.has_catalog_writes() ||
-=======
   const bool is_migration =
-      state.writes.has_catalog_writes() &&
-      (state.catalog_merger == nullptr || state.catalog_merger->has_permanent_changes(state));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+      state.certifies_queries ||
+      (state.writes.has_catalog_writes() &&
+       (state.catalog_merger == nullptr || state.catalog_merger->has_permanent_changes(state)));
   if (is_migration ||
       (state.isolation_level == IsolationLevel::serializable && !state.writes.is_empty())) {
     state.reads.add_all(state.query_reads);

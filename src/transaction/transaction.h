@@ -201,7 +201,9 @@ class Transaction {
   void set_isolation_level(IsolationLevel level);
   // Then refresh_snapshot() compares no rows, and existing views keep their snapshots.
   [[nodiscard]] bool is_read_committed() const;
-  // While `is_enabled`, ReadIntent::plain means ReadIntent::uncertified.
+  // While `is_enabled`, ReadIntent::plain means ReadIntent::uncertified, except for reads that must
+  // follow the previous holder of a lock. Enabling it may wait and throw as in
+  // prepare_skipping_search().
   void skip_plain_read_certification(bool is_enabled);
   // Continues a READ COMMITTED transaction at IsolationLevel::snapshot, for a schema statement. A
   // commit with writes then certifies the later queries.

@@ -64,16 +64,12 @@ Transaction TransactionManager::begin(const TransactionOptions& options) {
     }
     barrier_sequence_number = outcome.sequence_number;
   }
-<<<<<<< HEAD
-  const std::uint64_t release_position = options.isolation_level == IsolationLevel::read_committed
-                                             ? services_->lock_client.get_release_position()
-                                             : 0;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   if (options.imported_snapshot != nullptr) [[unlikely]] {
     return {*services_, *options.imported_snapshot, options};
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  const std::uint64_t release_position = options.isolation_level == IsolationLevel::read_committed
+                                             ? services_->lock_client.get_release_position()
+                                             : 0;
   std::shared_ptr<const Snapshot> snapshot = services_->storage.get_snapshot();
   // The node may have discarded its data for a state transfer while this thread was paused.
   if (snapshot->get_sequence_number() < std::max(barrier_sequence_number, SequenceNumber{1})) {
@@ -163,15 +159,10 @@ void TransactionManager::wait_for_submissions(const TransactionClient* client) {
 std::vector<QueuedLock> TransactionManager::list_locks(TransactionClient* client) {
   wait_for_submissions(client);
   throw_if_interrupted(client);
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return services_->lock_client.list_locks();
-=======
   return list_applied_locks();
 }
 
 std::vector<QueuedLock> TransactionManager::list_applied_locks() {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   std::vector<QueuedLock> locks = services_->lock_client.list_locks();
   // A request without a boot has not reached the sequencer, so it is in no queue yet.
   std::erase_if(locks, [](const QueuedLock& lock) { return lock.request.boot == BootId{}; });

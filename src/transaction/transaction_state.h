@@ -66,7 +66,8 @@ struct Transaction::State final : RunningTransaction {
 
   // Returns the set that records a read with `intent` now, or null.
   [[nodiscard]] ReadSet* select_read_set(ReadIntent intent) {
-    if (intent == ReadIntent::uncertified || (skips_plain_reads && intent == ReadIntent::plain)) {
+    if (intent == ReadIntent::uncertified ||
+        (skips_plain_reads && intent == ReadIntent::plain && !is_view_under_lock())) {
       return nullptr;
     }
     if (intent == ReadIntent::skipping_search) [[unlikely]] {

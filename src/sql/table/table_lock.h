@@ -64,7 +64,7 @@ inline void lock_committed_table(const StatementContext& context, const Relation
   if (!do_modes_conflict(mode, LockMode::share) &&
       transaction.get_cluster_version() >= ClusterVersion::v4) {
     std::ignore =
-        transaction.get_locks().announce_row_locks(make_referenced_table_key(table.oid), policy);
+        transaction.get_locks().announce_table_use(make_referenced_table_key(table.oid), policy);
   }
   lock_table(transaction, is_table ? *committed : table, mode, policy);
 }

@@ -72,8 +72,8 @@ void ReferenceLocks::add_written_keys(LockRequest& request) {
           : get_max_written_key_size(transaction_.services.lock_client.get_table_size());
   for (const BufferedWrite* write : new_writes) {
     const Mutation& mutation = write->mutation;
-    if (write->run_size == 0 && mutation.kind != MutationKind::discard_range &&
-        is_row_key(mutation.key) && progress_.written_key_size + mutation.key.size() <= max_size &&
+    if (write->run_size == 0 && mutation.kind <= MutationKind::remove && is_row_key(mutation.key) &&
+        progress_.written_key_size + mutation.key.size() <= max_size &&
         writes.find(mutation.key, writes.get_position()) == write &&
         !transaction_.uncommitted_keys.contains_key(mutation.key) &&
         !held_locks_.has_confirmed_lock(mutation.key, LockMode::share_row_exclusive)) {

@@ -117,24 +117,8 @@ bool TransactionLocks::reacquire_lost_locks() {
   if (write_dependencies_) {
     write_dependencies_->validate_statements(*latest, /*includes_locked=*/true);
   }
-<<<<<<< HEAD
   // Another holder may have left the locked keys unchanged, and written what they protect.
   transaction_.revalidate_reads(*latest);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  // Another holder of a row lock may have left the row unchanged, and written what it protects.
-  if (std::ranges::any_of(
-          lost_locks, [](const HeldLock* lock) { return lock->granted_versions.has_value(); })) {
-    transaction_.validate_query_reads(*latest);
-  }
-=======
-  // Another holder of a row lock may have left the row unchanged, and written what it protects.
-  if (std::ranges::any_of(
-          lost_locks, [](const HeldLock* lock) { return lock->granted_versions.has_value(); })) {
-    transaction_.validate_query_reads(*latest);
-    reacquisition_snapshot_ = latest;
-    transaction_.pending_refresh = PendingRefresh::required;
-  }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // Last, so that an interrupted validation leaves the locks lost.
   for (std::size_t index = 0; index < handles.size(); ++index) {
     lost_locks[index]->handle = std::move(handles[index]);
@@ -332,10 +316,7 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
   WriteDependencies::Statement statement = dependencies.take_statement(acquisition.request);
   // The commit need not wait for rows that the statement locks.
   implicit_locks_.get_referenced_rows() = {};
-<<<<<<< HEAD
   implicit_locks_.get_rekeyed_rows() = {};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
   // A round trip for the table alone would prolong the block's row locks.
   if (statement.locks_only_tables && get_request_count() > 0) {
     for (KeyInterval& table : std::exchange(acquisition.request.intervals, {})) {
@@ -344,7 +325,6 @@ WriteLockResult TransactionLocks::lock_statement_writes() {
       }
     }
   }
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   const bool needs_request = !acquisition.request.intervals.empty();
   const bool has_grant = std::exchange(has_due_grant_, false) || needs_request;
   write_request_count_ += has_grant ? 1 : 0;
@@ -436,12 +416,6 @@ void TransactionLocks::prepare_view_change() {
   }
 }
 
-void TransactionLocks::validate_reads_under_lost_locks() {
-  if (reacquisition_snapshot_) [[unlikely]] {
-    transaction_.validate_query_reads(*reacquisition_snapshot_);
-  }
-}
-
 void TransactionLocks::validate_unlocked_writes() const {
   if (write_dependencies_) {
     write_dependencies_->validate_statements(*transaction_.snapshot, /*includes_locked=*/false);
@@ -468,18 +442,8 @@ void TransactionLocks::release_locks_after(std::uint64_t position) {
 void TransactionLocks::roll_back_locks(std::uint64_t position) {
   const auto is_later = [&](const auto& entry) { return entry.second.position > position; };
   std::erase_if(writer_exclusions_, is_later);
-<<<<<<< HEAD
-  std::erase_if(row_lock_announcements_, is_later);
-  if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  std::erase_if(row_lock_announcements_, is_later);
-  finish_retry();
-  if (get_position() > position) {
-=======
   std::erase_if(table_announcements_, is_later);
-  finish_retry();
-  if (get_position() > position) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  if (deferred_write_locks_ && deferred_write_locks_->release_undone_locks(position)) {
     requester_.get_session().has_unconfirmed_release_ = true;
   }
   if (std::max(held_locks_.get_position(), reference_locks_.get_position()) > position) {
@@ -729,16 +693,8 @@ void TransactionLocks::acquire_deferred_exclusions() {
   }
 }
 
-<<<<<<< HEAD
-bool TransactionLocks::announce_row_locks(std::string key, LockWaitPolicy policy) {
-  if (row_lock_announcements_.contains(key)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-bool TransactionLocks::announce_row_locks(std::string key) {
-  if (row_lock_announcements_.contains(key)) {
-=======
-bool TransactionLocks::announce_table_use(std::string key) {
+bool TransactionLocks::announce_table_use(std::string key, LockWaitPolicy policy) {
   if (table_announcements_.contains(key)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return true;
   }
   constexpr LockMode mode = LockMode::row_exclusive;
@@ -755,13 +711,7 @@ bool TransactionLocks::announce_table_use(std::string key) {
   if (must_wait) {
     throw_if_lock_failed(requester_.wait_for_decision(*handle));
   }
-<<<<<<< HEAD
-  row_lock_announcements_[std::move(key)] = make_table_key_lock(std::move(handle));
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  row_lock_announcements_[std::move(key)] = {std::move(handle), get_position()};
-=======
-  table_announcements_[std::move(key)] = {std::move(handle), get_position()};
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  table_announcements_[std::move(key)] = make_table_key_lock(std::move(handle));
   return !must_wait || transaction_.get_latest_snapshot()->get_catalog_version() ==
                            transaction_.snapshot->get_catalog_version();
 }

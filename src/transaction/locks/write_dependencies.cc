@@ -37,16 +37,22 @@ void check_interrupts(TransactionClient* client) {
   throw_if_interrupted(client);
 }
 
-// Whether the statement has writes, and all of them are rolled back.
+// Whether the statement has single puts or removals, and all of them are rolled back.
+// WriteBuffer::find() knows no other writes.
 bool is_undone(const WriteBuffer& writes, const WriteDependencies::Statement& statement) {
+  bool has_undone_write = false;
   for (const BufferedWrite* write = writes.load_write(statement.last_write);
        write != nullptr && write->position >= statement.start.write_count;
        write = writes.load_write(write->previous_write)) {
+    if (write->mutation.kind > MutationKind::remove || write->run_size != 0) {
+      continue;
+    }
     if (writes.find(write->mutation.key, {write->position + 1}) == write) {
       return false;
     }
+    has_undone_write = true;
   }
-  return statement.last_write != nullptr;
+  return has_undone_write;
 }
 
 }  // namespace
@@ -198,28 +204,8 @@ bool WriteDependencies::add_required_locks(LockRequest& request, std::size_t max
   return !is_widened;
 }
 
-<<<<<<< HEAD
 bool WriteDependencies::make_request(Statement& statement, LockRequest& request) {
   if (const BufferedWrite* write = transaction_.writes.get_last_write();
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
-  const WriteBuffer& writes = transaction_.writes;
-  Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
-                      .start = std::exchange(start_, writes.get_position()),
-                      .existing_keys = existing_keys_.take_intervals(),
-                      .searches = searches_.take_intervals()};
-  if (const BufferedWrite* write = writes.get_last_write();
-=======
-WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& request) {
-  const WriteBuffer& writes = transaction_.writes;
-  Statement statement{.snapshot_sequence_number = transaction_.snapshot->get_sequence_number(),
-                      .start = std::exchange(start_, writes.get_position()),
-                      .existing_keys = existing_keys_.take_intervals(),
-                      .searches = searches_.take_intervals(),
-                      .guarded_searches = guarded_searches_.take_intervals(),
-                      .predecessor_searches = std::exchange(predecessor_searches_, {})};
-  if (const BufferedWrite* write = writes.get_last_write();
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       write != nullptr && write->position >= statement.start.write_count) {
     statement.last_write = write;
   }
@@ -232,17 +218,9 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
           : reduced_locked_row_count;
   const std::size_t max_key_count = limit - std::min(limit, held_locks_.get_interval_count());
   require_write_locks(statement, max_key_count);
-<<<<<<< HEAD
   const bool is_exact = add_required_locks(request, max_key_count);
-  for (const std::string& key : table_keys_) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  add_required_locks(request, max_key_count);
-  for (const std::string& key : table_keys) {
-=======
-  add_required_locks(request, max_key_count);
   statement.locks_only_tables = request.intervals.empty();
-  for (const std::string& key : table_keys) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  for (const std::string& key : table_keys_) {
     // Using a request of an earlier run for this key would keep its rows locked.
     if (constexpr LockMode mode = LockMode::row_exclusive;
         !held_locks_.use_retained_lock(key, mode)) {
@@ -270,6 +248,8 @@ WriteDependencies::Statement WriteDependencies::take_statement(LockRequest& requ
                       .start = std::exchange(start_, writes.get_position()),
                       .existing_keys = existing_keys_.take_intervals(),
                       .searches = searches_.take_intervals(),
+                      .guarded_searches = guarded_searches_.take_intervals(),
+                      .predecessor_searches = std::exchange(predecessor_searches_, {}),
                       .locks_existing_keys = std::exchange(locks_existing_keys_, false)};
   due_position_ = start_;
   if (has_ranges(statement.existing_keys)) {
@@ -331,27 +311,20 @@ std::optional<std::string> WriteDependencies::find_changed_key(const Statement& 
   if (versions != statement.written_versions) {
     return changed_key;
   }
-<<<<<<< HEAD
   for (const KeyInterval& range : statement.searches.get_intervals()) {
     if (auto key = includes_searches ? find_row(later, range, is_new) : std::nullopt) {
       return key;
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  for (const KeyInterval& range : statement.searches.get_intervals()) {
+    }
+  }
+  for (const KeyInterval& range : statement.guarded_searches.get_intervals()) {
     if (auto key = find_row(later, range, is_new)) {
       return key;
-=======
-  for (const KeyIntervalSet* searches : {&statement.searches, &statement.guarded_searches}) {
-    for (const KeyInterval& range : searches->get_intervals()) {
-      if (auto key = find_row(later, range, is_new)) {
-        return key;
-      }
     }
   }
   for (const KeyInterval& range : statement.predecessor_searches) {
     const auto rows = later.scan(range.get_range(), ScanDirection::reverse);
     if (const StoredRow* row = read_next_row(*rows); row != nullptr && is_new(*row)) {
       return std::string(row->key);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
   return find_removed_key(statement, later);
@@ -379,11 +352,6 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
   // The client has seen what an undone statement read, and no read-set has its written keys.
   const bool includes_undone = includes_locked || transaction_.writes.has_catalog_writes();
   for (const Statement& statement : statements_) {
-<<<<<<< HEAD
-    if (!(includes_undone || statement.has_unlocked_keys) ||
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (!(includes_locked || statement.has_unlocked_keys) ||
-=======
     // A comparison of snapshots does not show the removal of an absent key by another writer.
     if (!includes_locked && statement.has_unlocked_keys) {
       const auto certify_range = [this](const KeyInterval& range) {
@@ -392,40 +360,17 @@ void WriteDependencies::validate_statements(const Snapshot& later, bool includes
       std::ranges::for_each(statement.guarded_searches.get_intervals(), certify_range);
       std::ranges::for_each(statement.predecessor_searches, certify_range);
     }
-    if (!(includes_locked || statement.has_unlocked_keys || statement.has_generated_keys) ||
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    const bool lacks_locks = statement.has_unlocked_keys || statement.has_generated_keys;
+    if (!(includes_undone || lacks_locks) ||
         statement.snapshot_sequence_number == later.get_sequence_number()) {
       continue;
     }
-<<<<<<< HEAD
-    if (!(is_undone(transaction_.writes, statement)
-              ? includes_undone
-              : includes_locked || statement.has_unlocked_keys)) {
+    if (!(is_undone(transaction_.writes, statement) ? includes_undone
+                                                    : includes_locked || lacks_locks)) {
       continue;
     }
     if (auto key = find_changed_key(statement, later,
                                     includes_locked || statement.has_unlocked_searches)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    const BufferedWrite* write = statement.last_write;
-    const bool is_undone =
-        write != nullptr &&
-        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
-    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
-=======
-    // find() knows only single puts and removals. A statement without one is always validated.
-    const BufferedWrite* write = statement.last_write;
-    const auto is_in_statement = [&] {
-      return write != nullptr && write->position >= statement.start.write_count;
-    };
-    while (is_in_statement() &&
-           (write->mutation.kind > MutationKind::remove || write->run_size != 0)) {
-      write = write->previous_write;
-    }
-    const bool is_undone =
-        is_in_statement() &&
-        transaction_.writes.find(write->mutation.key, {write->position + 1}) != write;
-    if (auto key = is_undone ? std::nullopt : find_changed_key(statement, later)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
       throw ConflictError(*std::move(key), {}, statement.snapshot_sequence_number);
     }
   }
