@@ -68,7 +68,7 @@ enum class MutationKind : std::uint8_t {
   remove,
   // Removes [key, value), which no later transaction reads or writes. Not certified.
   discard_range,
-  // Only readers of the log see it. See transaction/workspace/log_record.h. Cluster version 4.
+  // Only readers of the log see it. See transaction/workspace/log_record.h. Cluster version 6.
   log_record,
 };
 

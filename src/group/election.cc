@@ -280,10 +280,10 @@ View Election::make_elected_view(bool is_unanimous) {
                  context_.disk.get_synced_state().promised_epoch);
   View view = get_view();
   view.sequencer = context_.identity.node;
-  if (is_unanimous && !view.is_seed() && view.cluster_version >= ClusterVersion::v4) {
-    view.history_epoch = context_.get_promised_epoch();
-  }
-  if (is_unanimous && view.cluster_version >= ClusterVersion::v4) {
+  if (is_unanimous && view.cluster_version >= ClusterVersion::v6) {
+    if (!view.is_seed()) {
+      view.history_epoch = context_.get_promised_epoch();
+    }
     context_.start_position_history(view);
   }
   // No node of the new configuration has its old vote, so the previous one has no quorum left.

@@ -174,6 +174,8 @@ std::optional<Batch> Membership::take_view_change() {
     }
     if (view.cluster_version >= ClusterVersion::v4) {
       view.previous_nodes = view.nodes;
+    }
+    if (view.cluster_version >= ClusterVersion::v6) {
       view.mutations = proposed_mutations_;
     }
     view = replace_configuration(std::move(view), *std::exchange(proposed_nodes_, std::nullopt));
@@ -253,7 +255,7 @@ void Membership::raise_cluster_version(View& view) const {
   version = std::max(version, ClusterVersion::v3);
   if (version > view.cluster_version) {
     // The data may be a restored backup of a cluster that went on to issue positions.
-    if (view.cluster_version < ClusterVersion::v4 && version >= ClusterVersion::v4) {
+    if (view.cluster_version < ClusterVersion::v6 && version >= ClusterVersion::v6) {
       context_.start_position_history(view);
     }
     view.cluster_version = version;

@@ -76,12 +76,12 @@ struct View {
   // From cluster version 4 on, a configuration change takes two view entries. From the first until
   // the second, these are the nodes before the change, and every decision needs their quorum too.
   std::vector<ViewNode> previous_nodes;
-  // From cluster version 4 on, the last epoch that copies elected, which may have abandoned
+  // From cluster version 6 on, the last epoch that copies elected, which may have abandoned
   // commits.
   Epoch history_epoch;
-  // From cluster version 4 on.
+  // From cluster version 6 on.
   PositionHistory position_history;
-  // From cluster version 4 on, what this entry commits with a configuration change, uncertified.
+  // From cluster version 6 on, what this entry commits with a configuration change, uncertified.
   std::string mutations;
 
   bool operator==(const View&) const = default;

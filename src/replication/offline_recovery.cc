@@ -159,7 +159,7 @@ absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cl
   state.position = {state.position.epoch + 1, state.position.sequence_number + 1};
   view.sequence_number = state.position.sequence_number;
   const View applied_view = decode_applied_view(state);
-  if (applied_view.cluster_version >= ClusterVersion::v4) {
+  if (applied_view.cluster_version >= ClusterVersion::v6) {
     PositionHistory& history = view.position_history = applied_view.position_history;
     // The first election chooses the new history's first position.
     if (!applied_view.is_seed()) {

@@ -127,7 +127,7 @@ class Replica {
   // OK once the result is stable. Only the sequencer accepts it, others answer Unavailable, as does
   // a sequencer that first has to hand over because it loses its weight; retry on the current
   // sequencer. Add a node with weight 0, and raise that once the node is synced. From
-  // cluster version 4 on, `mutations` commit atomically with the change, without certification.
+  // cluster version 6 on, `mutations` commit atomically with the change, without certification.
   void change_configuration(ConfigurationEdit edit, StatusCallback callback,
                             std::string mutations = {});
   // See GroupMember::move_sequencer(). A successful handover ends after the callback.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <tuple>
+#include <variant>
 
 #include "common/codec.h"
 #include "runtime/one_shot_event.h"
@@ -21,6 +22,35 @@ struct CallMessage {
   void serialize(auto& archive) { archive(is_reply, call_id, payload); }
 };
 
+// The only call of cluster versions 4 and 5, and its reply.
+struct CancelRequest {
+  std::uint64_t call_id = 0;
+  sql::CancelByKeyRequest request;
+
+  void serialize(auto& archive) { archive(call_id, request); }
+};
+
+struct CancelReply {
+  std::uint64_t call_id = 0;
+
+  void serialize(auto& archive) { archive(call_id); }
+};
+
+using PeerMessage = std::variant<CancelRequest, CancelReply, CallMessage>;
+
+// Returns nullopt if `cluster_version` has no message for the encoded sql::PeerRequest.
+std::optional<PeerMessage> make_request_message(std::uint64_t call_id, const std::string& request,
+                                                ClusterVersion cluster_version) {
+  if (cluster_version >= ClusterVersion::v6) {
+    return CallMessage{.call_id = call_id, .payload = request};
+  }
+  const auto decoded = decode<sql::PeerRequest>(request);
+  if (const auto* cancel_request = std::get_if<sql::CancelByKeyRequest>(&decoded)) {
+    return CancelRequest{call_id, *cancel_request};
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 struct PeerCalls::Call {
@@ -33,6 +63,8 @@ struct PeerCalls::Call {
 std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
                                                   std::optional<std::int32_t> node_index) {
   const ReplicaStatus status = replica_.get_status();
+  const std::uint64_t call_id = next_call_id_++;
+  const auto message = make_request_message(call_id, request, replica_.get_cluster_version());
   Call call;
   for (const ViewNode& node : status.view.nodes) {
     if (node.id == local_node_ || (node_index && node.index != node_index)) {
@@ -40,7 +72,7 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
     }
     const auto peer = std::ranges::find(status.peers, node.descriptor.name, &PeerSummary::name);
     std::string error = "did not answer in time";
-    if (replica_.get_cluster_version() < ClusterVersion::v4) {
+    if (!message) {
       error = "cannot be asked until every node is upgraded";
     } else if (peer == status.peers.end() || !peer->is_reachable) {
       error = "is unreachable";
@@ -51,10 +83,9 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
   }
   if (!call.pending_indexes.empty()) {
     std::unique_lock lock(mutex_);
-    const std::uint64_t call_id = next_call_id_++;
     pending_calls_.emplace(call_id, &call);
     for (const auto& [node, index] : call.pending_indexes) {
-      replica_.send_direct_message(node, encode(CallMessage{false, call_id, request}));
+      replica_.send_direct_message(node, encode(*message));
     }
     lock.unlock();
     std::ignore = call.completion.wait_for(reply_timeout);
@@ -65,24 +96,34 @@ std::vector<sql::PeerReply> PeerCalls::call_peers(const std::string& request,
 }
 
 void PeerCalls::handle_message(sql::Engine& engine, NodeId sender, std::string_view payload) {
-  auto message = decode<CallMessage>(payload);
-  if (!message.is_reply) {
-    thread_.post([this, &engine, sender, call_id = message.call_id,
-                  request = decode<sql::PeerRequest>(message.payload)] {
-      replica_.send_direct_message(
-          sender,
-          encode(CallMessage{true, call_id, sql::serve_peer_request(engine.get_state(), request)}));
+  auto message = decode<PeerMessage>(payload);
+  if (const auto* cancel = std::get_if<CancelRequest>(&message)) {
+    std::ignore = sql::serve_peer_request(engine.get_state(), cancel->request);
+    replica_.send_direct_message(sender, encode(PeerMessage(CancelReply{cancel->call_id})));
+  } else if (const auto* reply = std::get_if<CancelReply>(&message)) {
+    record_reply(sender, reply->call_id, {});
+  } else if (auto& call = std::get<CallMessage>(message); call.is_reply) {
+    record_reply(sender, call.call_id, std::move(call.payload));
+  } else {
+    thread_.post([this, &engine, sender, call_id = call.call_id,
+                  request = decode<sql::PeerRequest>(call.payload)] {
+      const CallMessage response{.is_reply = true,
+                                 .call_id = call_id,
+                                 .payload = sql::serve_peer_request(engine.get_state(), request)};
+      replica_.send_direct_message(sender, encode(PeerMessage(response)));
     });
-    return;
   }
+}
+
+void PeerCalls::record_reply(NodeId sender, std::uint64_t call_id, std::string payload) {
   const std::lock_guard lock(mutex_);
-  const auto position = pending_calls_.find(message.call_id);
+  const auto position = pending_calls_.find(call_id);
   if (position == pending_calls_.end()) {
     return;
   }
   Call& call = *position->second;
   if (const auto entry = call.pending_indexes.extract(sender)) {
-    call.replies[entry.mapped()].payload = std::move(message.payload);
+    call.replies[entry.mapped()].payload = std::move(payload);
     call.replies[entry.mapped()].error.clear();
     if (call.pending_indexes.empty()) {
       call.completion.signal();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <string_view>
@@ -28,11 +29,13 @@ class PeerCalls {
  private:
   struct Call;
 
+  void record_reply(NodeId sender, std::uint64_t call_id, std::string payload);
+
   Replica& replica_;
   const NodeId local_node_;
-  std::mutex mutex_;
   // A reply to an earlier process must match no call.
-  std::uint64_t next_call_id_ = generate_random_id();
+  std::atomic<std::uint64_t> next_call_id_ = generate_random_id();
+  std::mutex mutex_;
   absl::flat_hash_map<std::uint64_t, Call*> pending_calls_;
   // A list of thousands of sessions would delay the protocol thread.
   WorkerThread thread_{"peer-calls"};

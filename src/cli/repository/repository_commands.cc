@@ -195,7 +195,7 @@ void back_up_to_repository(const Configuration& configuration, const std::string
   const auto description =
       client.call_node(source_name, BeginIncrementalBackupRequest{}, checkpoint_timeout);
   if (absl::IsInvalidArgument(description.status())) {
-    throw OperationError("--repository needs a node of release 0.4 or later: {}",
+    throw OperationError("--repository needs a node of release 0.6 or later: {}",
                          get_message(description.status()));
   }
   const BackupRecord backup{source_name, require_value(description)};

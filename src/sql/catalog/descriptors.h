@@ -33,7 +33,7 @@ using StorageId = Identifier<struct StorageIdTag>;
 using ColumnIndex = std::uint16_t;
 
 inline constexpr std::string_view administrator_role_name = "admin";
-// "quorate", the only database below cluster version 4.
+// "quorate", the only database below cluster version 6.
 inline constexpr Oid default_database_oid = 5;
 inline constexpr Oid administrator_role_oid = 10;
 inline constexpr Oid pg_catalog_schema_oid = 11;
