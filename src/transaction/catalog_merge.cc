@@ -14,7 +14,7 @@ namespace quorate {
 
 void CatalogMerge::enable_merges(CatalogMerger& merger) {
   if (!state_.is_replay && state_.allows_revalidation && !state_.writes.has_catalog_writes() &&
-      transaction_.get_cluster_version() >= ClusterVersion::v4) {
+      transaction_.get_cluster_version() >= ClusterVersion::v6) {
     state_.catalog_merger = &merger;
   }
 }

@@ -18,7 +18,7 @@ class CatalogMerge {
   explicit CatalogMerge(Transaction& transaction)
       : transaction_(transaction), state_(*transaction.state_) {}
 
-  // `merger` must outlive the transaction. Has no effect below cluster version 4, or once the
+  // `merger` must outlive the transaction. Has no effect below cluster version 6, or once the
   // transaction has written the catalog without a merger.
   void enable_merges(CatalogMerger& merger);
   // Has no effect once a schema change relies on the merger.

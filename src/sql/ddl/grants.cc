@@ -256,8 +256,8 @@ void grant_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statement) {
       for (const Node* object : QUORATE_NODES(statement, objects)) {
         const std::uint16_t privileges =
             parse_privileges(statement, all_database_privileges, "database");
-        // Below version 4, PUBLIC cannot have lost CONNECT.
-        if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v4 &&
+        // Below version 6, PUBLIC cannot have lost CONNECT.
+        if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v6 &&
             statement.is_grant != 0 && privileges == combine_privileges(Privilege::connect) &&
             ddl.catalog.resolve_database(get_string(*object)).oid == default_database_oid) {
           continue;

@@ -273,8 +273,8 @@ void alter_role_setting(DdlContext& ddl, const PgQuery__AlterRoleSetStmt& statem
   }
   if (*statement.database != '\0') {
     const Database& database = ddl.catalog.resolve_database(statement.database);
-    // Below version 4, the role's own settings are those of the only database.
-    if (ddl.context.transaction->get_cluster_version() >= ClusterVersion::v4 ||
+    // Below version 6, the role's own settings are those of the only database.
+    if (ddl.context.transaction->get_cluster_version() >= ClusterVersion::v6 ||
         database.oid != default_database_oid) {
       require_cluster_version(ddl, ClusterVersion::v6, "changing a database");
       return edit_database_settings(ddl, database, role.oid, *statement.setstmt);

@@ -76,7 +76,7 @@ AcquiredSlot::AcquiredSlot(TransactionManager& manager, std::string_view name,
       slot_{std::string(name)},
       lock_(client.get_process_id()) {
   validate_slot_name(name);
-  if (manager.begin().get_cluster_version() < ClusterVersion::v4) {
+  if (manager.begin().get_cluster_version() < ClusterVersion::v6) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
                    "replication slots are unavailable until every node is upgraded");
   }

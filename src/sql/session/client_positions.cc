@@ -20,9 +20,9 @@ std::string read_last_position(SessionState& session) {
   }
   // A restore to an earlier version could not record which positions it abandons.
   if (session.environment.get_engine().transaction_manager.get_applied_cluster_version() <
-      ClusterVersion::v4) {
+      ClusterVersion::v6) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   fmt::format("{} requires cluster version 4", last_position_setting))
+                   fmt::format("{} requires cluster version 6", last_position_setting))
         .with_hint("Upgrade every node first.");
   }
   return format_last_position(session);

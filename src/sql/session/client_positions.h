@@ -15,7 +15,7 @@ inline constexpr std::string_view min_position_setting = "quorate.min_sequence_n
 // The value of last_position_setting in a list of all settings.
 [[nodiscard]] std::string format_last_position(Session::State& session);
 // The same for a client that asks for it by name. Throws 25001 if the value would lack the writes
-// of the current implicit transaction, and 55000 below cluster version 4.
+// of the current implicit transaction, and 55000 below cluster version 6.
 [[nodiscard]] std::string read_last_position(Session::State& session);
 
 }  // namespace quorate::sql

@@ -84,7 +84,7 @@ const Database& resolve_login_database(const Catalog& catalog, const StartupRequ
                                        ClusterVersion cluster_version) {
   const Role& role = resolve_login_role(catalog, request);
   const Database& database = catalog.resolve_database(request.database_name);
-  if (database.oid != default_database_oid && cluster_version < ClusterVersion::v4) {
+  if (database.oid != default_database_oid && cluster_version < ClusterVersion::v6) {
     throw_sql_error(SqlState::invalid_catalog_name,
                     "database \"{}\" does not exist until every node is upgraded", database.name);
   }

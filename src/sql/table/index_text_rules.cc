@@ -6,7 +6,7 @@
 namespace quorate::sql {
 
 void assign_text_rules(const Relation& table, Index& index, StatementContext& context) {
-  if (context.transaction->get_cluster_version() < ClusterVersion::v4) {
+  if (context.transaction->get_cluster_version() < ClusterVersion::v6) {
     return;
   }
   // Rows must stay reachable under any version of ICU.

@@ -87,7 +87,7 @@ void list_events(StatementContext& context, RowSink emit_row) {
 }  // namespace
 
 std::string write_audit_event(Transaction& transaction, AuditEvent event) {
-  if (transaction.get_cluster_version() < ClusterVersion::v4) {
+  if (transaction.get_cluster_version() < ClusterVersion::v6) {
     return {};
   }
   std::string key = generate_event_key();

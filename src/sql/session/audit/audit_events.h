@@ -28,7 +28,7 @@ struct AuditEvent {
   }
 };
 
-// Writes the event with the current time, and returns its key. Below cluster version 4, writes
+// Writes the event with the current time, and returns its key. Below cluster version 6, writes
 // nothing and returns an empty string.
 std::string write_audit_event(Transaction& transaction, AuditEvent event);
 // The same as mutations, for a log entry that is no transaction's.

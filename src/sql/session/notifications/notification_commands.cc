@@ -25,8 +25,9 @@ void append_notification(SessionState& session, std::string_view channel,
     throw SqlError(SqlState::invalid_parameter_value, "payload string too long");
   }
   const StatementContext& context = session.environment.get_context();
-  if (context.transaction->get_cluster_version() < ClusterVersion::v4) {
-    throw_unsupported("NOTIFY below cluster version 4");
+  if (context.transaction->get_cluster_version() < ClusterVersion::v6) {
+    throw SqlError(SqlState::object_not_in_prerequisite_state,
+                   "NOTIFY is unavailable until every node is upgraded");
   }
   session.record_effect(Effect::notification);
   context.transaction->append_log_record(
