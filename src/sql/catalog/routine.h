@@ -119,7 +119,7 @@ struct Routine {
   // Whether its attributes let a query contain its body instead of a call.
   [[nodiscard]] bool may_be_inlined() const {
     return language == RoutineLanguage::sql && !is_strict && !is_security_definer &&
-           settings.size() == (has_standard_body ? 1 : 0) &&
+           settings.empty() && (!has_standard_body || has_qualified_body) &&
            !(returns_set && volatility == Volatility::volatile_call);
   }
   // The input types in parentheses: "(integer,text)".

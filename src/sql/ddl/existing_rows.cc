@@ -11,7 +11,6 @@
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/index_text_rules.h"
-#include "sql/table/owner_scope.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
@@ -120,30 +119,7 @@ std::optional<std::string> build_index(StatementContext& context, const Relation
 
 std::optional<std::string> copy_to_next_storage(StatementContext& context, const Relation& table,
                                                 const ScanStep& step) {
-<<<<<<< HEAD
   const MaintenanceScope maintenance(context, table.access.owner);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  std::optional<OwnerScope> owner;
-  // The expression of an ALTER TABLE runs as that statement's role.
-  if (const auto& rewrite = table.column_rewrite;
-      !rewrite ||
-      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
-          ResolvedKind::column) {
-    owner.emplace(context, table);
-  }
-=======
-  std::optional<OwnerScope> owner;
-  // The expression of an ALTER TABLE runs as that statement's role.
-  if (const auto& rewrite = table.column_rewrite;
-      !rewrite ||
-      load_expression(rewrite->expression, table, rewrite->column.type, context)->kind ==
-          ResolvedKind::column) {
-    owner.emplace(context, table);
-  }
-  // An online step has no CatalogEditor, but its index expressions must run as in one.
-  const ScopedAssignment edit_id(context.catalog_edit_id,
-                                 std::max<std::uint64_t>(context.catalog_edit_id, 1));
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   const RowMirror mirror(table, context);
   const Constraint* pending_key =
       table.has_pending_primary_key() ? table.find_primary_key() : nullptr;

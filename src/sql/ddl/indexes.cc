@@ -2,6 +2,7 @@
 
 #include "sql/analysis/column_names.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/token_classes.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
@@ -13,7 +14,6 @@
 #include "sql/system/system_tables.h"
 #include "sql/table/exclusion_check.h"
 #include "sql/table/index_text_rules.h"
-#include "sql/table/owner_scope.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/postgresql_objects.h"
 #include "transaction/catalog_merge.h"
@@ -226,7 +226,7 @@ void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constr
   }
   if (is_exclusion) {
     const Relation& indexed = ddl.catalog.get_relation(table_oid);
-    const OwnerScope owner(ddl.context, indexed);
+    const MaintenanceScope maintenance(ddl.context, indexed.access.owner);
     const ExclusionCheck check(indexed, *indexed.find_index(index_oid), ddl.context);
     visit_existing_rows(ddl.context, indexed,
                         [&](const Row& row) { check.require_no_conflict(row, ddl.context); });

@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/schema_objects.h"
@@ -11,7 +12,6 @@
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
-#include "sql/table/owner_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -42,13 +42,8 @@ std::uint64_t populate_view(DdlContext& ddl, const Relation& view) {
   }
   transaction.skip_plain_read_certification(ddl.context.is_snapshot_current);
   const absl::Cleanup certify_reads = [&] { transaction.skip_plain_read_certification(false); };
-  const OwnerScope owner(ddl.context, view);
-  std::uint64_t row_count = 0;
-  ddl.get_client().preserve_settings([&] {
-    row_count =
-        fill_table(ddl, view, create_plan(*load_view_query(view, ddl.context), ddl.context), {});
-  });
-  return row_count;
+  const MaintenanceScope maintenance(ddl.context, view.access.owner);
+  return fill_table(ddl, view, create_plan(*load_view_query(view, ddl.context), ddl.context), {});
 }
 
 void require_concurrent_refresh(const Relation& view,

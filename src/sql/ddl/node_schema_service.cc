@@ -43,7 +43,6 @@ bool NodeSchemaService::is_table_dropped(Oid table_oid) try {
   return false;
 }
 
-<<<<<<< HEAD
 IndexReport NodeSchemaService::check_all_indexes(const std::function<void()>& check_interrupts,
                                                  std::size_t thread_count, bool is_periodic) {
   struct TableDropped : std::exception {};
@@ -94,34 +93,6 @@ IndexReport NodeSchemaService::check_all_indexes(const std::function<void()>& ch
 std::unique_ptr<RoutineRunner> NodeSchemaService::create_routine_runner(
     StatementContext& context) const {
   return features_.create_routine_runner(context);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-const FunctionRegistry& NodeSchemaService::get_standalone_functions() const {
-  static const FunctionRegistry functions = [] {
-    FunctionRegistry registry = make_builtin_registry();
-    register_catalog_functions(registry);
-    return registry;
-  }();
-  return functions;
-=======
-const FunctionRegistry& NodeSchemaService::get_standalone_functions() const {
-  static const FunctionRegistry functions = [] {
-    FunctionRegistry registry = make_builtin_registry();
-    register_catalog_functions(registry);
-    registry.add_function(
-        "current_user", {}, types::name,
-        [](const FunctionCall& call) {
-          const StatementContext& context = call.context.get_service<SchemaSession>().get_context();
-          // Without a session, only a table owner's code has a role.
-          if (context.defining_role_oid == 0) {
-            throw_unsupported("function current_user");
-          }
-          return Value::from_string(context.catalog->resolve_role(context.defining_role_oid).name);
-        },
-        {.volatility = Volatility::stable});
-    return registry;
-  }();
-  return functions;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 }
 
 }  // namespace quorate::sql

@@ -13,12 +13,8 @@
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/scan_partitions.h"
-<<<<<<< HEAD
 #include "sql/ddl/schema_objects.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/ddl/sorted_step.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/ddl/step_client.h"
 #include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
@@ -638,15 +634,9 @@ bool try_rewrite_column_online(DdlContext& ddl, const Relation& table, ColumnInd
                                const Column& column, const ResolvedExpression& expression) {
   if (!can_change_online(ddl, table) || !table.list_pending_oids().empty() ||
       !can_mirror_column(ddl.context, table, position) || !is_self_contained(expression) ||
-<<<<<<< HEAD
+      may_read_unrecorded_setting(expression, table, ddl.context) ||
       may_print_iso_interval(expression, ddl.context) ||
       !list_row_type_indexes(ddl.editor, table).empty()) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      may_print_iso_interval(expression, ddl.context)) {
-=======
-      may_read_unrecorded_setting(expression, table, ddl.context) ||
-      may_print_iso_interval(expression, ddl.context)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     return false;
   }
   start_column_rewrite(ddl, table, position, column, expression);

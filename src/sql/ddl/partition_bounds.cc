@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
@@ -12,7 +13,6 @@
 #include "sql/ddl/table_elements.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_text_rules.h"
-#include "sql/table/owner_scope.h"
 #include "sql/table/partition_hash.h"
 #include "sql/table/partitions.h"
 
@@ -171,7 +171,7 @@ void validate_partition_rows(DdlContext& ddl, const Relation& table) {
         list_ancestors(ddl.catalog, *member).size() <= max_partition_depth + 1,
         program_limit_exceeded,
         fmt::format("partitions can be nested at most {} levels deep", max_partition_depth));
-    const OwnerScope owner(ddl.context, *member);
+    const MaintenanceScope maintenance(ddl.context, member->access.owner);
     const PartitionConstraint constraint(*member, ddl.context);
     visit_existing_rows(ddl.context, *member, [&](const Row& row) {
       if (!constraint.is_satisfied(row, *ddl.context.evaluation)) {

@@ -9,7 +9,6 @@
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/statements.h"
 #include "sql/statistics/statistics_service.h"
-#include "sql/table/owner_scope.h"
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {
@@ -24,19 +23,11 @@ bool has_option(const PgQuery__VacuumStmt& statement, std::string_view name) {
 std::set<Oid> resolve_tables(const PgQuery__VacuumStmt& statement, StatementContext& context) {
   std::set<Oid> oids;
   const auto add_table = [&](const Relation& relation) {
-<<<<<<< HEAD
     if (relation.kind == RelationKind::table &&
         !is_other_temporary_schema(context.catalog->get_schema(relation.schema_oid).name,
                                    context.search_path)) {
-      oids.insert(relation.oid);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (relation.kind == RelationKind::table) {
-      oids.insert(relation.oid);
-=======
-    if (relation.kind == RelationKind::table) {
       std::ranges::transform(list_partition_tree(*context.catalog, relation),
                              std::inserter(oids, oids.end()), &Relation::oid);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   };
   if (statement.n_rels == 0) {

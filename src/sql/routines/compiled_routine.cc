@@ -36,15 +36,11 @@ class RoutineCache {
     if (const auto entry = routines_.find(key); entry != routines_.end()) {
       for (const CompiledPointer& routine : entry->second) {
         if (std::ranges::equal(routine->argument_types, argument_types) &&
-<<<<<<< HEAD
             routine->uses_default_settings == context.evaluation->uses_default_settings &&
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
             std::ranges::equal(routine->argument_types, argument_types, {}, &Type::domain_oid,
                                &Type::domain_oid) &&
             std::ranges::equal(routine->argument_types, argument_types, {}, &Type::collation,
                                &Type::collation) &&
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
             routine->stamp.try_reuse(context)) {
           return routine;
         }
@@ -256,15 +252,19 @@ void CompiledRoutine::resolve_types(const TriggerCall* trigger, StatementContext
   }
 }
 
+std::shared_ptr<const BoundNames> CompiledRoutine::find_effective_names(
+    StatementContext& context) const {
+  return bound_names != nullptr && !is_binding_deferred(routine, context) ? bound_names : nullptr;
+}
+
 const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex index,
                                                               std::span<const Value> values,
                                                               bool allows_expression,
                                                               StatementContext& context) {
-  const bool is_bound = bound_names != nullptr && !is_binding_deferred(routine, context);
   auto prepared = boost::make_local_shared<PreparedFragment>(
       program.fragments[index],
       VariableSet{variable_types, values, program.name_conflict, &transition_tables,
-                  is_bound ? bound_names : nullptr},
+                  find_effective_names(context)},
       allows_expression, context);
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));

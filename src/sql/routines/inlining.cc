@@ -51,7 +51,8 @@ std::optional<AnalyzedStatement> RoutineRuntime::analyze_inlinable_body(
   if (!only_reads) {
     return std::nullopt;
   }
-  StatementVariables variables{.name_conflict = compiled.program.name_conflict};
+  StatementVariables variables{.name_conflict = compiled.program.name_conflict,
+                               .bound_names = compiled.find_effective_names(context)};
   for (const VariableUse& use : fragments[0].uses) {
     if (const auto match =
             std::ranges::find(use.matches, use.part_count, &VariableUse::Match::name_count);
@@ -64,8 +65,10 @@ std::optional<AnalyzedStatement> RoutineRuntime::analyze_inlinable_body(
     }
   }
   AnalyzedStatement body;
-  host->run_with_settings(
-      routine, [&] { body = analyze_statement(node, context, {.variables = &variables}); });
+  host->run_with_settings(routine, [&] {
+    body = analyze_statement(node, context,
+                             {.variables = &variables, .bound_names = variables.bound_names.get()});
+  });
   return returns_declared_types(*body.query, compiled) ? std::optional(std::move(body))
                                                        : std::nullopt;
 } catch (const SqlError& error) {

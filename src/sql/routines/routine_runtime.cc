@@ -8,11 +8,7 @@
 #include "sql/context/value_log.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/routines/builtin_triggers.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -117,6 +113,9 @@ void RoutineRuntime::require_write_access(bool is_volatile) const {
     throw_unsupported_in_context("writing in a function that a schema change calls");
   }
   reject_in_maintenance(context, "writing");
+  if (context.transaction->is_replay()) {
+    throw_unsupported_in_context("writing in a function that a replay calls");
+  }
   if (needs_savepoint_ != nullptr) {
     *needs_savepoint_ = true;
     throw_unsupported_in_context("writing without a savepoint");

@@ -199,33 +199,13 @@ class TableRepair {
                [&](const StoredRow& stored) {
                  decoder_.decode_row(stored.key, stored.value, row_);
                  const std::string_view clustered_key = strip_storage_prefix(stored.key);
-<<<<<<< HEAD
-                 const EntryKind kind =
-                     encoder.encode_existing_key(key, row_, clustered_key, *context_.evaluation);
-                 if (kind != EntryKind::absent && damage.contains_key(key)) {
-                   database_.write_key(key, get_entry_value(kind, clustered_key),
-                                       stored.version.expiry);
-                 }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    visit_rows(
-        *database_.take_snapshot(), {row_damage_.prefix, row_damage_.prefix_end},
-        [&](const StoredRow& stored) {
-          decoder_.decode_row(stored.key, stored.value, row_);
-          const std::string_view clustered_key = strip_storage_prefix(stored.key);
-          const EntryKind kind = encoder.encode_key(key, row_, clustered_key, *context_.evaluation);
-          if (kind != EntryKind::absent && damage.contains_key(key)) {
-            database_.write_key(key, get_entry_value(kind, clustered_key), stored.version.expiry);
-          }
-        });
-=======
-                 encoder.visit_entries(
+                 encoder.visit_existing_entries(
                      key, row_, clustered_key, *context_.evaluation, [&](EntryKind kind) {
                        if (damage.contains_key(key)) {
                          database_.write_key(key, get_entry_value(kind, clustered_key),
                                              stored.version.expiry);
                        }
                      });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
                });
     summary_ += fmt::format("  index {:?} is rebuilt from the rows\n", index.name);
   }

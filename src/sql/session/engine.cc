@@ -18,13 +18,7 @@
 #include "sql/session/replication/slot_functions.h"
 #include "sql/session/routines/session_host.h"
 #include "sql/session/session_functions.h"
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-#include "sql/session/statement_environment.h"
-=======
-#include "sql/session/statement_environment.h"
 #include "sql/subscription/subscription_supervisor.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/system/catalog_functions.h"
 #include "sql/system/feed_tables.h"
 #include "transaction/transaction_manager.h"
@@ -52,16 +46,10 @@ SessionFeatures make_session_features(const EngineOptions& options) {
   std::vector<Relation> tables = make_session_views();
   add_activity_views(tables);
   tables.insert(tables.end(), options.virtual_tables.begin(), options.virtual_tables.end());
-<<<<<<< HEAD
-  return {get_function_registry(), create_routine_runner, std::move(tables)};
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  return tables;
-=======
   add_feed_views(tables);
   tables.push_back(make_audit_events_view());
   add_access_views(tables);
-  return tables;
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  return {get_function_registry(), create_routine_runner, std::move(tables)};
 }
 
 Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
@@ -70,33 +58,15 @@ Engine::State::State(TransactionManager& manager, EngineOptions engine_options)
       functions(get_function_registry()),
       start_time(SystemClock().get_wall_time()),
       memory(options.query_memory_size, options.measure_free_memory),
-<<<<<<< HEAD
       schema_service(manager, make_session_features(options), &memory, options.job_attempt_store) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      schema_service(manager, list_virtual_tables(options), &memory) {
-  schema_service.create_routine_runner = create_routine_runner;
-=======
-      schema_service(manager, list_virtual_tables(options), &memory) {
-  schema_service.create_routine_runner = create_routine_runner;
   schema_service.get_history_id = [this] { return options.get_log_status().history_id; };
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   schema_service.get_change_supervisor().temporary_schemas.set_node_index_source(
       options.get_node_index);
   notification_hub = std::make_unique<NotificationHub>(manager);
   replayer = std::make_unique<StatementReplayer>(*this);
   transaction_manager.set_replay_executor(replayer.get());
-<<<<<<< HEAD
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  schema_service.get_change_supervisor().set_session_emulator(
-      [this](StatementContext& context) { return emulate_session(*this, context); });
-=======
-  schema_service.get_change_supervisor().set_session_emulator(
-      [this](StatementContext& context) { return emulate_session(*this, context); });
   snapshots = std::make_unique<SnapshotRegistry>();
-  subscription_supervisor = std::make_unique<SubscriptionSupervisor>(
-      schema_service,
-      [this](StatementContext& context) { return emulate_session(*this, context); });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  subscription_supervisor = std::make_unique<SubscriptionSupervisor>(schema_service);
 }
 
 Engine::State::~State() {

@@ -7,12 +7,8 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
-<<<<<<< HEAD
 #include "sql/routines/routine_runtime.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/session/client_positions.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/session/lock_functions.h"
 #include "sql/session/monitoring/activity_views.h"
 #include "sql/session/monitoring/peer_requests.h"
@@ -100,19 +96,13 @@ Value read_setting(const FunctionCall& call, std::string_view name, bool allows_
   if (key == last_position_setting) {
     return Value::from_string(read_last_position(get_session(call)));
   }
-  const std::optional<std::string_view> value =
-<<<<<<< HEAD
-      find_setting_value(get_settings(call), convert_to_lower_case(name));
+  const std::optional<std::string_view> value = find_setting_value(get_settings(call), key);
   // The sessions that wrote the rows may have had it.
   if (!value && call.context.find_service<StatementEnvironment>() == nullptr &&
+      get_context(call).subscription_oid == 0 &&
       !RoutineRuntime::from_context(call.context).capture_session().has_client()) {
     throw_unsupported_in_context(fmt::format("reading parameter {:?} without a session", name));
   }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      find_setting_value(get_environment(call).get_settings(), convert_to_lower_case(name));
-=======
-      find_setting_value(get_environment(call).get_settings(), key);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   if (!value && !allows_missing) {
     throw_unknown_setting(name);
   }
@@ -176,17 +166,6 @@ Value signal_backend(const FunctionCall& call) {
   return Value::from_bool(is_signaled);
 }
 
-<<<<<<< HEAD
-Value terminate_backend(const FunctionCall& call) {
-  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
-  if (target) {
-    get_session(call).environment.get_engine().sessions.terminate_session(target->key.process_id);
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-Value terminate_backend(const FunctionCall& call) {
-  const std::shared_ptr<SessionRecord> target = find_signal_target(call);
-  if (target) {
-    get_environment(call).get_engine().sessions.terminate_session(target->key.process_id);
-=======
 void register_version_4_functions(FunctionRegistry& registry) {
   // As on any primary.
   for (const auto& [name, type] :
@@ -195,7 +174,6 @@ void register_version_4_functions(FunctionRegistry& registry) {
         std::pair("pg_last_xact_replay_timestamp", types::timestamptz)}) {
     registry.add_function(
         name, {}, type, [](const FunctionCall&) { return Value(); }, volatile_options);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   }
   registry.add_function(
       "inet_client_addr", {}, types::inet,

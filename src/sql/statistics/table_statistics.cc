@@ -3,11 +3,7 @@
 #include <algorithm>
 #include <random>
 
-<<<<<<< HEAD
 #include "sql/catalog/schema_session.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
 #include "sql/types/scoped_assignment.h"
@@ -59,19 +55,10 @@ std::map<std::string, StandaloneExpression> bind_index_expressions(const Relatio
         continue;
       }
       try {
-<<<<<<< HEAD
+        // Any role's statement may collect statistics, and must not run the owner's code.
         StandaloneExpression expression =
             bind_table_expression(key.expression, context, table, std::nullopt);
         if (!expression.root->calls_routine) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-        expressions.emplace(key.expression.bytes,
-                            bind_table_expression(key.expression, context, table, std::nullopt));
-=======
-        // Any role's statement may collect statistics, and must not run the owner's code.
-        if (StandaloneExpression expression =
-                bind_table_expression(key.expression, context, table, std::nullopt);
-            !expression.root->calls_routine) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
           expressions.emplace(key.expression.bytes, std::move(expression));
         }
       } catch (const SqlError& error) {

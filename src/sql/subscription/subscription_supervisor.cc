@@ -125,11 +125,8 @@ struct SubscriptionSupervisor::Worker {
   std::future<void> completion;
 };
 
-SubscriptionSupervisor::SubscriptionSupervisor(SchemaService& service,
-                                               SessionEmulator emulate_session)
-    : service_(service),
-      emulate_session_(std::move(emulate_session)),
-      thread_([this] { supervise_subscriptions(); }) {}
+SubscriptionSupervisor::SubscriptionSupervisor(SchemaService& service)
+    : service_(service), thread_([this] { supervise_subscriptions(); }) {}
 
 SubscriptionSupervisor::~SubscriptionSupervisor() {
   stop_event_.signal();
@@ -190,8 +187,7 @@ void SubscriptionSupervisor::inspect_subscriptions() {
 
 void SubscriptionSupervisor::run_worker(Worker& worker) const try {
   set_thread_name("subscription");
-  WorkerSetup setup{service_, emulate_session_, [&worker] { worker.throw_if_stopping(); },
-                    worker.database_oid};
+  WorkerSetup setup{service_, [&worker] { worker.throw_if_stopping(); }, worker.database_oid};
   Lsn current_lsn = 0;
   for (Duration retry_delay = min_retry_delay;;) {
     const MonotonicTime start_time = SystemClock().get_monotonic_time();

@@ -16,10 +16,8 @@ namespace quorate::sql {
 // slots that have ended. Thread-safe.
 class SubscriptionSupervisor {
  public:
-  using SessionEmulator = std::function<std::shared_ptr<void>(StatementContext&)>;
-
   // `service` must outlive the supervisor.
-  SubscriptionSupervisor(SchemaService& service, SessionEmulator emulate_session);
+  explicit SubscriptionSupervisor(SchemaService& service);
   ~SubscriptionSupervisor();
 
  private:
@@ -30,7 +28,6 @@ class SubscriptionSupervisor {
   void run_worker(Worker& worker) const;
 
   SchemaService& service_;
-  SessionEmulator emulate_session_;
   OneShotEvent stop_event_;
   // By subscription. Only thread_ uses it.
   std::map<Oid, std::unique_ptr<Worker>> workers_;

@@ -10,7 +10,6 @@ WorkerSession::WorkerSession(const WorkerSetup& setup)
   standalone_.context.role_oid = setup.subscription.access.owner;
   standalone_.context.is_replica = true;
   standalone_.context.subscription_oid = setup.subscription.oid;
-  emulated_session_ = setup.emulate_session(standalone_.context);
 }
 
 void WorkerSession::begin_transaction(const std::shared_ptr<const Snapshot>* snapshot) {

@@ -16,8 +16,6 @@ struct WorkerRestart : std::exception {};
 // What all parts of one run of a worker share. Immutable.
 struct WorkerSetup {
   SchemaService& service;
-  // As ChangeSupervisor::SessionEmulator.
-  std::function<std::shared_ptr<void>(StatementContext&)> emulate_session;
   // Thread-safe. Throws if the worker must end.
   std::function<void()> check_interrupts;
   Oid database_oid = 0;
@@ -47,7 +45,6 @@ class WorkerSession {
   std::uint64_t catalog_version_ = 0;
   std::optional<Transaction> transaction_;
   StandaloneContext standalone_;
-  std::shared_ptr<void> emulated_session_;
   std::optional<StatementFrame> frame_;
 };
 

@@ -40,24 +40,10 @@ std::vector<DataChecksum> summarize_rows(StatementContext& context, const Relati
     const std::string_view clustered_key = strip_storage_prefix(cursor.get_key());
     const WallTime expiry = cursor.get_expiry();
     for (std::size_t index = 0; index < encoders.size(); ++index) {
-<<<<<<< HEAD
-      const EntryKind kind =
-          encoders[index].encode_existing_key(key, row, clustered_key, *context.evaluation);
-      if (kind != EntryKind::absent) {
-        add_entry(checksums[index], key, get_entry_value(kind, clustered_key), expiry);
-      }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-      const EntryKind kind =
-          encoders[index].encode_key(key, row, clustered_key, *context.evaluation);
-      if (kind != EntryKind::absent) {
-        add_entry(checksums[index], key, get_entry_value(kind, clustered_key), expiry);
-      }
-=======
-      encoders[index].visit_entries(
+      encoders[index].visit_existing_entries(
           key, row, clustered_key, *context.evaluation, [&](EntryKind kind) {
             add_entry(checksums[index], key, get_entry_value(kind, clustered_key), expiry);
           });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
     }
   }
   return checksums;

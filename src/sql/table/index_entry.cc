@@ -5,19 +5,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
-<<<<<<< HEAD
-#include "sql/catalog/maintenance_scope.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/catalog/database_locale.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/expression/expression.h"
 #include "sql/functions/collated_functions.h"
 #include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
-#include "sql/table/owner_scope.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/token_index.h"
 #include "sql/types/comparison.h"
@@ -25,6 +20,27 @@
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
+namespace {
+
+// Calls `encode` again without the constraints of domains if the row violates one.
+auto encode_existing_row(EvaluationContext& context, const auto& encode) {
+  // The constraints apply at first, because a function may handle their errors.
+  try {
+    return encode(context);
+  } catch (const SqlError& error) {
+    if (error.data_type_name.empty()) {
+      throw;
+    }
+  }
+  SchemaSession& session = context.get_service<SchemaSession>();
+  StatementContext& statement = session.get_context();
+  // No function may store a value while the constraints are off.
+  const MaintenanceScope maintenance(statement, statement.role_oid);
+  const ScopedAssignment unchecked(session.checks_domains, false);
+  return encode(*statement.evaluation);
+}
+
+}  // namespace
 
 std::string_view get_clustered_key(const Index& index, std::string_view entry_key,
                                    std::string_view entry_value) {
@@ -45,13 +61,8 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
     : table_(&table),
       index_(&index),
       has_expressions_(index.has_expressions()),
-<<<<<<< HEAD
-      is_unverified_(context.catalog->is_index_unverified(index.oid)) {
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    : table_(&table), index_(&index), has_expressions_(index.has_expressions()) {
-=======
+      is_unverified_(context.catalog->is_index_unverified(index.oid)),
       has_foreign_text_rules_(has_foreign_text_rules(index)) {
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
   // A call that fails is not folded, which would use this host's rules.
   context.evaluation->pin_zone_rules = [](const TimeZone& zone) {
     if (zone.find_rules() != nullptr) {
@@ -63,7 +74,6 @@ IndexEntryEncoder::IndexEntryEncoder(const Relation& table, const Index& index,
                                    std::optional<Type> target_type) {
     StandaloneExpression expression =
         bind_table_expression(definition, context, table, target_type);
-    calls_routine_ |= expression.root->calls_routine;
     depends_on_settings_ |= expression.volatility != Volatility::immutable;
     calls_routine_ |= expression.root->calls_routine;
     columns_.insert(columns_.end(), expression.column_positions.begin(),
@@ -99,7 +109,7 @@ inline bool IndexEntryEncoder::begin_entries(std::span<const Value> row,
                      index_->storage_id, zone);
     };
   }
-  return !predicate_ || evaluate_definition(*predicate_, row, context).is_true();
+  return !predicate_ || predicate_->evaluate(row, context).is_true();
 }
 
 std::vector<std::string> IndexEntryEncoder::list_token_keys(std::span<const Value> row,
@@ -161,20 +171,16 @@ EntryKind IndexEntryEncoder::encode_key(std::string& key, std::span<const Value>
 EntryKind IndexEntryEncoder::encode_existing_key(std::string& key, std::span<const Value> row,
                                                  std::string_view clustered_key,
                                                  EvaluationContext& context) const {
-  // The constraints apply at first, because a function may handle their errors.
-  try {
-    return encode_key(key, row, clustered_key, context);
-  } catch (const SqlError& error) {
-    if (error.data_type_name.empty()) {
-      throw;
-    }
-  }
-  SchemaSession& session = context.get_service<SchemaSession>();
-  StatementContext& statement = session.get_context();
-  // No function may store a value while the constraints are off.
-  const MaintenanceScope maintenance(statement, statement.role_oid);
-  const ScopedAssignment unchecked(session.checks_domains, false);
-  return encode_key(key, row, clustered_key, *statement.evaluation);
+  return encode_existing_row(context, [&](EvaluationContext& evaluation) {
+    return encode_key(key, row, clustered_key, evaluation);
+  });
+}
+
+std::vector<std::string> IndexEntryEncoder::list_existing_token_keys(
+    std::span<const Value> row, std::string_view clustered_key, EvaluationContext& context) const {
+  return encode_existing_row(context, [&](EvaluationContext& evaluation) {
+    return list_token_keys(row, clustered_key, evaluation);
+  });
 }
 
 std::vector<TimeZone> IndexEntryEncoder::list_constant_zones() const {
@@ -213,13 +219,6 @@ void IndexEntryEncoder::visit_expression_parts(
   }
 }
 
-bool IndexEntryEncoder::calls_routine() const {
-  const auto has_call = [](const StandaloneExpression& expression) {
-    return expression.root != nullptr && expression.root->calls_routine;
-  };
-  return std::ranges::any_of(key_expressions_, has_call) || (predicate_ && has_call(*predicate_));
-}
-
 bool IndexEntryEncoder::is_affected(std::span<const Value> old_row,
                                     std::span<const Value> new_row) const {
   return std::ranges::any_of(columns_, [&](ColumnIndex column) {
@@ -243,21 +242,7 @@ std::string IndexEntryEncoder::describe_key(std::span<const Value> row,
 Value IndexEntryEncoder::evaluate_key(std::size_t key_index, std::span<const Value> row,
                                       EvaluationContext& context) const {
   const std::optional<ColumnIndex> column = index_->keys[key_index].column;
-  return column ? row[*column] : evaluate_definition(key_expressions_[key_index], row, context);
-}
-
-Value IndexEntryEncoder::evaluate_definition(const StandaloneExpression& expression,
-                                             std::span<const Value> row,
-                                             EvaluationContext& context) const {
-  std::optional<OwnerScope> owner;
-  if (calls_routine_) [[unlikely]] {
-    // In a schema change or without a session. A write runs them as its own role, as in PostgreSQL.
-    if (StatementContext& statement = context.get_service<SchemaSession>().get_context();
-        statement.catalog_edit_id != 0 || statement.database_oid == 0) {
-      owner.emplace(statement, *table_);
-    }
-  }
-  return expression.evaluate(row, context);
+  return column ? row[*column] : key_expressions_[key_index].evaluate(row, context);
 }
 
 }  // namespace quorate::sql

@@ -159,20 +159,9 @@ void RowMirror::remove_row(std::span<const Value> row, StatementContext& context
   }
   std::string entry_key;
   for (const IndexEntryEncoder& index : secondary_indexes_) {
-<<<<<<< HEAD
-    if (index.encode_existing_key(entry_key, copy, strip_storage_prefix(row_key),
-                                  *context.evaluation) != EntryKind::absent) {
-      context.transaction->remove(entry_key);
-    }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-    if (index.encode_key(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation) !=
-        EntryKind::absent) {
-      context.transaction->remove(entry_key);
-    }
-=======
-    index.visit_entries(entry_key, copy, strip_storage_prefix(row_key), *context.evaluation,
-                        [&](EntryKind) { context.transaction->remove(entry_key); });
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+    index.visit_existing_entries(entry_key, copy, strip_storage_prefix(row_key),
+                                 *context.evaluation,
+                                 [&](EntryKind) { context.transaction->remove(entry_key); });
   }
 }
 

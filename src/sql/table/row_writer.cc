@@ -6,12 +6,8 @@
 
 #include "common/random.h"
 #include "sql/catalog/catalog_store.h"
-<<<<<<< HEAD
 #include "sql/catalog/schema_session.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
 #include "sql/table/change_capture.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 #include "sql/table/inherited_index.h"
 #include "sql/table/pending_change_wait.h"
 #include "sql/table/row_expiry.h"
@@ -37,6 +33,19 @@ bool is_function_error(const SqlError& error) {
   const std::string sqlstate(format_sqlstate(error.sqlstate));
   return std::ranges::none_of(std::array{"08", "40", "53", "57", "58", "XX"},
                               [&](const char* prefix) { return sqlstate.starts_with(prefix); });
+}
+
+// Calls `encode`. Returns false if a function of `index` can no longer compute the old row's keys.
+bool try_encode_old_entries(const IndexEntryEncoder& index, StatementContext& context,
+                            const auto& encode) {
+  // A build needs the key itself, to conflict with the step that adds the entry.
+  if (!index.calls_routine() || !index.get_index().is_ready ||
+      context.catalog->is_index_unverified(index.get_index().oid)) [[likely]] {
+    encode();
+    return true;
+  }
+  return SchemaSession::from_context(context).get_routine_runner().try_run_action(
+      encode, is_function_error);
 }
 
 }  // namespace
@@ -354,28 +363,15 @@ void RowWriter::put_mirrored_row(std::span<const Value> row, WallTime expiry) {
 
 void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row) {
   const std::string_view clustered_key = strip_storage_prefix(old_row_key_);
-<<<<<<< HEAD
-  EntryKind kind = EntryKind::absent;
-  const auto encode_key = [&] {
-    kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
-  };
-  // A build needs the key itself, to conflict with the step that adds the entry.
-  if (!index.calls_routine() || !index.get_index().is_ready ||
-      context_->catalog->is_index_unverified(index.get_index().oid)) [[likely]] {
-    encode_key();
-  } else if (!SchemaSession::from_context(*context_).get_routine_runner().try_run_action(
-                 encode_key, is_function_error)) {
-    remove_searched_entries(index.get_index());
-  }
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
-=======
   if (index.has_tokens()) [[unlikely]] {
-    return index.visit_entries(entry_key_, row, clustered_key, *context_->evaluation,
-                               [&](EntryKind) { context_->transaction->remove(entry_key_); });
+    return remove_entries(list_old_token_keys(index, row));
   }
-  const EntryKind kind = index.encode_key(entry_key_, row, clustered_key, *context_->evaluation);
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+  EntryKind kind = EntryKind::absent;
+  if (!try_encode_old_entries(index, *context_, [&] {
+        kind = index.encode_existing_key(entry_key_, row, clustered_key, *context_->evaluation);
+      })) [[unlikely]] {
+    return remove_entries(search_old_entries(index.get_index()));
+  }
   if (kind == EntryKind::absent) {
     return;
   }
@@ -396,12 +392,28 @@ void RowWriter::remove_index_entry(const IndexEntryEncoder& index, std::span<con
   context_->transaction->remove(entry_key_);
 }
 
-void RowWriter::remove_searched_entries(const Index& index) {
-  IndexEntrySearch& search = entry_searches_.try_emplace(index.oid, index).first->second;
-  for (const std::string& key :
-       search.find_entry_keys(strip_storage_prefix(old_row_key_), *context_)) {
+void RowWriter::remove_entries(std::span<const std::string> keys) {
+  for (const std::string& key : keys) {
     context_->transaction->remove(key);
   }
+}
+
+std::vector<std::string> RowWriter::search_old_entries(const Index& index) {
+  IndexEntrySearch& search = entry_searches_.try_emplace(index.oid, index).first->second;
+  return search.find_entry_keys(strip_storage_prefix(old_row_key_), *context_);
+}
+
+std::vector<std::string> RowWriter::list_old_token_keys(const IndexEntryEncoder& index,
+                                                        std::span<const Value> old_row) {
+  std::vector<std::string> keys;
+  if (!try_encode_old_entries(index, *context_, [&] {
+        keys = index.list_existing_token_keys(old_row, strip_storage_prefix(old_row_key_),
+                                              *context_->evaluation);
+      })) {
+    keys = search_old_entries(index.get_index());
+    std::ranges::sort(keys);
+  }
+  return keys;
 }
 
 std::optional<std::string> RowWriter::find_duplicate_row(const IndexEntryEncoder& index,
@@ -435,8 +447,7 @@ void RowWriter::update_token_entries(const IndexEntryEncoder& index, std::span<c
     return;
   }
   const std::string_view clustered_key = strip_storage_prefix(row_key_);
-  const std::vector<std::string> old_keys =
-      index.list_token_keys(old_row, clustered_key, *context_->evaluation);
+  const std::vector<std::string> old_keys = list_old_token_keys(index, old_row);
   const std::vector<std::string> new_keys =
       index.list_token_keys(new_row, clustered_key, *context_->evaluation);
   for (const std::string& key : old_keys) {

@@ -78,8 +78,12 @@ class RowWriter {
   void update_token_entries(const IndexEntryEncoder& index, std::span<const Value> old_row,
                             std::span<const Value> new_row, WallTime expiry);
   void remove_index_entry(const IndexEntryEncoder& index, std::span<const Value> row);
-  // For an old row whose key the index's function can no longer compute.
-  void remove_searched_entries(const Index& index);
+  void remove_entries(std::span<const std::string> keys);
+  // For an old row whose keys the index's function can no longer compute.
+  [[nodiscard]] std::vector<std::string> search_old_entries(const Index& index);
+  // Ascending.
+  [[nodiscard]] std::vector<std::string> list_old_token_keys(const IndexEntryEncoder& index,
+                                                             std::span<const Value> old_row);
   // The clustered key of the row, other than `own_clustered_key`, that has the unique entry_key_.
   [[nodiscard]] std::optional<std::string> find_duplicate_row(const IndexEntryEncoder& index,
                                                               std::string_view own_clustered_key);

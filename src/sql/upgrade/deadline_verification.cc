@@ -83,9 +83,9 @@ class DeadlineVerifier {
       if (encoder.has_tokens()) {
         RowDecoder(decoder_.get_table(), encoder.get_columns())
             .decode_row(row.get_key(), row.get_value(), row_);
-        encoder.visit_entries(entry_key, row_, strip_storage_prefix(row.get_key()),
-                              *context_.evaluation,
-                              [&](EntryKind) { transaction_.put(entry_key, {}, deadline); });
+        encoder.visit_existing_entries(
+            entry_key, row_, strip_storage_prefix(row.get_key()), *context_.evaluation,
+            [&](EntryKind) { transaction_.put(entry_key, {}, deadline); });
       }
     }
     for (InheritedIndex& index : indexes_) {

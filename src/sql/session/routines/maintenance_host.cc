@@ -1,27 +1,18 @@
 #include "sql/session/routines/maintenance_host.h"
 
-#include <algorithm>
-
 #include "sql/catalog/maintenance_scope.h"
-#include "sql/catalog/privileges.h"
-#include "sql/catalog/routine.h"
-#include "sql/catalog/temporary_schema.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/session/routines/local_cursors.h"
-#include "sql/session/routines/settings_host.h"
-#include "sql/types/scoped_assignment.h"
+#include "sql/session/routines/sessionless_host.h"
 
 namespace quorate::sql {
 namespace {
 
-class MaintenanceHost final : public SettingsHost {
+class MaintenanceHost final : public SessionlessHost {
  public:
   explicit MaintenanceHost(StatementContext& context)
-      : SettingsHost(context),
+      : SessionlessHost(context),
         scope_(context.evaluation->find_service<MaintenanceScope>()),
-        image_(scope_ != nullptr ? scope_->get_session_image()
-                                 : SchemaSession::from_context(context).inherited_session),
-        default_settings_{.session_role_oid = context.role_oid},
         cursors_(context) {}
 
   void begin_outermost_call() override {
@@ -32,43 +23,11 @@ class MaintenanceHost final : public SettingsHost {
     cursors_.close_cursors_from(0);
   }
 
-  [[nodiscard]] SessionImage capture_session() const override { return image_; }
-
-  [[nodiscard]] const Settings& get_settings() const override {
-    return call_settings_ != nullptr ? *call_settings_
-           : image_.has_client()     ? *image_.settings
-                                     : default_settings_;
-  }
-
-  void run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) override {
-    EvaluationContext& evaluation = *context_.evaluation;
-    Settings settings = get_settings();
-    apply_routine_settings(settings, routine);
-    const std::vector<std::string> schema_names = expand_search_path(settings, routine);
-    const ScopedAssignment search_path(context_.search_path, schema_names);
-    const ScopedAssignment call_settings(call_settings_, &std::as_const(settings));
-    const ScopedAssignment value_settings(evaluation.settings, settings.value_settings);
-    const ScopedAssignment override_defaults(evaluation.uses_default_settings,
-                                             evaluation.uses_default_settings &&
-                                                 routine.settings.empty() &&
-                                                 !has_fixed_search_path(routine));
-    run_body();
-  }
-
-  // run_with_settings() follows each change of the role.
-  void update_search_path() override {}
-
   void send_notice(NoticeLevel level, const SqlError& notice) override {
     if (scope_ != nullptr) {
       static_cast<RoutineRuntime&>(scope_->get_outer_runner()).host->send_notice(level, notice);
     }
   }
-
-  bool refresh_snapshot(WaitBehavior /*behavior*/, bool /*is_wait_boundary*/) override {
-    return false;
-  }
-  void retry_if_polling() override {}
-  void run_write(absl::FunctionRef<void()> action) override { action(); }
 
   [[nodiscard]] std::function<void()> create_savepoint() override {
     return [this, count = cursors_.get_opened_count()] { cursors_.close_cursors_from(count); };
@@ -92,47 +51,7 @@ class MaintenanceHost final : public SettingsHost {
   void close_cursor(std::string_view name) override { cursors_.close_cursor(name); }
 
  private:
-  // Without a session, no search path can be inherited.
-  [[nodiscard]] bool has_fixed_search_path(const Routine& routine) const override {
-    return SettingsHost::has_fixed_search_path(routine) ||
-           (!image_.has_client() && call_settings_ == nullptr);
-  }
-
-  // As StatementEnvironment::update_search_path(). The temporary schema is that of the caller, or
-  // else that of `routine`.
-  [[nodiscard]] std::vector<std::string> expand_search_path(const Settings& settings,
-                                                            const Routine& routine) const {
-    const Catalog& catalog = *context_.catalog;
-    std::vector<std::string> entries = settings.search_path;
-    const auto inherited = std::ranges::find_if(context_.search_path, is_temporary_schema_name);
-    const std::string& own_name = inherited != context_.search_path.end()
-                                      ? *inherited
-                                      : catalog.get_schema(routine.schema_oid).name;
-    std::erase_if(entries, is_temporary_schema_name);
-    if (is_temporary_schema_name(own_name)) {
-      const auto alias = std::ranges::find(entries, temporary_schema_alias);
-      entries.insert(alias != entries.end() ? alias : entries.begin(), own_name);
-    }
-    const Role* role = catalog.find_role(context_.role_oid);
-    std::ranges::replace(entries, "$user", role != nullptr ? role->name : "");
-    const std::size_t skipped_count = std::erase_if(entries, [&](const std::string& name) {
-      const Schema* schema = is_temporary_schema_name(name) ? nullptr : catalog.find_schema(name);
-      return schema != nullptr &&
-             !has_privilege(catalog, context_.role_oid, schema->access, Privilege::usage);
-    });
-    if (skipped_count > 0 && scope_ != nullptr && scope_->requires_whole_search_path) {
-      throw_sql_error(SqlState::insufficient_privilege,
-                      "permission denied for a schema in the search path of function {}",
-                      routine.name);
-    }
-    return entries;
-  }
-
   MaintenanceScope* scope_;
-  const SessionImage& image_;
-  const Settings default_settings_;
-  // Those of the innermost call that has its own, or null.
-  const Settings* call_settings_ = nullptr;
   LocalCursors cursors_;
 };
 

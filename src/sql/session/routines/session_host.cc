@@ -7,19 +7,17 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/catalog_store.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/write_classification.h"
 #include "sql/session/cursor_commands.h"
-<<<<<<< HEAD
+#include "sql/session/notifications/notification_commands.h"
 #include "sql/session/routines/maintenance_host.h"
 #include "sql/session/routines/settings_host.h"
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-#include "sql/session/notifications/notification_commands.h"
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
+#include "sql/session/routines/subscription_host.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statement_runner.h"
@@ -229,38 +227,21 @@ class SessionHost final : public SettingsHost {
   std::uint64_t unnamed_cursor_count_ = 0;
 };
 
-// The triggers of a subscription's tables may also write rows.
-class SubscriptionHost final : public RoutineHost {
- public:
-  using RoutineHost::RoutineHost;
-
-  void require_client() const override {
-    if (context_.transaction->is_replay()) {
-      RoutineHost::require_client();
-    }
+std::unique_ptr<RoutineHost> create_routine_host(StatementContext& context) {
+  if (auto* session = context.evaluation->find_service<SessionState>()) {
+    return std::make_unique<SessionHost>(*session);
   }
-
-  [[nodiscard]] std::function<void()> create_savepoint() override {
-    SchemaSession& schema = SchemaSession::from_context(context_);
-    return [this, &schema, savepoint = context_.transaction->create_savepoint(),
-            fired_trigger_count = schema.fired_trigger_count] {
-      schema.fired_trigger_count = fired_trigger_count;
-      context_.transaction->roll_back_to(savepoint);
-      schema.finish_rollback_to(savepoint.writes);
-    };
+  if (context.subscription_oid != 0 &&
+      context.evaluation->find_service<MaintenanceScope>() == nullptr) {
+    return create_subscription_host(context);
   }
-};
+  return create_maintenance_host(context);
+}
 
 }  // namespace
 
 std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) {
-  if (context.subscription_oid != 0) {
-    return std::make_unique<RoutineRuntime>(context, std::make_unique<SubscriptionHost>(context));
-  }
-  auto* session = context.evaluation->find_service<SessionState>();
-  return std::make_unique<RoutineRuntime>(context, session != nullptr
-                                                       ? std::make_unique<SessionHost>(*session)
-                                                       : create_maintenance_host(context));
+  return std::make_unique<RoutineRuntime>(context, create_routine_host(context));
 }
 
 }  // namespace quorate::sql
