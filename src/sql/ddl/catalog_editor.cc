@@ -114,7 +114,7 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
 
 void reject_version_4_types(const Relation& relation) {
   const auto check_column = [](const Column& column) {
-    if (get_descriptor(column.type).needs_version_4) {
+    if (get_descriptor(column.type).min_cluster_version >= ClusterVersion::v4) {
       throw_sql_error(SqlState::object_not_in_prerequisite_state,
                       "column \"{}\" cannot have type {} until every node is upgraded", column.name,
                       format_type(column.type));

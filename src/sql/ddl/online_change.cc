@@ -591,7 +591,7 @@ bool may_print_iso_interval(const ResolvedExpression& expression, const Statemen
 // Nor does it record DateStyle or the settings of text search.
 bool may_read_unrecorded_setting(const ResolvedExpression& expression, const Relation& table,
                                  StatementContext& context) {
-  return context.evaluation->settings.needs_version_4() &&
+  return context.evaluation->settings.has_custom_text_settings() &&
          lower_standalone_expression(expression, &table, context).volatility !=
              Volatility::immutable;
 }

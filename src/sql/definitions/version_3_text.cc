@@ -134,7 +134,8 @@ class Version3Rules final : public StoredTextRules {
       }
     }
     if (!oids.empty() && std::ranges::any_of(get_builtin_types(), [&](const TypeDescriptor& type) {
-          return !type.needs_version_4 && (type.name == identifier || type.sql_name == identifier);
+          return type.min_cluster_version < ClusterVersion::v4 &&
+                 (type.name == identifier || type.sql_name == identifier);
         })) {
       oids.clear();
     }
@@ -205,7 +206,8 @@ const Node* unwrap_view_query(const Node* query) {
 }
 
 bool is_version_4_function(const FunctionDefinition& function) {
-  return function.needs_version_4 || function.name == "pg_blocking_pids" ||
+  return function.min_cluster_version >= ClusterVersion::v4 ||
+         function.name == "pg_blocking_pids" ||
          function.name == "pg_isolation_test_session_is_blocked" ||
          (function.name == "pg_get_ruledef" && function.parameter_types.size() == 2);
 }
@@ -238,7 +240,7 @@ bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/
        node.query->targets[0].value->type.is(node.type))) {
     throw_sql_error(SqlState::undefined_object, "that release lacks multidimensional arrays");
   }
-  if (get_descriptor(node.type).needs_version_4) {
+  if (get_descriptor(node.type).min_cluster_version >= ClusterVersion::v4) {
     throw_sql_error(SqlState::undefined_object, "that release lacks type {}",
                     format_type(node.type));
   }

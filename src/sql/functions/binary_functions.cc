@@ -179,7 +179,7 @@ void register_binary_functions(FunctionRegistry& registry) {
   registry.add_function("decode", {text, text}, bytea, decode_bytes);
   registry.add_function("convert_from", {bytea, name}, text, decode_bytes_to_text, stable_options);
   registry.add_function("convert", {bytea, name, name}, bytea, encode_text_to_bytes, stable_options)
-      .needs_version_4 = true;
+      .min_cluster_version = ClusterVersion::v6;
   registry.add_function("convert_to", {text, name}, bytea, encode_text_to_bytes, stable_options);
   registry.add_function(
       "length", {bytea, name}, int4,

@@ -124,8 +124,8 @@ struct FunctionDefinition {
   std::vector<std::string> parameter_names;
   // Resolution rejects an array argument whose elements have no ordering, such as json[].
   bool requires_comparable_elements = false;
-  // Release 0.3 lacks it, so no stored definition may call it below cluster version 4.
-  bool needs_version_4 = false;
+  // Earlier releases lack it, so no stored definition may call it below this version.
+  ClusterVersion min_cluster_version = ClusterVersion::v1;
   // The text form of the values of the optional parameters, for a call in named notation that omits
   // one before its last argument. Empty if the parameters have no names.
   std::vector<std::string> default_literals;

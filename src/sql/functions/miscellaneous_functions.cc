@@ -226,7 +226,7 @@ void register_miscellaneous_functions(FunctionRegistry& registry) {
       type_only_options);
   registry
       .add_function("pg_collation_for", {any}, text, format_argument_collation, type_only_options)
-      .needs_version_4 = true;
+      .min_cluster_version = ClusterVersion::v6;
   registry.add_function("format_type", {oid, int4}, text, format_type_argument, type_only_options);
   for (const Type type : {regclass, regtype, regnamespace, regrole, regproc}) {
     registry.add_function("to_" + format_type(type), {text}, type, find_object, stable_options);

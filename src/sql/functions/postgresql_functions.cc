@@ -156,7 +156,7 @@ void register_cast_functions(FunctionRegistry& registry) {
     if (function == nullptr ||
         !std::ranges::equal(function->parameter_oids, std::array{entry.source_oid}) ||
         function->result_oid != entry.target_oid ||
-        !get_descriptor({entry.source_oid}).needs_version_4 ||
+        get_descriptor({entry.source_oid}).min_cluster_version < ClusterVersion::v4 ||
         registry.get_overloads(function->name).empty() || is_multirange_type({entry.target_oid})) {
       continue;
     }

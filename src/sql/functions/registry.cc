@@ -45,7 +45,11 @@ FunctionDefinition& FunctionRegistry::add_definition(OverloadMap FunctionRegistr
                                                      FunctionDefinition definition) {
   FunctionDefinition& stored = definitions_.emplace_back(std::move(definition));
   assign_parameter_names(stored);
-  stored.needs_version_4 = is_adding_version_4_;
+  stored.min_cluster_version = added_version_;
+  for (const Type type : stored.parameter_types) {
+    stored.min_cluster_version =
+        std::max(stored.min_cluster_version, get_descriptor(type).min_cluster_version);
+  }
   const auto add_overload = [&](FunctionRegistry& registry) {
     Overloads& same_name_overloads = (registry.*overloads)[stored.name];
     std::erase_if(same_name_overloads, [&stored](const FunctionDefinition* other) {
@@ -54,9 +58,7 @@ FunctionDefinition& FunctionRegistry::add_definition(OverloadMap FunctionRegistr
     same_name_overloads.push_back(&stored);
   };
   add_overload(*this);
-  if (!stored.needs_version_4 && std::ranges::none_of(stored.parameter_types, [](Type type) {
-        return get_descriptor(type).needs_version_4;
-      })) {
+  if (stored.min_cluster_version < ClusterVersion::v4) {
     if (version_3_subset_ == nullptr) {
       version_3_subset_ = std::make_unique<FunctionRegistry>();
     }
@@ -124,8 +126,9 @@ std::span<const FunctionDefinition* const> FunctionRegistry::get_operators(
   return entry == operators_.end() ? std::span<const FunctionDefinition* const>() : entry->second;
 }
 
-void FunctionRegistry::add_version_4_definitions(void (*register_definitions)(FunctionRegistry&)) {
-  const ScopedAssignment version(is_adding_version_4_, true);
+void FunctionRegistry::add_definitions_since(ClusterVersion version,
+                                             void (*register_definitions)(FunctionRegistry&)) {
+  const ScopedAssignment added_version(added_version_, version);
   register_definitions(*this);
 }
 
@@ -235,10 +238,11 @@ FunctionRegistry make_builtin_registry() {
        {register_array_stacking, register_bit_functions, register_citext_functions,
         register_json_path_functions, register_json_record_functions,
         register_log_position_functions, register_network_functions, register_point_functions,
-        register_range_functions, register_text_search_functions, register_routine_lookups,
-        register_support_functions, register_row_locator_functions}) {
-    registry.add_version_4_definitions(register_definitions);
+        register_range_functions, register_routine_lookups, register_support_functions}) {
+    registry.add_definitions_since(ClusterVersion::v4, register_definitions);
   }
+  registry.add_definitions_since(ClusterVersion::v6, register_text_search_functions);
+  registry.add_definitions_since(ClusterVersion::v6, register_row_locator_functions);
   return registry;
 }
 

@@ -49,8 +49,9 @@ class FunctionRegistry {
   FunctionDefinition& add_window_function(std::string name, std::vector<Type> parameter_types,
                                           Type result_type);
 
-  // Sets FunctionDefinition::needs_version_4 for all that `register_definitions` adds.
-  void add_version_4_definitions(void (*register_definitions)(FunctionRegistry&));
+  // Sets FunctionDefinition::min_cluster_version for all that `register_definitions` adds.
+  void add_definitions_since(ClusterVersion version,
+                             void (*register_definitions)(FunctionRegistry&));
   // Resolves names among the definitions of release 0.3 alone.
   [[nodiscard]] const FunctionRegistry& get_version_3_subset() const {
     return version_3_subset_ != nullptr ? *version_3_subset_ : *this;
@@ -89,7 +90,7 @@ class FunctionRegistry {
   std::deque<FunctionDefinition> definitions_;
   OverloadMap functions_;
   OverloadMap operators_;
-  bool is_adding_version_4_ = false;
+  ClusterVersion added_version_ = ClusterVersion::v1;
   // Its maps point into `definitions_` of this registry.
   std::unique_ptr<FunctionRegistry> version_3_subset_;
 };

@@ -271,7 +271,7 @@ bool Estimator::assume_default_settings(const Expression& expression) {
         const ValueSettings& settings = call.context.get_settings();
         const std::string& zone_name = settings.time_zone.get_name();
         return Value::from_bool(settings.extra_float_digits > 0 && !settings.prints_iso_intervals &&
-                                !settings.needs_version_4() &&
+                                !settings.has_custom_text_settings() &&
                                 (call.get_bool(0) || zone_name == "UTC" || zone_name == "Etc/UTC"));
       }};
   const auto& routine = expression.function.owned_definition;

@@ -32,9 +32,9 @@ const FunctionRegistry& get_function_registry() {
     register_window_functions(result);
     register_catalog_functions(result);
     register_session_functions(result);
-    result.add_version_4_definitions(register_notification_functions);
-    result.add_version_4_definitions(register_publication_functions);
-    result.add_version_4_definitions(register_slot_functions);
+    result.add_definitions_since(ClusterVersion::v6, register_notification_functions);
+    result.add_definitions_since(ClusterVersion::v6, register_publication_functions);
+    result.add_definitions_since(ClusterVersion::v6, register_slot_functions);
     return result;
   }();
   return registry;

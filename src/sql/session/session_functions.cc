@@ -166,7 +166,7 @@ Value signal_backend(const FunctionCall& call) {
   return Value::from_bool(is_signaled);
 }
 
-void register_version_4_functions(FunctionRegistry& registry) {
+void register_standby_functions(FunctionRegistry& registry) {
   // As on any primary.
   for (const auto& [name, type] :
        {std::pair("pg_last_wal_receive_lsn", types::pg_lsn),
@@ -175,6 +175,9 @@ void register_version_4_functions(FunctionRegistry& registry) {
     registry.add_function(
         name, {}, type, [](const FunctionCall&) { return Value(); }, volatile_options);
   }
+}
+
+void register_connection_functions(FunctionRegistry& registry) {
   registry.add_function(
       "inet_client_addr", {}, types::inet,
       [](const FunctionCall& call) {
@@ -237,7 +240,8 @@ void register_session_functions(FunctionRegistry& registry) {
       "pg_is_in_recovery", {}, types::boolean,
       [](const FunctionCall&) { return Value::from_bool(false); }, volatile_options);
   register_lock_functions(registry);
-  registry.add_version_4_definitions(register_version_4_functions);
+  registry.add_definitions_since(ClusterVersion::v4, register_connection_functions);
+  registry.add_definitions_since(ClusterVersion::v6, register_standby_functions);
   registry.add_function("pg_stat_statements_reset", {}, types::void_type,
                         reset_statement_statistics, volatile_options);
   registry.add_function("pg_sleep", {types::float8}, types::void_type, sleep_seconds,

@@ -248,7 +248,7 @@ void register_routine_functions(FunctionRegistry& registry) {
   }
   registry.add_function("pg_get_triggerdef", {types::oid, types::boolean}, types::text,
                         get_trigger_definition, stable_with_option);
-  registry.add_version_4_definitions(register_user_routine_functions);
+  registry.add_definitions_since(ClusterVersion::v4, register_user_routine_functions);
   registry.add_function("pg_function_is_visible", {types::oid}, types::boolean, describe_function,
                         stable_options);
 }
@@ -282,8 +282,8 @@ void register_catalog_functions(FunctionRegistry& registry) {
   register_partition_functions(registry);
   register_absent_feature_functions(registry);
   register_routine_functions(registry);
-  registry.add_version_4_definitions(register_introspection_functions);
-  registry.add_version_4_definitions(register_size_functions);
+  registry.add_definitions_since(ClusterVersion::v4, register_introspection_functions);
+  registry.add_definitions_since(ClusterVersion::v4, register_size_functions);
   registry.add_function("pg_get_expr", {types::pg_node_tree, oid, boolean}, text,
                         get_expression_text, stable_with_option);
   registry.add_function("pg_get_indexdef", {oid}, text, get_index_definition, stable_options);
@@ -320,7 +320,7 @@ void register_catalog_functions(FunctionRegistry& registry) {
             return Value::from_integer(encoding != nullptr ? encoding->number : -1);
           },
           stable_options)
-      .needs_version_4 = true;
+      .min_cluster_version = ClusterVersion::v6;
   registry.add_function(
       "pg_encoding_to_char", {int4}, name,
       [](const FunctionCall& call) {

@@ -202,16 +202,18 @@ void register_introspection_functions(FunctionRegistry& registry) {
       "pg_tablespace_location", {oid}, text, [](const Call&) { return Value::from_string(""); },
       stable_options);
   for (const Type type : {types::oid, types::text}) {
-    registry.add_function(
-        "row_security_active", {type}, types::boolean,
-        [](const Call& call) {
-          const Relation* table =
-              get_catalog(call).find_relation(resolve_oid(call, 0, types::regclass));
-          return Value::from_bool(
-              table != nullptr &&
-              is_row_security_active(get_catalog(call), get_context(call).role_oid, *table));
-        },
-        stable_options);
+    registry
+        .add_function(
+            "row_security_active", {type}, types::boolean,
+            [](const Call& call) {
+              const Relation* table =
+                  get_catalog(call).find_relation(resolve_oid(call, 0, types::regclass));
+              return Value::from_bool(
+                  table != nullptr &&
+                  is_row_security_active(get_catalog(call), get_context(call).role_oid, *table));
+            },
+            stable_options)
+        .min_cluster_version = ClusterVersion::v6;
   }
   registry.add_function(
       "getdatabaseencoding", {}, name, [](const Call&) { return Value::from_string("UTF8"); },

@@ -265,7 +265,7 @@ void register_partition_functions(FunctionRegistry& registry) {
         return make_list_generator(list_ancestor_oids(call));
       },
       stable_options);
-  registry.add_version_4_definitions([](FunctionRegistry& additions) {
+  registry.add_definitions_since(ClusterVersion::v6, [](FunctionRegistry& additions) {
     additions.add_function("pg_get_partition_constraintdef", {types::oid}, types::text,
                            get_constraint_definition, stable_options);
     additions.add_function(

@@ -298,7 +298,7 @@ void register_privilege_functions(FunctionRegistry& registry) {
   add_privilege_function(registry, "pg_has_role", has_role);
   registry.add_function("acldefault", {types::internal_char, types::oid}, types::aclitem_array,
                         get_default_access_list, stable_options);
-  registry.add_version_4_definitions(register_version_4_functions);
+  registry.add_definitions_since(ClusterVersion::v4, register_version_4_functions);
 }
 
 }  // namespace quorate::sql

@@ -173,6 +173,9 @@ void add_address_types(DescriptorList& list) {
   const auto position =
       make_family(TypeCategory::user, ValueKind::string, text::log_position, binary::fixed_string);
   list.add_type(position, types::pg_lsn, "pg_lsn", "pg_lsn", 8, 3221);
+}
+
+void add_row_locator_type(DescriptorList& list) {
   const auto locator =
       make_family(TypeCategory::user, ValueKind::string, text::row_locator, binary::row_locator);
   list.add_type(locator, types::tid, "tid", "tid", 6, 1010);
@@ -286,14 +289,20 @@ class TypeTable {
           add_other_scalar_types, add_pseudo_types, add_vector_types}) {
       add_types(list);
     }
-    const std::size_t version_3_count = list.descriptors.size();
-    for (const auto add_types : {add_address_types, add_bit_types, add_other_version_4_types,
-                                 add_range_types, add_routine_types, add_text_search_types}) {
-      add_types(list);
-    }
-    for (TypeDescriptor& descriptor : std::span(list.descriptors).subspan(version_3_count)) {
-      descriptor.needs_version_4 = true;
-    }
+    const auto add_later_types = [&list](ClusterVersion version,
+                                         std::initializer_list<void (*)(DescriptorList&)> groups) {
+      const std::size_t earlier_count = list.descriptors.size();
+      for (const auto add_types : groups) {
+        add_types(list);
+      }
+      for (TypeDescriptor& descriptor : std::span(list.descriptors).subspan(earlier_count)) {
+        descriptor.min_cluster_version = version;
+      }
+    };
+    add_later_types(ClusterVersion::v4,
+                    {add_address_types, add_bit_types, add_other_version_4_types, add_range_types,
+                     add_routine_types});
+    add_later_types(ClusterVersion::v6, {add_row_locator_type, add_text_search_types});
     std::ranges::sort(list.descriptors, {}, &TypeDescriptor::oid);
     for (const TypeDescriptor& descriptor : list.descriptors) {
       add_with_array(descriptor);
@@ -335,7 +344,7 @@ class TypeTable {
     array.is_comparable = element.is_comparable;
     array.is_collatable = element.is_collatable;
     array.depends_on_catalog = element.depends_on_catalog;
-    array.needs_version_4 = element.needs_version_4;
+    array.min_cluster_version = element.min_cluster_version;
     add_descriptor(std::move(array));
   }
 

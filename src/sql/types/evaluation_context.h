@@ -86,10 +86,14 @@ struct ValueSettings {
   // Also that of text in the binary formats. Null for UTF-8.
   const TextEncoding* client_encoding = nullptr;
 
-  // Whether a setting has a value that release 0.3 does not accept.
-  [[nodiscard]] bool needs_version_4() const {
+  // Whether DateStyle, the client encoding or a setting of text search differs from its default.
+  // Releases before 0.6 accept only the defaults.
+  [[nodiscard]] bool has_custom_text_settings() const {
     return date_order != DateOrder::month_first || search_configuration_oid != 0 ||
            similarity_thresholds != std::array{0.3, 0.6, 0.5} || client_encoding != nullptr;
+  }
+  [[nodiscard]] ClusterVersion get_min_cluster_version() const {
+    return has_custom_text_settings() ? ClusterVersion::v6 : ClusterVersion::v1;
   }
 };
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/cluster_version.h"
 #include "sql/types/collation_id.h"
 
 namespace quorate::sql {
@@ -231,8 +232,8 @@ struct TypeDescriptor {
   bool is_object_identifier = false;
   // Whether a schema change can change what a value means, or how it is written.
   bool depends_on_catalog = false;
-  // Release 0.3 lacks it, so no stored object may use it below cluster version 4.
-  bool needs_version_4 = false;
+  // Earlier releases lack it, so no stored object may use it below this version.
+  ClusterVersion min_cluster_version = ClusterVersion::v1;
 };
 
 // For an undefined type, a descriptor with the OID 0 that accepts no value.

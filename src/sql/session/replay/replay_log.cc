@@ -134,8 +134,8 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
     }
     if ((is_received && !entry.settings->replays_transactions) ||
         encoded.size() > max_replay_size ||
-        (entry.settings->value_settings.needs_version_4() &&
-         environment_.get_context().transaction->get_cluster_version() < ClusterVersion::v6)) {
+        environment_.get_context().transaction->get_cluster_version() <
+            entry.settings->value_settings.get_min_cluster_version()) {
       return std::nullopt;
     }
     const Oid database_key = get_database_key(environment_.get_context().database_oid);
