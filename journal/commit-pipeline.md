@@ -117,13 +117,9 @@ the client, which takes 40 to 57.
 
 ## Against 0.2.0
 
-<<<<<<< HEAD
 [The alternating runs](measurements-of-earlier-releases.md#040-against-earlier-releases) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
 116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-[The alternating runs](../docs/performance.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
-116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. That was not traced; the two barriers of each of the 10,200 logins are one candidate, and the load is another.
-=======
+
 [The alternating runs](measurements-before-0.4.0.md#this-release-against-earlier-ones) show parity at best, on a disturbed host. The pipeline's threads took 67 / 73 / 75 us per write against 66 / 80 / 83, and SQL
 116 / 114 / 114 against 110 / 112 / 108. Each run also took 14 s longer to set up. The logins were the cause: in one traced pair on a busy machine they took 28.6 s against 16.4, while the load took 11.0 s against 18.2. Four client threads opened 510 connections each to the west, and the [second barrier](unlogged-barriers.md#logins) adds 21 ms to every one. It is needed, so the benchmark now uses twelve threads, which is no gain of the server.
 
@@ -203,4 +199,3 @@ entries has read would expire. Write-sets then join the same batch. Certifying t
 The applier descended the tree twice for each key, once only to prefetch. Using the first descent's leaf took `storage_benchmark` from 0.91 / 0.80 to 0.57 / 0.60 us per write-set in simultaneous pairs, and five appliers from 14 or 15 to 12 or 13 us per
 write at 60,000 a second, and from 10 to 8 at 120,000. The rest at 60,000 is 43 us for the protocol and network threads, 12 to 14 for the log, and 13 to 19 for flushes and merges. The kernel has 46% of the first and 88% of the second, and
 compression 10% of the first. **The pipeline's cost was not halved;** no variant above saved more than 2 us at that rate.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)

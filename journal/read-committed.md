@@ -38,16 +38,9 @@ The plan was not to record plain reads at all. Two cases need them:
 `EarlierReads` therefore keeps them with their snapshots, at most four. With a single one, a migration
 that waits for an advisory lock and then reads the previous holder's rows would conflict with them.
 
-<<<<<<< HEAD
 Two invariants were later found broken, and each now has one place. A read under a lock is validated unless its snapshot
 follows the grant (`validate_locked_reads`, [the bug](bugs/stale-reads-under-locks.md)). After a lock has been absent, every read is validated and no
 earlier view is read again (`revalidate_reads`, [the bug](bugs/reads-trusted-after-lost-lock.md)).
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-=======
-Validating them when the lock is taken again was not enough. A query takes its snapshot at Bind, and the lock was retaken at Execute, so it could wait for another
-holder and then miss that holder's commit. Refreshing the snapshot there would have left cursors and running statements. So the transaction keeps the snapshot that
-followed the new grants, and its commit validates every read of an earlier snapshot against it. Bind also retakes known losses first, which avoids the 40001 in the usual case.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 ## What failed
 

@@ -1,69 +1,15 @@
 # Differences in PostgreSQL's regression suite
 
-<<<<<<< HEAD
-The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
-the other. 32,902 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
-a feature that gives 0A000. This entry explains the 635 different values, the 11 different orders and the 61 statements that only
-PostgreSQL refused.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-The 40,994 statements of PostgreSQL 15's suite ran on both servers in lockstep: what one server refused was undone in
-the other. 32,860 matched, against 29,406 before the system catalogs, the further types and routines. Most others use
-a feature that gives 0A000. This entry explains the 658 different values, the 11 different orders and the 74 statements that only
-PostgreSQL refused.
-=======
 The 42,716 statements of PostgreSQL 15's suite ran on Quorate and on PostgreSQL 15.18. One that crashes 15.18 was left out
 (`create_index.sql:933`), and seven others ended its connection. Quorate neither crashed nor hung.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 | Mode | Matching statements |
 |---|---|
-<<<<<<< HEAD
-| `stats_ext` (334), `join_hash`, `memoize`, `merge`, `incremental_sort`, `explain`, `subselect` | A function returns the text or the estimates of `EXPLAIN` |
-| `stats` (45), `plancache`, `rowsecurity` | OIDs differ, and the counters of `pg_stat_*` and of generic plans are NULL, as are the value lists of `pg_stats` |
-| `window` (32), `tsrf`, `tuplesort`, `inet`, `groupingsets`, `create_index` | The order of ties, or of a query without `ORDER BY` |
-| `opr_sanity` (27), `type_sanity`, `misc_sanity`, `sanity_check`, `sysviews`, `rules`, `btree_index`, `init_privs`, `tidscan`, `misc_functions`, `polymorphism`, `collate.icu.utf8` | They inspect PostgreSQL's implementation: support functions, foreign key triggers, system views' text, WAL, histograms, ICU |
-| `alter_table`, `reloptions`, `create_index`, `cluster`, `tablespace`, `strings`, `mvcc`, `insert`, `vacuum`, `fast_default`, `enum` | Storage: TOAST, file nodes, sizes, `indisclustered`, ignored options, `enumsortorder`, the names of colliding array types, the dropped column that a rewrite leaves |
-| `create_view`, `updatable_views`, `create_function_sql`, `create_procedure`, `collate`, `create_index` | Equivalent text of a definition |
-| `advisory_lock` | The harness passes PostgreSQL's OID to both servers |
-| `limit`, `portals`, `rowsecurity`, `xmlmap` | An earlier refusal that a rollback cannot undo, such as `FETCH BACKWARD` |
-| `transactions`, `cluster` | The harness runs a refused statement in a block of PostgreSQL, which a `COMMIT AND CHAIN` then commits, or which undoes a `CLUSTER` |
-| `prepare` | There is no database `postgres` |
-| `sequence`, `truncate` | Sequences are allocated in blocks |
-| `password` | `pg_authid` hides verifiers |
-| `jsonb_jsonpath` | The `id` of `keyvalue()` is an offset in the storage format |
-| `guc` | `vacuum_cost_delay` is rounded to milliseconds |
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-| `stats_ext` (334), `join_hash`, `memoize`, `merge`, `incremental_sort`, `explain`, `subselect` | A function returns the text or the estimates of `EXPLAIN` |
-| `stats` (45), `plancache` | The counters of `pg_stat_*` and of generic plans are NULL |
-| `window` (30), `tsrf`, `tuplesort`, `inet`, `groupingsets` | The order of ties, or of a query without `ORDER BY` |
-| `opr_sanity` (28), `type_sanity`, `misc_sanity`, `sanity_check`, `sysviews`, `rules`, `btree_index`, `init_privs`, `tidscan`, `misc_functions`, `polymorphism`, `collate.icu.utf8` | They inspect PostgreSQL's implementation: support functions, foreign key triggers, system views' text, WAL, histograms, ICU |
-| `alter_table`, `reloptions`, `create_index`, `cluster`, `tablespace`, `strings`, `mvcc`, `insert`, `vacuum`, `fast_default`, `enum` | Storage: TOAST, file nodes, sizes, `indisclustered`, ignored options, `enumsortorder`, the names of colliding array types |
-| `create_view`, `updatable_views`, `create_function_sql`, `create_procedure`, `collate` | Equivalent text of a definition |
-| `advisory_lock` | The harness passes PostgreSQL's OID to both servers |
-| `limit`, `portals`, `rowsecurity`, `xmlmap`, `transactions`, `temp`, `prepare` | An earlier refusal that a rollback cannot undo, such as `FETCH BACKWARD` |
-| `sequence`, `truncate` | Sequences are allocated in blocks |
-| `password` | `pg_authid` hides verifiers |
-| `jsonb_jsonpath` | The `id` of `keyvalue()` is an offset in the storage format |
-| `guc` | `vacuum_cost_delay` is rounded to milliseconds |
-=======
 | Plain: both servers get everything, so one refusal causes later differences | 32,313 (75.6%) |
 | Lockstep: what Quorate refuses is undone in PostgreSQL, and temporary tables become permanent | 37,262 (87.2%) |
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 Most others use a feature that gives 0A000. Lockstep leaves 745 different values and 15 different orders, all explained below.
 
-<<<<<<< HEAD
-- An uncorrelated function beside a correlated one in `ROWS FROM` runs again for each outer row (`rangefuncs`).
-- A `DELETE` succeeds where PostgreSQL gives 27000, because it visits the rows in another order. The different value of
-  `triggers` comes after it.
-
-Both [follow PostgreSQL's manual](bugs/differences-that-follow-the-manual.md).
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-- A volatile function in a cursor `WITH HOLD` does not see the block's later writes (`portals`).
-- An uncorrelated function beside a correlated one in `ROWS FROM` runs again for each outer row (`rangefuncs`).
-- A `DELETE` succeeds where PostgreSQL gives 27000, and a `BEFORE` trigger's condition may read `NEW.tableoid`. The different
-  values of `triggers` come after these two.
-=======
 ## What reading all of them found
 
 An earlier pass had read up to five differences of each file, and filed `foreign_key` under catalog rows. It hid wrong data.
@@ -103,25 +49,9 @@ been refused as ambiguous, which is fixed. Its rows equal PostgreSQL's, but for 
 
 With temporary tables, nine more differ: five by errors of 15.18 (`copy2`, `join`), two histograms, the temporary schema's name, and
 `pg_class`, which lists a discarded table until the node has dropped it in the background.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 ## Accepted only here
 
-<<<<<<< HEAD
-- PostgreSQL's own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint,
-  options of `VACUUM` and of operator classes, reserved setting prefixes.
-- Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
-- `LATERAL` references to the target of `UPDATE`, and comparisons of records whose fields are different kinds of integers or strings.
-- Some invalid definitions of polymorphic and PL/pgSQL functions, and results whose field types need a cast.
-- `DROP USER` of a role that has only default privileges, and `DROP CONSTRAINT` while the referenced table has pending events.
-||||||| d6f20180 (Return the tree to the released 69fd303e)
-- PostgreSQL's own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint,
-  options of `VACUUM` and of operator classes, reserved setting prefixes.
-- Conflicts of implicit collations. Every collation here orders by bytes, so the result is the same under either.
-- `LATERAL` references to the target of `UPDATE`, and comparisons of records with different field types.
-- Some invalid definitions of polymorphic and PL/pgSQL functions, and results whose field types need a cast.
-- `DROP USER` in `object_address`, which was not examined.
-=======
 Of the 107 statements that only PostgreSQL refuses, 21 are its internal errors or crashes. The others are of these kinds:
 
 - Its own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint, long headline
@@ -132,7 +62,6 @@ Of the 107 statements that only PostgreSQL refuses, 21 are its internal errors o
 - A write to a published partition without a replica identity, if it changes no row.
 - `DROP ROLE` of a role that has only default privileges, which go with it.
 - Some invalid definitions: an aggregate's attributes in mixed case, `GET DIAGNOSTICS` into a row, a policy renamed to its own name.
->>>>>>> parent of d6f20180 (Return the tree to the released 69fd303e)
 
 ## Limits that PostgreSQL shares
 
