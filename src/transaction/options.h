@@ -9,6 +9,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "common/cluster_version.h"
 #include "common/identifiers.h"
 #include "common/time.h"
 #include "transaction/transaction_client.h"
@@ -166,6 +167,10 @@ class CommandEncoder {
   virtual ~CommandEncoder() = default;
   // Returns what ReplayExecutor needs to run the ascending `commands`, or nullopt if it cannot.
   virtual std::optional<std::string> encode_commands(const CommandList& commands) = 0;
+  // See ReplayRequest::format_version. Precondition: encode_commands() has accepted `commands`.
+  [[nodiscard]] virtual ClusterVersion get_replay_version(const CommandList& /*commands*/) const {
+    return latest_cluster_version;
+  }
 };
 
 // The same layer, as a refresh of the snapshot sees it.

@@ -3,10 +3,12 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/analysis/analysis.h"
+#include "sql/analysis/replay_version.h"
 #include "sql/analysis/statement_variables.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/optimizer.h"
 #include "sql/planner/query_lowering.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -134,6 +136,10 @@ std::shared_ptr<const Plan> create_plan(const Node& statement, StatementContext&
   plan->has_session_literals = analyzed.has_session_literals;
   plan->literal_input_types = std::move(analyzed.literal_input_types);
   body->used_schema_oids = std::move(analyzed.used_schema_oids);
+  if (!body->explain && context.transaction != nullptr &&
+      context.transaction->get_cluster_version() < latest_cluster_version) {
+    body->min_replay_version = get_min_replay_version(*analyzed.query, *context.catalog);
+  }
 
   QueryLowering lowering(context, *body, options.source_text);
   LoweredQuery query = lowering.lower_query(*analyzed.query);

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/cluster_version.h"
 #include "sql/catalog/catalog_reads.h"
 #include "sql/expression/instance_pool.h"
 #include "sql/expression/plan_node.h"
@@ -60,6 +61,8 @@ struct PlanBody {
   // One of those may return an anonymous record, whose fields can have types that are newer than
   // the plan.
   bool has_record_from_routine = false;
+  // See get_min_replay_version(). Derived only while a node may run an earlier release.
+  ClusterVersion min_replay_version = latest_cluster_version;
   std::vector<RequiredPrivilege> required_privileges;
   // Those below the partitioned tables that it scans.
   std::vector<const Relation*> partitions;

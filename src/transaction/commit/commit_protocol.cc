@@ -184,11 +184,13 @@ bool CommitProtocol::select_commands(bool includes_uncontended) {
 }
 
 std::string CommitProtocol::encode_replay_request() const {
-  ReplayRequest request{.timeout = std::min(options_.replay_timeout, max_replay_delay),
-                        .retained = make_retained_write_set(workspace_, replayed_commands_,
-                                                            retained_sequence_number_),
-                        .commands = encoded_commands_,
-                        .has_been_read_committed = workspace_.has_been_read_committed};
+  ReplayRequest request{
+      .format_version = options_.command_encoder->get_replay_version(replayed_commands_),
+      .timeout = std::min(options_.replay_timeout, max_replay_delay),
+      .retained =
+          make_retained_write_set(workspace_, replayed_commands_, retained_sequence_number_),
+      .commands = encoded_commands_,
+      .has_been_read_committed = workspace_.has_been_read_committed};
   request.contended_keys.reserve(max_contended_key_count);
   workspace_.trace.find_access([&](const Access& access) {
     if (access.kind == AccessKind::write && is_contended(access)) {

@@ -17,11 +17,12 @@
 namespace quorate {
 
 struct ReplayRequest {
-  // Another release may give the same statements other types or results, so a sequencer declines
-  // its requests.
-  static constexpr auto current_format_version = static_cast<std::uint8_t>(latest_cluster_version);
+  // The first one that identifies a release.
+  static constexpr ClusterVersion min_format_version = ClusterVersion::v5;
 
-  std::uint8_t format_version = current_format_version;
+  // The commands have the meaning that the release of this cluster version gives them. Another
+  // release may derive other types or results from their text, and must then decline the request.
+  ClusterVersion format_version = latest_cluster_version;
   // Counted from the arrival at the sequencer.
   Duration timeout{0};
   // Keys that the commands will probably write. Replays that share one run one at a time.
@@ -40,8 +41,9 @@ struct ReplayRequest {
 
   void serialize(auto& archive) {
     archive(format_version);
-    if (format_version != current_format_version) {
-      throw DecodeError(fmt::format("replay request has format version {}", format_version));
+    if (format_version < min_format_version || format_version > latest_cluster_version) {
+      throw DecodeError(
+          fmt::format("replay request has format version {}", fmt::underlying(format_version)));
     }
     archive(timeout, contended_keys, retained.read_set, retained.mutations, commands,
             has_been_read_committed);

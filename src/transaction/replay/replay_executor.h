@@ -18,9 +18,11 @@ class ReplayExecutor {
   // Runs `commands` in the serializable `transaction`, which the caller commits, and returns the
   // bytes for the origin. Nullopt or an exception declines the replay. Long work must call
   // `check_budget`, which yields or throws. Fibers of one thread call this concurrently, possibly
-  // several times for one request. It must not wait for another commit.
+  // several times for one request. It must not wait for another commit. `version` is
+  // ReplayRequest::format_version.
   virtual std::optional<std::string> execute_commands(Transaction& transaction,
                                                       std::string_view commands,
+                                                      ClusterVersion version,
                                                       absl::FunctionRef<void()> check_budget) = 0;
 };
 

@@ -143,8 +143,9 @@ bool ReplayWorker::execute_and_order(Replay& replay) {
     Transaction transaction(
         services_, std::move(snapshot),
         {.is_replay = true, .has_been_read_committed = replay.request.has_been_read_committed});
-    const std::optional<std::string> result = executor->execute_commands(
-        transaction, replay.request.commands, [&] { check_budget(replay); });
+    const std::optional<std::string> result =
+        executor->execute_commands(transaction, replay.request.commands,
+                                   replay.request.format_version, [&] { check_budget(replay); });
     if (!result || result->size() > max_replay_size ||
         transaction.get_written_byte_count() > max_replay_size) {
       return false;

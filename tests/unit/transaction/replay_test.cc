@@ -22,6 +22,7 @@ class ReplayTest : public testing::TestWithParam<bool>, public ReplayExecutor {
 
   // The result lists each key with its new count.
   std::optional<std::string> execute_commands(Transaction& transaction, std::string_view commands,
+                                              ClusterVersion /*version*/,
                                               absl::FunctionRef<void()> check_budget) override {
     std::string result;
     for (const std::string& key : decode<KeyList>(commands)) {

@@ -133,9 +133,7 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
       continue;
     }
     if ((is_received && !entry.settings->replays_transactions) ||
-        encoded.size() > max_replay_size ||
-        environment_.get_context().transaction->get_cluster_version() <
-            entry.settings->value_settings.get_min_cluster_version()) {
+        encoded.size() > max_replay_size) {
       return std::nullopt;
     }
     const Oid database_key = get_database_key(environment_.get_context().database_oid);
@@ -155,6 +153,19 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
         .received_result = is_received ? std::optional(entry.result) : std::nullopt});
   }
   return encoded;
+}
+
+ClusterVersion ReplayLog::get_replay_version(const CommandList& commands) const {
+  ClusterVersion version = environment_.get_context().transaction->get_cluster_version();
+  for (const Entry& entry : entries_) {
+    if (version < latest_cluster_version && std::ranges::binary_search(commands, entry.command)) {
+      const auto& body = entry.statement->plan->body;
+      version =
+          std::max({version, body != nullptr ? body->min_replay_version : latest_cluster_version,
+                    entry.settings->value_settings.get_min_cluster_version()});
+    }
+  }
+  return version;
 }
 
 void ReplayLog::replace_output(std::string_view replay_result) {

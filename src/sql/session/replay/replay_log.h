@@ -44,6 +44,7 @@ class ReplayLog final : public CommandEncoder {
   std::optional<std::string> encode_commands(const CommandList& commands) override {
     return encode_entries(commands, /*keeps_results=*/false);
   }
+  [[nodiscard]] ClusterVersion get_replay_version(const CommandList& commands) const override;
   // Its result must come out the same, even if the client has not received it.
   std::optional<std::string> encode_with_result(CommandId command) {
     return encode_entries({command}, /*keeps_results=*/true);

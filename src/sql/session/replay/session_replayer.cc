@@ -22,7 +22,7 @@ bool SessionReplayer::replay_command(Transaction& replay, CommandId command) {
   };
   try {
     return encoded && StatementReplayer(session_.environment.get_engine())
-                          .execute_commands(replay, *encoded, check_budget);
+                          .execute_commands(replay, *encoded, latest_cluster_version, check_budget);
   } catch (const std::exception&) {
     if (is_interrupted) {
       throw;

@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "sql/executor/execution.h"
 #include "sql/functions/volatile_results.h"
+#include "sql/planner/plan_body.h"
 #include "sql/session/replay/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
@@ -83,7 +84,8 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
 // The origin's look-ups in the catalog are certified with the retained commands, so a plan that
 // differs from the origin's never commits.
 std::optional<std::string> StatementReplayer::execute_commands(
-    Transaction& transaction, std::string_view commands, absl::FunctionRef<void()> check_budget) {
+    Transaction& transaction, std::string_view commands, ClusterVersion version,
+    absl::FunctionRef<void()> check_budget) {
   std::unique_ptr<StatementEnvironment> environment = take_environment();
   const absl::Cleanup release_environment = [&] {
     environment->get_schema().finish_rollback();
@@ -122,7 +124,8 @@ std::optional<std::string> StatementReplayer::execute_commands(
         environment->get_catalog().get_version() == header.catalog_version ||
         statement.received_result ||
         std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
-    if (!is_formattable || !run_statement(*environment, statement, compiled->plan, results)) {
+    if (!is_formattable || compiled->plan->body->min_replay_version > version ||
+        !run_statement(*environment, statement, compiled->plan, results)) {
       return std::nullopt;
     }
   }

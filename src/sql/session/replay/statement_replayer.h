@@ -13,12 +13,14 @@
 namespace quorate::sql {
 
 // Runs the statements of a ReplayLog without their session. It declines those that fail, that need
-// the origin's session, or whose received result or volatile calls come out differently.
+// the origin's session, that the origin's release may resolve differently, or whose received result
+// or volatile calls come out differently.
 class StatementReplayer final : public ReplayExecutor {
  public:
   explicit StatementReplayer(Engine::State& engine) : engine_(engine) {}
 
   std::optional<std::string> execute_commands(Transaction& transaction, std::string_view commands,
+                                              ClusterVersion version,
                                               absl::FunctionRef<void()> check_budget) override;
 
  private:
