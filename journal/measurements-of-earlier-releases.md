@@ -107,7 +107,7 @@ The peers' runs are older than Quorate's and did not alternate with them, and th
 So they do not show that the targets of 25 and 12 times are met. Thread wake-ups are expensive on this
 machine, which hurts the peers more.
 
-[SQL](../docs/sql.md#speed-beside-postgresql), [Query planning](../docs/query-planning.md#speed-beside-postgresql) and
+[SQL](../docs/sql-performance.md), [Query planning](../docs/query-planning.md#speed-beside-postgresql) and
 [Schema](../docs/sql-schema.md#speed-beside-postgresql) compare single statements with PostgreSQL.
 
 ## Overload
