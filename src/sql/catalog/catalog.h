@@ -259,6 +259,8 @@ class DescriptorRange {
 
   [[nodiscard]] Iterator begin() const { return {*catalog_, *descriptors_}; }
   [[nodiscard]] static std::default_sentinel_t end() { return {}; }
+  // Searches all databases. Null if there is no such descriptor.
+  [[nodiscard]] const auto* find_value(Oid oid) const { return descriptors_->find_value(oid); }
 
  private:
   const Catalog* catalog_;
