@@ -52,6 +52,12 @@ bool Index::has_expressions() const {
          std::ranges::any_of(keys, [](const IndexKey& key) { return !key.column; });
 }
 
+bool Relation::has_key_expressions() const {
+  return std::ranges::any_of(indexes, &Index::has_expressions) ||
+         (partitioning &&
+          std::ranges::any_of(partitioning->keys, [](const IndexKey& key) { return !key.column; }));
+}
+
 std::optional<ColumnIndex> Relation::find_column(std::string_view column_name) const {
   const Column* column = find_element(columns, [&](const Column& candidate) {
     return candidate.is_visible() && candidate.name == column_name;

@@ -593,6 +593,8 @@ struct Relation {
   [[nodiscard]] bool has_next_storage() const {
     return !indexes.empty() && indexes.back().next_storage_id;
   }
+  // In an index or the partition key.
+  [[nodiscard]] bool has_key_expressions() const;
   // Whether the primary key is not yet known to hold for the existing rows.
   [[nodiscard]] bool has_pending_primary_key() const;
   // The indexes, constraints and column rewrite whose online scan has not finished, and the table

@@ -138,7 +138,7 @@ bool may_depend_on(const EncodedDescriptors& sources, const EncodedDescriptors& 
 struct ChangeSummary {
   [[nodiscard]] bool may_affect(const ChangeSummary& other) const {
     return (has_database && other.has_permanent_object) ||
-           (has_routine_input && other.has_expression_index);
+           (has_routine_input && other.has_key_expression);
   }
 
   bool has_permanent_object = false;
@@ -146,7 +146,7 @@ struct ChangeSummary {
   bool has_database = false;
   // A routine, schema or enum, which the body of an indexed function may name.
   bool has_routine_input = false;
-  bool has_expression_index = false;
+  bool has_key_expression = false;
 };
 
 ChangeSummary summarize_changes(const EncodedDescriptors& changes, const Catalog& original) {
@@ -160,7 +160,7 @@ ChangeSummary summarize_changes(const EncodedDescriptors& changes, const Catalog
   ChangeSummary summary;
   for (const auto& [oid, value] : changes) {
     if (const Relation* table = value.empty() ? nullptr : changed->find_relation(oid)) {
-      summary.has_expression_index |= std::ranges::any_of(table->indexes, &Index::has_expressions);
+      summary.has_key_expression |= table->has_key_expressions();
     }
     for (const Catalog* catalog : {&original, &std::as_const(*changed)}) {
       if (catalog->share_descriptor(oid) != nullptr && !is_temporary_object(*catalog, oid)) {

@@ -29,7 +29,6 @@ namespace {
                   table.name, condition);
 }
 
-// Gives existing rows their value: in the descriptor if it is the same for all, else by a rewrite.
 // Whether every stored value of `source` is already a valid value of `target`.
 bool preserves_stored_values(Type source, Type target) {
   // A CHECK constraint can depend on the collation.

@@ -283,24 +283,32 @@ void ObjectDropper::drop_definition(const DefinitionSite& site, std::string_view
         drop_index(relation_oid, site.element);
       }
       return;
-    default:
-      break;
+    case DefinitionSite::Kind::column:
+      return drop_default(*relation, column, description);
+    // No relation has these.
+    case DefinitionSite::Kind::routine:
+    case DefinitionSite::Kind::parameter_default:
+    case DefinitionSite::Kind::domain:
+    case DefinitionSite::Kind::domain_constraint:
+      return;
   }
-  if (relation->columns[column].is_identity()) {
-    throw_required_by(description, describe_column(*relation, column));
+}
+
+void ObjectDropper::drop_default(const Relation& relation, ColumnIndex column,
+                                 std::string_view description) {
+  if (relation.columns[column].is_identity()) {
+    throw_required_by(description, describe_column(relation, column));
   }
-  if (relation->columns[column].generation == ColumnGeneration::stored) {
-    require_cascade(description, describe_column(*relation, column));
-    remove_column(relation_oid, column);
-  } else if (!relation->columns[column].default_expression.empty()) {
+  if (relation.columns[column].generation == ColumnGeneration::stored) {
+    require_cascade(description, describe_column(relation, column));
+    remove_column(relation.oid, column);
+  } else if (!relation.columns[column].default_expression.empty()) {
     // A partition is about to lose the column that its root has lost.
-    if (list_ancestors(ddl_.catalog, *relation)
-            .back()
-            ->find_column(relation->columns[column].name)) {
-      require_cascade(description, "default value for " + describe_column(*relation, column));
+    if (list_ancestors(ddl_.catalog, relation).back()->find_column(relation.columns[column].name)) {
+      require_cascade(description, "default value for " + describe_column(relation, column));
     }
     ddl_.editor.edit_relation(
-        relation_oid, [&](Relation& edited) { edited.columns[column].default_expression = {}; });
+        relation.oid, [&](Relation& edited) { edited.columns[column].default_expression = {}; });
   }
 }
 

@@ -45,6 +45,8 @@ class ObjectDropper {
   void drop_dependent_definitions();
   [[nodiscard]] bool keeps_former_domain(const DefinitionSite& site, Oid oid);
   void rewrite_tables_without_key();
+  // `description` is that of the dropped object which the default or generation needs.
+  void drop_default(const Relation& relation, ColumnIndex column, std::string_view description);
   void drop_definition(const DefinitionSite& site, std::string_view description);
   // For a site outside relations.
   void drop_dependent_object(const DefinitionSite& site, std::string_view description);

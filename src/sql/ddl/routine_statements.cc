@@ -417,9 +417,7 @@ void check_indexed_functions(DdlContext& ddl) {
     }
   }
   if (changed_names.empty() ||
-      std::ranges::none_of(ddl.list_user_relations(), [](const Relation* table) {
-        return std::ranges::any_of(table->indexes, &Index::has_expressions);
-      })) {
+      std::ranges::none_of(ddl.list_user_relations(), &Relation::has_key_expressions)) {
     return;
   }
   for (const Routine* routine : list_indexed_routines(ddl.catalog, ddl.context)) {
@@ -435,9 +433,11 @@ void check_indexed_functions(DdlContext& ddl) {
       throw SqlError(
           SqlState::dependent_objects_still_exist,
           fmt::format(
-              "the statement could change the results of function \"{}\", which an index stores",
+              "the statement could change the results of function \"{}\", which an index stores "
+              "or a partition key uses",
               caller.name))
-          .with_hint("Drop the index first, and create it again afterwards.");
+          .with_hint(
+              "Drop the index or the partitioned table first, and create it again afterwards.");
     }
   }
 }

@@ -35,19 +35,6 @@ std::set<Oid> list_type_users(CatalogEditor& editor, Oid type_oid) {
   return user_oids;
 }
 
-// Each returns whether a definition has changed.
-bool adapt_definitions(Relation& relation, const Relation* new_relation,
-                       StatementContext& context) {
-  bool is_changed = false;
-  edit_definitions(relation, [&](StoredDefinition& definition, const DefinitionSite&) {
-    is_changed |= adapt_definition(definition, relation, new_relation, context);
-  });
-  for (Trigger& trigger : relation.triggers) {
-    is_changed |= adapt_definition(trigger.condition, relation, new_relation, context);
-  }
-  return is_changed;
-}
-
 // Keeps a new column out of the positions that a standard body of release 0.4.0 counts.
 bool record_column_count(Routine& routine, const Relation& new_relation, const Catalog& catalog) {
   const std::size_t column_count = catalog.get_relation(new_relation.oid).columns.size();
@@ -56,21 +43,18 @@ bool record_column_count(Routine& routine, const Relation& new_relation, const C
          routine.inherited_column_counts.try_emplace(new_relation.oid, column_count).second;
 }
 
-bool adapt_definitions(Routine& routine, const Relation* new_relation, StatementContext& context) {
-  bool is_changed =
-      new_relation != nullptr && record_column_count(routine, *new_relation, *context.catalog);
-  for (RoutineParameter& parameter : routine.parameters) {
-    is_changed |= adapt_definition(parameter.default_expression, {}, new_relation, context);
+// Returns whether `owner` has changed.
+template <typename Owner>
+bool adapt_definitions(Owner& owner, const Relation* new_relation, StatementContext& context) {
+  bool is_changed = false;
+  if constexpr (std::is_same_v<Owner, Routine>) {
+    is_changed =
+        new_relation != nullptr && record_column_count(owner, *new_relation, *context.catalog);
   }
-  return is_changed;
-}
-
-bool adapt_definitions(Domain& domain, const Relation* new_relation, StatementContext& context) {
-  bool is_changed = adapt_definition(domain.default_expression, {}, new_relation, context);
-  for (Constraint& check : domain.constraints) {
-    is_changed |= adapt_definition(check.check_expression, domain.make_value_relation(),
-                                   new_relation, context);
-  }
+  edit_definitions(owner, [&](StoredDefinition& definition, const DefinitionSite& site) {
+    is_changed |=
+        adapt_definition(definition, site, get_definition_table(owner), new_relation, context);
+  });
   return is_changed;
 }
 
@@ -105,43 +89,66 @@ bool uses_row_type(const StoredDefinition& definition, std::optional<Type> targe
          });
 }
 
+// Whether a definition that needs the column names it, as opposed to reading a whole row.
+bool is_column_named(const StoredDefinition& definition, const DefinitionSite& site,
+                     const Relation& table, const Relation& relation, ColumnIndex column,
+                     StatementContext& context) {
+  const LoadedDefinition loaded = load_definition(table, definition, site, context);
+  if (loaded.query != nullptr) {
+    return std::ranges::binary_search(collect_named_references(*loaded.query),
+                                      ObjectReference{relation.oid, column});
+  }
+  return loaded.expression == nullptr || table.oid != relation.oid ||
+         names_column(*loaded.expression, relation, column);
+}
+
+// False too if the statement has dropped what was at `site`.
 bool is_column_used(const DefinitionSite& site, const Relation& relation, ColumnIndex column,
                     StatementContext& context) {
-  const Catalog& catalog = *context.catalog;
-  if (site.kind == Kind::routine) {
-    return catalog.find_routine(site.relation_oid) != nullptr;
-  }
-  if (site.kind == Kind::domain || site.kind == Kind::domain_constraint) {
-    return catalog.find_domain(site.relation_oid) != nullptr;
-  }
-  const Relation* user = catalog.find_relation(site.relation_oid);
-  if (user == nullptr) {
-    return false;
-  }
-  if (site.kind == Kind::view) {
-    const QueryPtr query = load_definition(*user, user->view_query, site, context).query;
-    return query == nullptr || std::ranges::binary_search(collect_named_references(*query),
-                                                          ObjectReference{relation.oid, column});
-  }
-  const auto is_named_in = [&](const StoredDefinition& definition, std::optional<Type> type) {
-    if (definition.empty()) {
-      return false;
-    }
-    const LoadedDefinition loaded = try_load_expression(definition, *user, type, context);
-    return loaded.error || user->oid != relation.oid ||
-           names_column(*loaded.expression, relation, column);
-  };
-  if (site.kind == Kind::trigger) {
-    const auto trigger = std::ranges::find(user->triggers, site.element, &Trigger::oid);
-    return trigger != user->triggers.end() && (std::ranges::count(trigger->columns, column) != 0 ||
-                                               is_named_in(trigger->condition, types::boolean));
-  }
   bool is_used = false;
-  visit_definitions(*user, [&](const StoredDefinition& definition, const DefinitionSite& other) {
-    is_used = is_used || (other.kind == site.kind && other.element == site.element &&
-                          is_named_in(definition, other.target_type));
+  visit_definition_owner(*context.catalog, site.relation_oid, [&](const auto& owner) {
+    visit_direct_references(owner, [&](const DefinitionSite& other, const ObjectReference& object) {
+      is_used |= other.is_same_element(site) && object == ObjectReference{relation.oid, column};
+    });
+    visit_definitions(owner, [&](const StoredDefinition& definition, const DefinitionSite& other) {
+      is_used = is_used || (other.is_same_element(site) &&
+                            is_column_named(definition, other, get_definition_table(owner),
+                                            relation, column, context));
+    });
   });
   return is_used;
+}
+
+// Empty if the site can follow a change of the type of a column of `relation` that it names.
+std::string_view describe_typed_dependent(const DefinitionSite& site, const Relation& relation) {
+  switch (site.kind) {
+    case Kind::view:
+      return "a view or rule";
+    case Kind::policy:
+      return "a policy";
+    case Kind::publication:
+      return "a publication";
+    case Kind::partition_key:
+      return "a partition key";
+    case Kind::trigger:
+    case Kind::routine:
+    case Kind::parameter_default:
+    case Kind::domain:
+    case Kind::domain_constraint:
+      return "a trigger, a routine or a domain";
+    case Kind::column:
+      if (site.relation_oid == relation.oid &&
+          relation.columns[site.element].generation == ColumnGeneration::stored) {
+        return "a generated column";
+      }
+      break;
+    case Kind::column_type:
+    case Kind::column_rewrite:
+    case Kind::constraint:
+    case Kind::index:
+      break;
+  }
+  return site.relation_oid != relation.oid ? "an expression of another table" : "";
 }
 
 }  // namespace
@@ -155,19 +162,15 @@ std::vector<StoredDescriptor> adapt_dependents(CatalogEditor& editor,
   }
   StatementContext& context = editor.get_context();
   Relation* new_relation = std::get_if<Relation>(&descriptor);
-  const auto adapt_copy = [&](const auto* user) {
-    if (user != nullptr) {
-      if (auto copy = *user; adapt_definitions(copy, new_relation, context)) {
-        dependents.emplace_back(std::move(copy));
-      }
+  const auto adapt_copy = [&](auto copy) {
+    if (adapt_definitions(copy, new_relation, context)) {
+      dependents.emplace_back(std::move(copy));
     }
   };
   for (const Oid oid : list_type_users(editor, type_oid)) {
     context.check_interrupts();
     if (oid != type_oid) {
-      adapt_copy(editor.get_catalog().find_relation(oid));
-      adapt_copy(editor.get_catalog().find_routine(oid));
-      adapt_copy(editor.get_catalog().find_domain(oid));
+      visit_definition_owner(editor.get_catalog(), oid, adapt_copy);
     } else if (new_relation != nullptr) {
       adapt_definitions(*new_relation, new_relation, context);
     }
@@ -188,15 +191,7 @@ std::vector<DefinitionSite> list_column_users(CatalogEditor& editor, const Relat
 void require_no_typed_dependent(CatalogEditor& editor, const Relation& relation,
                                 ColumnIndex column) {
   for (const DefinitionSite& site : list_column_users(editor, relation, column)) {
-    const std::string_view user =
-        site.kind == Kind::view             ? "a view or rule"
-        : site.kind >= Kind::trigger        ? "a trigger, a routine or a domain"
-        : site.relation_oid != relation.oid ? "an expression of another table"
-        : site.kind == Kind::column &&
-                relation.columns[site.element].generation == ColumnGeneration::stored
-            ? "a generated column"
-            : "";
-    if (!user.empty()) {
+    if (const std::string_view user = describe_typed_dependent(site, relation); !user.empty()) {
       throw_sql_error(SqlState::feature_not_supported, "cannot alter type of a column used by {}",
                       user);
     }
@@ -240,10 +235,18 @@ std::vector<Oid> list_row_type_indexes(CatalogEditor& editor, const Relation& re
     if (const Relation* table = editor.get_catalog().find_relation(oid)) {
       visit_definitions(
           *table, [&](const StoredDefinition& definition, const DefinitionSite& site) {
-            if (site.kind == Kind::index && uses_row_type(definition, site.target_type, *table,
-                                                          relation.oid, editor.get_context())) {
-              index_oids.insert(site.element);
+            if (!site.is_key() || !uses_row_type(definition, site.target_type, *table, relation.oid,
+                                                 editor.get_context())) {
+              return;
             }
+            // Rows could then belong to other partitions.
+            if (site.kind != Kind::index) {
+              throw_sql_error(
+                  SqlState::feature_not_supported,
+                  R"(cannot alter {} "{}" because the partition key of "{}" uses its row type)",
+                  relation.get_kind_name(), relation.name, table->name);
+            }
+            index_oids.insert(site.element);
           });
     }
   }

@@ -25,7 +25,8 @@ void require_no_typed_dependent(CatalogEditor& editor, const Relation& relation,
 
 // Throws 0A000 if a table stores the row type of `relation`, or an online rewrite computes it.
 void require_unstored_row_type(CatalogEditor& editor, const Relation& relation);
-// The indexes whose expressions use the row type of `relation`.
+// The indexes whose expressions use the row type of `relation`. Throws 0A000 if a partition key
+// does.
 [[nodiscard]] std::vector<Oid> list_row_type_indexes(CatalogEditor& editor,
                                                      const Relation& relation);
 

@@ -166,9 +166,9 @@ namespace {
 // `uses_name` receives each routine with a RETURN or BEGIN ATOMIC body and each of its objects.
 void reject_rename(DdlContext& ddl, std::string_view name,
                    absl::FunctionRef<bool(const Routine&, const ObjectReference&)> uses_name) {
-  visit_other_dependencies(ddl.context, [&](const DefinitionSite& site,
-                                            const ObjectReference& object) {
-    if (site.kind != DefinitionSite::Kind::routine) {
+  visit_dependencies(ddl.context, [&](const DefinitionSite& site, const ObjectReference& object) {
+    if (site.kind != DefinitionSite::Kind::routine &&
+        site.kind != DefinitionSite::Kind::parameter_default) {
       return;
     }
     const Routine& routine = ddl.catalog.resolve_routine(site.relation_oid);

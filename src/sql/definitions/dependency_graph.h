@@ -9,10 +9,8 @@
 
 namespace quorate::sql {
 
-// Visits what column types, triggers, routines and domains need.
-void visit_other_dependencies(
-    StatementContext& context,
-    absl::FunctionRef<void(const DefinitionSite&, const ObjectReference&)> visitor);
+// Visits each object that a relation, routine or domain of context.catalog needs.
+void visit_dependencies(StatementContext& context, ReferenceVisitor visitor);
 
 // Which definitions need each object, in one version of the catalog.
 class DependencyGraph {
@@ -22,7 +20,6 @@ class DependencyGraph {
 
   // An index appears once for each of its expressions that needs the object.
   [[nodiscard]] std::span<const DefinitionSite> find_dependents(ObjectReference object) const;
-  [[nodiscard]] bool has_dependent(ObjectReference object, DefinitionSite::Kind kind) const;
 
  private:
   std::map<ObjectReference, std::vector<DefinitionSite>> dependents_;

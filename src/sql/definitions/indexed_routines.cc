@@ -22,7 +22,7 @@ std::vector<const Routine*> list_indexed_routines(const Catalog& catalog,
     }
   };
   add_routines([&](const Routine& routine) {
-    return graph.has_dependent({routine.oid}, DefinitionSite::Kind::index);
+    return std::ranges::any_of(graph.find_dependents({routine.oid}), &DefinitionSite::is_key);
   });
   // NOLINTNEXTLINE(modernize-loop-convert): the loop appends the callees.
   for (std::size_t index = 0; index < routines.size(); ++index) {

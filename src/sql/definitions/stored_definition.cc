@@ -191,6 +191,12 @@ LoadedDefinition load_definition(const Relation& relation, const StoredDefinitio
     if (site.kind == DefinitionSite::Kind::view) {
       return {.query = load_view_query(relation, context)};
     }
+    if (site.get_form() == DefinitionForm::query) {
+      return {.query = load_query(definition, context)};
+    }
+    if (site.get_form() == DefinitionForm::references) {
+      return {};
+    }
     return {.expression = load_expression(definition, relation, site.target_type, context)};
   } catch (const SqlError& error) {
     if (!is_definition_error(error)) {
@@ -212,14 +218,11 @@ void replace_text_definition(Relation& relation, StoredDefinition& text,
   }
 }
 
-bool adapt_definition(StoredDefinition& definition, const Relation& table,
-                      const Relation* new_relation, StatementContext& context) {
-  const bool is_view = &definition == &table.view_query;
-  if (definition.empty() || definition.is_text() ||
-      load_definition(table, definition,
-                      {.kind = is_view ? DefinitionSite::Kind::view : DefinitionSite::Kind::column},
-                      context)
-          .error) {
+bool adapt_definition(StoredDefinition& definition, const DefinitionSite& site,
+                      const Relation& table, const Relation* new_relation,
+                      StatementContext& context) {
+  if (definition.is_text() || site.get_form() == DefinitionForm::references ||
+      load_definition(table, definition, site, context).error) {
     return false;
   }
   RowTypeAdapter adapter(context, new_relation);
@@ -229,7 +232,7 @@ bool adapt_definition(StoredDefinition& definition, const Relation& table,
       append_encoded_tree(definition.bytes, tree, *context.catalog);
     }
   };
-  if (is_view) {
+  if (site.get_form() == DefinitionForm::query) {
     const QueryPtr query = decode_query_tree(get_encoded_tree(definition), context, &adapter);
     store_if_affected(*query, collect_references(*query));
   } else {

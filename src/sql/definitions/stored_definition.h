@@ -39,7 +39,7 @@ void store_view_query(Relation& view, const ResolvedQuery& query, StatementConte
 // Whether a definition causes `error`, and not a limit or a cancellation of this statement.
 [[nodiscard]] bool is_definition_error(const SqlError& error);
 
-// What a view or an expression means in one catalog. Exactly one field is set.
+// What a definition means in one catalog. One field is set, or none for DefinitionForm::references.
 struct LoadedDefinition {
   ResolvedPtr expression;
   QueryPtr query;
@@ -67,8 +67,9 @@ void replace_text_definition(Relation& relation, StoredDefinition& text,
 
 // Applies a RowTypeAdapter to a definition of `table`, before `new_relation` is stored. Returns
 // whether it has changed. A definition that is invalid, or whose objects are being dropped, stays.
-[[nodiscard]] bool adapt_definition(StoredDefinition& definition, const Relation& table,
-                                    const Relation* new_relation, StatementContext& context);
+[[nodiscard]] bool adapt_definition(StoredDefinition& definition, const DefinitionSite& site,
+                                    const Relation& table, const Relation* new_relation,
+                                    StatementContext& context);
 
 // In ascending order. For an invalid definition, those that can be told without resolving it.
 [[nodiscard]] std::vector<ObjectReference> list_references(const Relation& relation,

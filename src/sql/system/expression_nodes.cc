@@ -26,25 +26,16 @@ std::optional<std::string> format_own_definition(const Relation& relation, std::
   if (relation.parent_oid != 0 && node == encode(relation.oid)) {
     return format_partition_bound(relation, context);
   }
-  for (const Policy& policy : relation.policies) {
-    for (const StoredDefinition* query : {&policy.using_query, &policy.check_query}) {
-      if (!query->empty() && encode_node(*query, types::boolean) == node) {
-        return print_policy_condition(*load_query(*query, context), context,
-                                      is_pretty ? SqlStyle::pretty : SqlStyle::parenthesized);
-      }
-    }
-  }
-  for (const auto& [oid, member] : relation.feed.members) {
-    if (!member.filter.empty() && encode_node(member.filter, types::boolean) == node) {
-      return format_expression(relation, member.filter, types::boolean, context, is_pretty);
-    }
-  }
   std::optional<std::string> text;
   visit_definitions(relation, [&](const StoredDefinition& candidate, const DefinitionSite& site) {
-    if (!text && site.kind != DefinitionSite::Kind::view &&
-        encode_node(candidate, site.target_type) == node) {
-      text = format_expression(relation, candidate, site.target_type, context, is_pretty);
+    if (text || site.kind == DefinitionSite::Kind::view ||
+        encode_node(candidate, site.target_type) != node) {
+      return;
     }
+    text = site.kind == DefinitionSite::Kind::policy
+               ? print_policy_condition(*load_query(candidate, context), context,
+                                        is_pretty ? SqlStyle::pretty : SqlStyle::parenthesized)
+               : format_expression(relation, candidate, site.target_type, context, is_pretty);
   });
   return text;
 }

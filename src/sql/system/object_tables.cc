@@ -159,23 +159,23 @@ void scan_extensions(SystemScan& scan) {
                   overloads[0]->name.starts_with("uuid_");
     return true;
   };
-  const auto check_expression = [&](const StoredDefinition& definition) {
-    if (const ResolvedPtr expression =
-            definition.empty() ? nullptr
-                               : try_load_expression(definition, {}, {}, scan.context).expression) {
-      walk_expressions(*expression, check_node);
-    }
-  };
+  visit_definition_owners(scan.catalog, [&](const auto& owner) {
+    visit_definitions(owner, [&](const StoredDefinition& definition, const DefinitionSite& site) {
+      const LoadedDefinition loaded =
+          load_definition(get_definition_table(owner), definition, site, scan.context);
+      if (loaded.query != nullptr) {
+        walk_expressions(*loaded.query, check_node);
+      } else if (loaded.expression != nullptr) {
+        walk_expressions(*loaded.expression, check_node);
+      }
+    });
+  });
   for (const auto& [oid, domain] : scan.catalog.get_domains()) {
     check_type(domain->base_type);
-    check_expression(domain->default_expression);
-    std::ranges::for_each(domain->constraints, check_expression, &Constraint::check_expression);
   }
   for (const auto& [oid, routine] : scan.catalog.get_routines()) {
     check_type(routine->result_type);
     std::ranges::for_each(routine->parameters, check_type, &RoutineParameter::type);
-    std::ranges::for_each(routine->parameters, check_expression,
-                          &RoutineParameter::default_expression);
     // A name may also be in the text of a dynamic statement.
     const std::string body = convert_to_lower_case(routine->body);
     needs_citext |= absl::StrContains(body, "citext");
@@ -185,22 +185,12 @@ void scan_extensions(SystemScan& scan) {
   for (const auto& entry : scan.catalog.get_relations()) {
     const Relation& relation = *entry.second;
     std::ranges::for_each(relation.columns, check_type, &Column::type);
-    std::ranges::for_each(relation.triggers, check_expression, &Trigger::condition);
     for (const Index& index : relation.indexes) {
       needs_trigrams |= std::ranges::any_of(index.keys, [](const IndexKey& key) {
         return key.operator_class.ends_with("_trgm_ops");
       });
     }
     needs_btree_gist |= std::ranges::any_of(relation.indexes, &Index::is_declared_as_gist);
-    visit_definitions(
-        relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
-          const LoadedDefinition loaded = load_definition(relation, definition, site, scan.context);
-          if (loaded.query != nullptr) {
-            walk_expressions(*loaded.query, check_node);
-          } else if (loaded.expression != nullptr) {
-            walk_expressions(*loaded.expression, check_node);
-          }
-        });
   }
   scan.emit_row({plpgsql_extension_oid, "plpgsql", "1.0"});
   if (needs_trigrams) {

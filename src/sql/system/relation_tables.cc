@@ -254,28 +254,47 @@ void scan_column_dependencies(SystemScan& scan, const Relation& relation, Column
   scan.emit_row({pg_attrdef_oid, default_oid, 0, pg_class_oid, relation.oid, index + 1, 'a'});
 }
 
+constexpr Oid pg_publication_rel_oid = 6106;
+
 // The system table that lists an object, and the OID of its row.
 using ObjectAddress = std::pair<Oid, Oid>;
 
-std::optional<ObjectAddress> find_definition_address(const Relation& relation,
-                                                     const DefinitionSite& site) {
+// Nullopt if no row stands for the site.
+std::optional<ObjectAddress> find_site_address(const Catalog& catalog, const DefinitionSite& site) {
+  using enum DefinitionSite::Kind;
+  const Relation* relation = catalog.find_relation(site.relation_oid);
   switch (site.kind) {
-    case DefinitionSite::Kind::view:
-      return ObjectAddress(pg_rewrite_oid, make_view_rule_oid(relation));
-    case DefinitionSite::Kind::constraint:
-      return ObjectAddress(pg_constraint_oid, site.element);
-    case DefinitionSite::Kind::partition_key:
-      return ObjectAddress(pg_class_oid, relation.oid);
-    case DefinitionSite::Kind::index:
-      return ObjectAddress(pg_class_oid, site.element);
-    case DefinitionSite::Kind::column:
-      if (has_shown_default(relation.columns[site.element])) {
-        return ObjectAddress(pg_attrdef_oid, make_default_oid(relation, site.element));
+    case view:
+      return ObjectAddress(pg_rewrite_oid, make_view_rule_oid(*relation));
+    case column:
+      if (has_shown_default(relation->columns[site.element])) {
+        return ObjectAddress(pg_attrdef_oid, make_default_oid(*relation, site.element));
       }
-      [[fallthrough]];
-    default:
-      return std::nullopt;
+      break;
+    case constraint:
+    case domain_constraint:
+      return ObjectAddress(pg_constraint_oid, site.element);
+    case index:
+      return ObjectAddress(pg_class_oid, site.element);
+    case partition_key:
+      return ObjectAddress(pg_class_oid, site.relation_oid);
+    case trigger:
+      return ObjectAddress(pg_trigger_oid, site.element);
+    case policy:
+      return ObjectAddress(pg_policy_oid, site.element);
+    case publication:
+      return ObjectAddress(pg_publication_rel_oid, relation->feed.members.at(site.element).oid);
+    case routine:
+    case parameter_default:
+      return ObjectAddress(pg_proc_oid, site.relation_oid);
+    case domain:
+      return ObjectAddress(pg_type_oid, site.relation_oid);
+    // scan_column_dependencies() lists the first.
+    case column_type:
+    case column_rewrite:
+      break;
   }
+  return std::nullopt;
 }
 
 std::optional<ObjectAddress> find_object_address(const Catalog& catalog, Oid oid) {
@@ -333,32 +352,17 @@ void scan_object_dependencies(SystemScan& scan) {
   for (const auto& [oid, routine] : scan.catalog.get_routines()) {
     scan.emit_row({pg_proc_oid, oid, 0, pg_namespace_oid, routine->schema_oid, 0, 'n'});
   }
-  visit_other_dependencies(
-      scan.context, [&](const DefinitionSite& site, const ObjectReference& used) {
-        using enum DefinitionSite::Kind;
-        const Oid class_oid = site.kind == trigger   ? pg_trigger_oid
-                              : site.kind == policy  ? pg_policy_oid
-                              : site.kind == routine ? pg_proc_oid
-                              : site.kind == domain  ? pg_type_oid
-                                                     : pg_constraint_oid;
-        if (const auto object = find_object_address(scan.catalog, used.oid);
-            object && site.kind != column_type) {
-          scan.emit_row({class_oid, site.element != 0 ? site.element : site.relation_oid, 0,
-                         object->first, object->second, used.column ? *used.column + 1 : 0, 'n'});
-        }
-      });
-}
-
-// pg_dump then creates each object before the definitions that need it.
-void scan_definition_dependencies(SystemScan& scan, const Relation& relation) {
-  visit_definitions(relation, [&](const StoredDefinition& definition, const DefinitionSite& site) {
-    const std::optional<ObjectAddress> dependent = find_definition_address(relation, site);
-    for (const auto& [oid, column] : list_references(relation, definition, site, scan.context)) {
-      if (const auto object = find_object_address(scan.catalog, oid);
-          object && dependent && oid != relation.oid) {
-        scan.emit_row({dependent->first, dependent->second, 0, object->first, object->second,
-                       column ? *column + 1 : 0, 'n'});
-      }
+  // pg_dump then creates each object before the definitions that need it.
+  visit_dependencies(scan.context, [&](const DefinitionSite& site, const ObjectReference& used) {
+    using enum DefinitionSite::Kind;
+    // The other kinds are a part of their relation's own definition.
+    const bool is_separate =
+        site.kind == trigger || site.kind == policy || site.kind == publication;
+    const std::optional<ObjectAddress> dependent = find_site_address(scan.catalog, site);
+    if (const auto object = find_object_address(scan.catalog, used.oid);
+        object && dependent && (is_separate || used.oid != site.relation_oid)) {
+      scan.emit_row({dependent->first, dependent->second, 0, object->first, object->second,
+                     used.column ? *used.column + 1 : 0, 'n'});
     }
   });
 }
@@ -384,7 +388,6 @@ void scan_dependencies(SystemScan& scan, const Relation& relation) {
   if (relation.parent_oid != 0) {
     scan.emit_row({pg_class_oid, oid, 0, pg_class_oid, relation.parent_oid, 0, 'a'});
   }
-  scan_definition_dependencies(scan, relation);
   for (const Index& index : list_named_indexes(relation)) {
     if (index.parent_oid != 0) {
       const ObjectAddress part = find_object_address(scan.catalog, index.oid).value();

@@ -216,19 +216,13 @@ void scan_privileges(SystemScan& scan, const Routine& routine) {
 // The users' objects that a SQL-standard body or a default names. A column implies its relation.
 std::set<ObjectReference> list_used_objects(SystemScan& scan, const Routine& routine) {
   std::set<ObjectReference> objects;
-  const auto add_references = [&](const StoredDefinition& definition) {
-    if (definition.empty()) {
-      return;
-    }
-    for (const ObjectReference& object : list_references(
-             {}, definition, {routine.oid, DefinitionSite::Kind::routine}, scan.context)) {
+  visit_definitions(routine, [&](const StoredDefinition& definition, const DefinitionSite& site) {
+    for (const ObjectReference& object : list_references({}, definition, site, scan.context)) {
       if (object.oid >= first_user_oid) {
         objects.insert({object, ObjectReference{object.oid}});
       }
     }
-  };
-  add_references(routine.body_references);
-  std::ranges::for_each(routine.parameters, add_references, &RoutineParameter::default_expression);
+  });
   return objects;
 }
 
