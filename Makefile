@@ -3,18 +3,15 @@
 JOBS ?= $(shell nproc)
 # test, asan or tsan
 PRESET ?= test
-# One cluster test keeps several processors busy.
-PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
-# For the tests that are marked mostly_idle.
-IDLE_TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 1) / 2 )))
+# The nodes of a cluster test need idle processors, or they suspect each other.
+PYTEST_JOBS ?= $(shell echo $$(( ($(JOBS) * 3 + 1) / 4 )))
 PYTEST_ARGUMENTS ?=
-PYTEST = QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q $(PYTEST_ARGUMENTS)
 
 # Lets checkouts in different directories share the compiler cache.
 export CCACHE_BASEDIR := $(CURDIR)
 export CCACHE_NOHASHDIR := 1
 
-.PHONY: build demo configure test lint package clean build-packages test-packages
+.PHONY: build demo configure test-programs test lint package clean build-packages test-packages
 
 build: build-packages
 	cmake --preset release --log-level=WARNING
@@ -27,12 +24,14 @@ configure: test-packages
 	cmake --preset $(PRESET) --log-level=WARNING
 
 # Without the sync, the writeback of the build would delay the syncs of the nodes under test.
-test: configure
+test-programs: configure
 	cmake --build build/$(PRESET) --parallel $(JOBS)
 	sync --file-system build
+
+test: test-programs
 	ctest --test-dir build/$(PRESET) --parallel $(JOBS) --output-on-failure --progress
-	$(PYTEST) -n $(PYTEST_JOBS) -k 'not mostly_idle'
-	$(PYTEST) -n $(IDLE_TEST_JOBS) -k mostly_idle
+	QUORATE_BINARY_DIRECTORY=build/$(PRESET) /usr/bin/python3 -m pytest -q --durations=10 \
+	  --numprocesses=$(PYTEST_JOBS) --dist=loadgroup $(PYTEST_ARGUMENTS)
 
 # Also needs ruff, which Debian 12 does not package.
 lint: configure

@@ -5,7 +5,6 @@ A case whose ID contains `control` leaves out the trigger of its test.
 
 import contextlib
 import ctypes
-import fcntl
 import itertools
 import os
 import re
@@ -21,37 +20,19 @@ from cluster import Cluster
 from dev_cluster import BASE_PORT, DevCluster, require_root
 from lock_sessions import LockSessions
 
+pytest_plugins = ["scheduling"]
+
 CLONE_NEWNET = 0x40000000
 
 
 def pytest_itemcollected(item):
     """Expects the `cases` of a known_bug to fail, or by default all but the controls."""
-    if "start_cluster" in item.fixturenames:
-        item.add_marker(pytest.mark.mostly_idle)
     case = item.callspec.id if hasattr(item, "callspec") else ""
     for marker in item.iter_markers("known_bug"):
         cases = marker.kwargs.get("cases")
         if case in cases if cases else "control" not in case:
             strict = marker.kwargs.get("strict", True)
             item.add_marker(pytest.mark.xfail(reason=marker.args[0], strict=strict))
-
-
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: item.get_closest_marker("exclusive") is not None)
-
-
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
-    """Makes a test that is marked `exclusive` wait until no parallel worker runs a test."""
-    if not hasattr(item.config, "workerinput"):
-        yield
-        return
-    with (Path(item.config.option.basetemp).parent / "exclusive.lock").open("a") as lock_file:
-        is_exclusive = item.get_closest_marker("exclusive") is not None
-        fcntl.flock(lock_file, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
-        yield
-        # Forked children may share the descriptor, so closing it is not enough.
-        fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
 @pytest.hookimpl(hookwrapper=True)

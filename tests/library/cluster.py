@@ -416,10 +416,13 @@ class Cluster:
             process.kill()
             process.wait()
         problems = []
+        # All probes come before any kill, because a login waits for a quorum.
         for node in self._all_nodes:
             if node.process is not None and node.is_running():
                 stacks_path = self.directory / f"{node.name}.stacks"
                 save_stacks_if_unresponsive(node.process.pid, node.host, node.sql_port, stacks_path)
+        for node in self._all_nodes:
+            if node.process is not None and node.is_running():
                 node.kill_process()
             elif node.process is not None and node.process.returncode != -signal.SIGKILL:
                 problems.append(f"node {node.name} exited with {node.process.returncode}")

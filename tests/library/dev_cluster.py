@@ -69,11 +69,14 @@ class DevCluster:
 
     def destroy_nodes(self):
         self.stop_event.set()
+        # All probes come before any kill, because a login waits for a quorum.
+        for node in range(len(self.nodes)):
+            name, host, port = (self.nodes[node][key] for key in ("name", "host", "port"))
+            stacks_path = self.directory / f"{name}.stacks"
+            with contextlib.suppress(OSError):
+                save_stacks_if_unresponsive(self.get_pid(node), host, port, stacks_path)
         for node in range(len(self.nodes)):
             with contextlib.suppress(OSError), open(os.pidfd_open(self.get_pid(node))) as process:
-                name, host, port = (self.nodes[node][key] for key in ("name", "host", "port"))
-                stacks_path = self.directory / f"{name}.stacks"
-                save_stacks_if_unresponsive(self.get_pid(node), host, port, stacks_path)
                 self.send_signal(node, signal.SIGKILL)
                 poller = select.poll()
                 poller.register(process)

@@ -9,7 +9,6 @@ from cluster import Cluster, wait_until
 from disk_damage import flip_bit
 
 MIB = 1 << 20
-pytestmark = pytest.mark.mostly_idle
 
 
 @pytest.fixture

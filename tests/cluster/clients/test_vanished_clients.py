@@ -50,7 +50,6 @@ def test_only_unresponsive_clients_lose_their_locks(start_cluster):
     assert slow_reader.pgconn.get_result().ntuples == 50000
 
 
-@pytest.mark.mostly_idle
 @pytest.mark.xfail(
     not os.path.exists("/proc/sys/net/ipv4/tcp_rto_max_ms"),
     reason="the kernel cannot bound the interval between window probes",

@@ -17,7 +17,6 @@ from preload_libraries import SLOW_SYNC_LIBRARY_SOURCE, compile_library
 PROGRAM = BINARY_DIRECTORY / "quorate"
 
 
-@pytest.mark.mostly_idle
 def test_starting_node_is_live_and_stops(create_cluster, tmp_path):
     """Slow syncs stand for a long start, such as the conversion of an earlier release's files."""
     (node,) = create_cluster(node_count=1).initialize_cluster().nodes

@@ -141,7 +141,6 @@ def test_threads_of_unresponsive_node_are_saved(node, tmp_path):
     assert "sql-0" in path.read_text()
 
 
-@pytest.mark.mostly_idle
 @pytest.mark.parametrize("thread_name", ["apply", pytest.param("sql-0", id="control_sql")])
 def test_lasting_stall_logs_all_stacks_and_only_the_applier_exits(
     create_cluster, tmp_path, thread_name
