@@ -140,3 +140,9 @@ The tail is in the two stages that wait for other machines, not in a node's own.
 3. My guess was wrong, or not the whole cause. With its own disk the joiner took 120 s for 48.7 million entries, while the donor's budget was at its limit when I read it. So the joiner's 410,000 entries a second are the limit here, and 90 s need 530,000. The others' median second went from 45 to 60 ms, which the budget did not prevent.
 
 Afterwards all five were killed at the peak and their page caches dropped. The data check passed on every node, the joiner included.
+
+## Release 0.6.0 before its redesigns
+
+**Question.** Where does the time go at 33 GB, in the tree that has both the restored speed work and the fixes of 0.5.0? The redesigns for slow hosts, CPU and storage need that baseline.
+
+One machine cannot answer that: its disk serves fewer reads than five full-size nodes need, and it has no separate hosts that can be slow. The smallest cluster that can is five servers of 8 cores, and a client machine of 4 for each.
