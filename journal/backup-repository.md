@@ -26,6 +26,30 @@ The directory format stays, because nodes of earlier releases cannot report modi
 readers no longer take the directory's lock. They share a lock on the manifest only while they open
 the log, because a frame in the middle of its write looks like a lost sector.
 
+## A check that passes must imply every acknowledged row
+
+| How a backup lacked a row and passed | Now |
+|---|---|
+| A resumed backup wrote its record, and then failed to archive the commits since its checkpoint | The record comes last |
+| The log object of that catch-up was lost | The record has the entry that the log must reach |
+| The newest log objects were lost, so no later one showed a gap | The archiver records the log's end |
+| A block changed after the node had verified its file. Later backups reused the piece by name | The command verifies each whole file first |
+| Two manifests with one size and modification time shared a name (by reading) | Their names include the checkpoint |
+| Backups were ordered by name, whose timestamp stands still after a step of the clocks (by reading) | By timestamp and position |
+| An outage of the store counted as damage, so a command skipped the newest record | It is an error of another type |
+
+| Verifying a file | Verdict |
+|---|---|
+| Read its pieces back, and remove them after a failure | Doubles the traffic, and a crash leaves unverified pieces that look stored |
+| A temporary file, as for a directory | Needs a disk that an S3 repository does not have |
+| **In memory, before the first upload** | Table files have about 64 MiB. A resumed backup repeats at most the files in flight |
+
+Wrong guess: that moving the record behind the catch-up was enough. A catch-up that then fails leaves log objects
+after a checkpoint that no record names, which look like a gap after the previous backup. So their names mark them.
+
+Log objects were named by their first position, so a listing could not start at a backup: the object that contains it
+begins an unknown distance earlier. They are now named by their last one.
+
 ## One table
 
 Attaching a backup's files to a running cluster would need new storage identifiers on every node.

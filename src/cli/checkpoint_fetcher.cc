@@ -53,20 +53,20 @@ absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_
     if (offset + size == end) {
       ranges_.pop_front();
     }
-    chunks_.push_back(
+    chunks_.emplace_back(
+        Range{offset, offset + size},
         std::async(std::launch::async,
                    [this, &client = clients_[request_count_++ % connection_count],
                     request = ReadBackupRequest{checkpoint_id_, offset, size, stored_size}] {
                      return client.call_node(node_name_, request, chunk_timeout);
                    }));
   }
-  const std::uint64_t offset = requested_offset_ - chunks_.size() * chunk_size;
-  absl::StatusOr<SharedBytes> chunk = chunks_.front().get();
+  const auto [offset, end] = chunks_.front().first;
+  absl::StatusOr<SharedBytes> chunk = chunks_.front().second.get();
   chunks_.pop_front();
-  if (const std::uint64_t expected_size = std::min(chunk_size, total_size_ - offset);
-      chunk.ok() && chunk->size() != expected_size) {
+  if (chunk.ok() && chunk->size() != end - offset) {
     return absl::DataLossError(fmt::format("the node sent {} bytes at offset={}, expected {}",
-                                           chunk->size(), offset, expected_size));
+                                           chunk->size(), offset, end - offset));
   }
   return chunk;
 }

@@ -49,7 +49,7 @@ class CheckpointFetcher {
   std::deque<Range> ranges_;
   std::uint64_t request_count_ = 0;
   std::deque<ClusterClient> clients_;
-  std::deque<std::future<absl::StatusOr<SharedBytes>>> chunks_;
+  std::deque<std::pair<Range, std::future<absl::StatusOr<SharedBytes>>>> chunks_;
 };
 
 }  // namespace quorate

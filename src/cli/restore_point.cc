@@ -107,29 +107,32 @@ RestorePoint find_restore_point(const Configuration& configuration, const Backup
   const WallTime time = target.time ? parse_time("--time", *target.time) : WallTime::max();
   const SequenceNumber sequence_number{target.sequence_number.value_or(UINT64_MAX)};
   const auto reaches_target = [&](const RestorableBackup& backup) {
-    return target.time ? backup.read_last_time() >= time
-                       : backup.get_last_sequence_number() >= sequence_number;
+    return target.time
+               ? backup.read_last_time() >= time
+               : !target.sequence_number || backup.get_last_sequence_number() >= sequence_number;
   };
   const auto precedes_target = [&](const RestorableBackup& backup) {
     const StorageState& state = backup.get_description().manifest.state;
     return state.timestamp <= time && state.position.sequence_number <= sequence_number;
   };
-  std::unique_ptr<RestorableBackup> chosen = std::move(backups.front());
-  for (auto& backup : std::span(backups).subspan(1)) {
-    if (chosen->get_description().cluster_id != backup->get_description().cluster_id) {
-      throw OperationError(
-          "--repository={} holds backups of several clusters; choose one from `quorate backup "
-          "list` with --backup",
-          location.repository_name);
-    }
-    const bool has_match = precedes_target(*chosen) && reaches_target(*chosen);
-    if (!precedes_target(*backup) || (has_match && !reaches_target(*backup))) {
-      continue;
-    }
-    chosen = std::move(backup);
+  if (std::ranges::any_of(backups, [&](const auto& backup) {
+        return backup->get_description().cluster_id != backups[0]->get_description().cluster_id;
+      })) {
+    throw OperationError(
+        "--repository={} holds backups of several clusters; choose one from `quorate backup "
+        "list` with --backup",
+        location.repository_name);
   }
-  const ReplayLimit limit = resolve_target(*chosen, target);
-  return {std::move(chosen), limit};
+  // From the newest, so that only the log after the chosen backup is listed.
+  auto chosen = std::find_if(backups.rbegin(), backups.rend(), [&](const auto& backup) {
+    return precedes_target(*backup) && reaches_target(*backup);
+  });
+  if (chosen == backups.rend()) {
+    chosen = std::find_if(backups.rbegin(), std::prev(backups.rend()),
+                          [&](const auto& backup) { return precedes_target(*backup); });
+  }
+  const ReplayLimit limit = resolve_target(**chosen, target);
+  return {std::move(*chosen), limit};
 }
 
 void RestorePoint::load_storage(Storage& storage) const {

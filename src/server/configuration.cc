@@ -399,6 +399,7 @@ void read_repository(TableReader reader, std::vector<RepositoryConfiguration>& r
     reader.read_name("s3_region", repository.s3_region);
     reader.read_path("s3_credentials_file", repository.s3_credentials_file);
     reader.read_path("s3_ca_file", repository.s3_ca_file);
+    reader.read_duration("s3_retry_timeout", repository.s3_retry_timeout);
     reader.check_keys({"name", "s3_region", "s3_credentials_file"});
   }
   if (repository.s3_url.starts_with("http:") && repository.key_file.empty()) {

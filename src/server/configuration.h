@@ -80,6 +80,8 @@ struct RepositoryConfiguration {
   std::filesystem::path s3_credentials_file;
   // Empty selects the system's authorities.
   std::filesystem::path s3_ca_file;
+  // For how long a request that fails temporarily is repeated.
+  Duration s3_retry_timeout = std::chrono::minutes(5);
   // Empty means no encryption.
   std::filesystem::path key_file;
 };

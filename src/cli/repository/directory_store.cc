@@ -50,14 +50,19 @@ class DirectoryStore final : public ObjectStore {
     }
   }
 
-  std::vector<DirectoryEntry> list_objects(const std::string& group) override {
+  std::vector<DirectoryEntry> list_objects(const std::string& group,
+                                           const NameSelection& selection) override {
     std::vector<DirectoryEntry> entries;
     for (const auto& entry : fs::exists(root_ / group) ? fs::directory_iterator(root_ / group)
                                                        : fs::directory_iterator()) {
+      const std::string name = entry.path().filename();
+      if (!name.starts_with(selection.prefix) || name <= selection.start_after) {
+        continue;
+      }
       // Another process may have removed it.
       std::error_code error;
       if (const std::uint64_t size = entry.file_size(error); !error) {
-        entries.push_back({entry.path().filename(), size});
+        entries.push_back({name, size});
       } else if (error != std::errc::no_such_file_or_directory) {
         require_ok(make_file_error(error.value(), "list", entry.path()));
       }
@@ -67,7 +72,7 @@ class DirectoryStore final : public ObjectStore {
   }
 
   void remove_abandoned_writes() override {
-    for (const DirectoryEntry& entry : list_objects(temporary_group)) {
+    for (const DirectoryEntry& entry : list_objects(temporary_group, {})) {
       const fs::path path = root_ / temporary_group / entry.name;
       if (std::error_code ignored; fs::last_write_time(path, ignored) <
                                    fs::file_time_type::clock::now() - std::chrono::hours(1)) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,19 @@
 #include "server/configuration.h"
 
 namespace quorate {
+
+// The store is unavailable or refuses a request, which says nothing about its objects. It is no
+// OperationError, so that no caller takes it for damage.
+class ObjectStoreError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// The names that begin with `prefix` and sort after `start_after`.
+struct NameSelection {
+  std::string prefix;
+  std::string start_after;
+};
 
 // Byte strings under names such as "files/1f". A write is atomic, and durable on return. Methods
 // throw std::runtime_error. Thread-safe.
@@ -22,7 +36,11 @@ class ObjectStore {
   // Succeeds if it does not exist.
   virtual void remove_object(const std::string& name) = 0;
   // The objects "GROUP/NAME", by NAME.
-  [[nodiscard]] virtual std::vector<DirectoryEntry> list_objects(const std::string& group) = 0;
+  [[nodiscard]] virtual std::vector<DirectoryEntry> list_objects(
+      const std::string& group, const NameSelection& selection) = 0;
+  [[nodiscard]] std::vector<DirectoryEntry> list_objects(const std::string& group) {
+    return list_objects(group, {});
+  }
   // Frees what interrupted writes have left.
   virtual void remove_abandoned_writes() {}
 };

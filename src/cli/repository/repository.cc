@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <xxhash.h>
 
 #include "server/errors.h"
+#include "storage/tables/table_format.h"
 
 namespace quorate {
 namespace {
@@ -30,47 +29,28 @@ std::string BackupRecord::get_name() const {
                      description.manifest.checkpoint_id >> 32U);
 }
 
-std::vector<FilePiece> BackupRecord::list_pieces() const {
+std::vector<FilePiece> BackupRecord::list_pieces(const CheckpointFile& file) const {
+  // Only table files are immutable. Two versions of a manifest can have one size and time.
+  const std::uint64_t checkpoint_id =
+      tables::parse_table_name(file.name) ? 0 : description.manifest.checkpoint_id;
+  const std::string identity =
+      encode(description.cluster_id, node_name, file, file.modification_time, checkpoint_id);
+  const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
   std::vector<FilePiece> pieces;
-  std::uint64_t file_offset = 0;
-  for (const CheckpointFile& file : description.manifest.files) {
-    const std::string identity =
-        encode(description.cluster_id, node_name, file, file.modification_time);
-    const XXH128_hash_t hash = XXH3_128bits(identity.data(), identity.size());
-    for (std::uint64_t offset = 0; offset < file.size; offset += max_piece_size) {
-      pieces.push_back(
-          {fmt::format("{:016x}{:016x}-{}", hash.high64, hash.low64, offset / max_piece_size),
-           file_offset + offset, std::min(max_piece_size, file.size - offset)});
-    }
-    file_offset += file.size;
+  for (std::uint64_t offset = 0; offset < file.size; offset += max_piece_size) {
+    pieces.push_back(
+        {fmt::format("{:016x}{:016x}-{}", hash.high64, hash.low64, offset / max_piece_size), offset,
+         std::min(max_piece_size, file.size - offset)});
   }
   return pieces;
 }
 
-std::string LogObject::get_name() const {
-  return fmt::format("{}-{:020}-{}-{}-{}-{}", cluster_id.value,
-                     previous_position.sequence_number.value, previous_position.epoch.value,
-                     last_position.sequence_number.value, last_position.epoch.value,
-                     last_time.time_since_epoch().count());
-}
-
-std::vector<LogObject> select_log_chain(const std::vector<LogObject>& log,
-                                        const BackupRecord& backup) {
-  std::vector<LogObject> chain;
-  LogPosition end = backup.get_state().position;
-  for (const LogObject& object : log) {
-    const LogPosition& previous = object.previous_position;
-    // After a rollback of all nodes, two histories have the same sequence numbers.
-    const bool includes_end =
-        previous == end || (previous.sequence_number < end.sequence_number &&
-                            previous.epoch <= end.epoch && end.epoch <= object.last_position.epoch);
-    if (object.cluster_id == backup.description.cluster_id && includes_end &&
-        object.last_position.sequence_number > end.sequence_number) {
-      chain.push_back(object);
-      end = object.last_position;
-    }
+std::vector<FilePiece> BackupRecord::list_pieces() const {
+  std::vector<FilePiece> pieces;
+  for (const CheckpointFile& file : description.manifest.files) {
+    std::ranges::move(list_pieces(file), std::back_inserter(pieces));
   }
-  return chain;
+  return pieces;
 }
 
 Repository::Repository(const RepositoryConfiguration& configuration, OpenMode mode)
@@ -117,14 +97,22 @@ void Repository::write_object(const std::string& name, std::string bytes) const 
   store_->write_object(name, cipher_.encode_object(name, std::move(bytes)));
 }
 
-std::string Repository::read_object(const std::string& name) const {
+std::optional<std::string> Repository::find_object(const std::string& name) const {
   std::optional<std::string> stored = store_->read_object(name);
   if (!stored) {
-    throw OperationError("{} of repository {} is missing", name, name_);
+    return std::nullopt;
   }
   std::optional<std::string> bytes = cipher_.decode_object(name, *std::move(stored));
   if (!bytes) {
     throw OperationError("{} of repository {} is damaged", name, name_);
+  }
+  return bytes;
+}
+
+std::string Repository::read_object(const std::string& name) const {
+  std::optional<std::string> bytes = find_object(name);
+  if (!bytes) {
+    throw OperationError("{} of repository {} is missing", name, name_);
   }
   return *std::move(bytes);
 }
@@ -141,6 +129,10 @@ std::vector<BackupRecord> Repository::list_backups(BackupState state, bool skips
       fmt::print(stderr, "quorate: warning: {}\n", error.what());
     }
   }
+  // The log's timestamp stands still while the clocks are behind it, so the names do not suffice.
+  std::ranges::sort(backups, {}, [](const BackupRecord& backup) {
+    return std::pair(backup.get_state().timestamp, backup.get_state().position.sequence_number);
+  });
   return backups;
 }
 
@@ -150,25 +142,6 @@ void Repository::write_backup(BackupState state, const BackupRecord& backup) con
 
 void Repository::remove_backup(BackupState state, const BackupRecord& backup) const {
   store_->remove_object(get_group(state) + "/" + backup.get_name());
-}
-
-std::vector<LogObject> Repository::list_log_objects() const {
-  std::vector<LogObject> objects;
-  for (const DirectoryEntry& entry : store_->list_objects("log")) {
-    std::vector<std::uint64_t> numbers;
-    for (const auto part : absl::StrSplit(entry.name, '-')) {
-      std::ignore = absl::SimpleAtoi(part, &numbers.emplace_back());
-    }
-    numbers.resize(6);
-    const LogObject object{{numbers[0]},
-                           {{numbers[2]}, {numbers[1]}},
-                           {{numbers[4]}, {numbers[3]}},
-                           WallTime(Duration(numbers[5]))};
-    if (object.get_name() == entry.name) {
-      objects.push_back(object);
-    }
-  }
-  return objects;
 }
 
 }  // namespace quorate

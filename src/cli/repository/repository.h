@@ -15,7 +15,7 @@ namespace quorate {
 // A part of one file of a checkpoint, stored as the object "files/NAME".
 struct FilePiece {
   std::string name;
-  // In the checkpoint's stream.
+  // In the file.
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
 };
@@ -23,29 +23,17 @@ struct FilePiece {
 struct BackupRecord {
   std::string node_name;
   IncrementalBackupDescription description;
+  // A resumed backup needs the archived log through this entry, because its checkpoint lacks the
+  // commits between the two commands.
+  SequenceNumber catch_up_target;
 
   [[nodiscard]] const StorageState& get_state() const { return description.manifest.state; }
-  // Names ascend with the log's timestamp.
   [[nodiscard]] std::string get_name() const;
-  // In the order of the stream.
+  [[nodiscard]] std::vector<FilePiece> list_pieces(const CheckpointFile& file) const;
+  // Of all files, in the order of the stream.
   [[nodiscard]] std::vector<FilePiece> list_pieces() const;
-  void serialize(auto& archive) { archive(node_name, description); }
+  void serialize(auto& archive) { archive(node_name, description, catch_up_target); }
 };
-
-// What the name of an object "log/NAME" says of its batches.
-struct LogObject {
-  ClusterId cluster_id;
-  LogPosition previous_position;
-  LogPosition last_position;
-  WallTime last_time;
-
-  [[nodiscard]] std::string get_name() const;
-};
-
-// The objects of `log`, which list_log_objects() has returned, that continue the backup without a
-// gap. They may overlap.
-[[nodiscard]] std::vector<LogObject> select_log_chain(const std::vector<LogObject>& log,
-                                                      const BackupRecord& backup);
 
 // Methods throw std::runtime_error. Thread-safe.
 class Repository {
@@ -60,7 +48,9 @@ class Repository {
   // Fails if the repository has been deleted or replaced by one with another key.
   void check_header() const;
   void write_object(const std::string& name, std::string bytes) const;
-  // Fails if it is missing or damaged.
+  // Fails if it is damaged.
+  [[nodiscard]] std::optional<std::string> find_object(const std::string& name) const;
+  // Also fails if it is missing.
   [[nodiscard]] std::string read_object(const std::string& name) const;
 
   // Oldest first. A damaged record is an error, or with `skips_damage` a warning.
@@ -68,8 +58,6 @@ class Repository {
                                                        bool skips_damage = true) const;
   void write_backup(BackupState state, const BackupRecord& backup) const;
   void remove_backup(BackupState state, const BackupRecord& backup) const;
-  // By cluster, and then by first sequence number.
-  [[nodiscard]] std::vector<LogObject> list_log_objects() const;
 
  private:
   const std::string name_;

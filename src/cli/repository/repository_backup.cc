@@ -5,9 +5,7 @@
 #include <future>
 #include <map>
 
-#include <fmt/ranges.h>
-
-#include "cli/repository/repository.h"
+#include "cli/repository/log_archive.h"
 #include "server/errors.h"
 
 namespace quorate {
@@ -34,21 +32,19 @@ void read_objects(
 class RepositoryBackup final : public RestorableBackup {
  public:
   RepositoryBackup(std::shared_ptr<const Repository> repository, BackupRecord record,
-                   std::shared_ptr<const std::vector<LogObject>> log)
-      : repository_(std::move(repository)), record_(std::move(record)), log_(std::move(log)) {
-    if (const auto chain = select_log_chain(*log_, record_); !chain.empty()) {
-      end_ = chain.back();
-    }
-  }
+                   std::shared_ptr<LogArchive> log)
+      : repository_(std::move(repository)), record_(std::move(record)), log_(std::move(log)) {}
 
   [[nodiscard]] std::string get_name() const override { return record_.get_name(); }
   [[nodiscard]] const BackupDescription& get_description() const override {
     return record_.description;
   }
   [[nodiscard]] SequenceNumber get_last_sequence_number() const override {
-    return end_.last_position.sequence_number;
+    return log_->find_chain_end(record_.get_state()).last_position.sequence_number;
   }
-  [[nodiscard]] WallTime read_last_time() const override { return end_.last_time; }
+  [[nodiscard]] WallTime read_last_time() const override {
+    return log_->find_chain_end(record_.get_state()).last_time;
+  }
 
   void read_checkpoint(ChunkHandler handle_chunk) const override {
     std::uint64_t offset = 0;
@@ -86,16 +82,20 @@ class RepositoryBackup final : public RestorableBackup {
   }
 
   [[nodiscard]] std::optional<std::string> find_log_damage() const override {
-    const LogPosition end = end_.last_position;
-    for (const LogObject& object : *log_) {
-      if (object.cluster_id == record_.description.cluster_id &&
-          object.previous_position.sequence_number > end.sequence_number &&
-          object.last_time >= end_.last_time) {
-        return fmt::format("entries {} to {} are missing", end.sequence_number + 1,
-                           object.previous_position.sequence_number);
-      }
-    }
-    return std::nullopt;
+    const std::optional<SequenceNumber> gap_end = find_gap_end();
+    return gap_end ? std::optional(fmt::format("entries {} to {} are missing",
+                                               get_last_sequence_number() + 1, *gap_end))
+                   : std::nullopt;
+  }
+
+  [[nodiscard]] bool needs_catch_up() const override {
+    return get_last_sequence_number() < record_.catch_up_target;
+  }
+
+  // The last of the entries that are missing after get_last_sequence_number().
+  [[nodiscard]] std::optional<SequenceNumber> find_gap_end() const {
+    const std::optional<SequenceNumber> gap_end = log_->find_gap_end(record_.get_state());
+    return !gap_end && needs_catch_up() ? record_.catch_up_target : gap_end;
   }
 
   [[nodiscard]] std::vector<std::string> list_file_objects() const {
@@ -108,7 +108,7 @@ class RepositoryBackup final : public RestorableBackup {
 
   [[nodiscard]] std::vector<std::string> list_log_objects() const {
     std::vector<std::string> names;
-    for (const LogObject& object : select_log_chain(*log_, record_)) {
+    for (const LogObject& object : log_->list_chain(record_.get_state())) {
       names.push_back("log/" + object.get_name());
     }
     return names;
@@ -117,9 +117,8 @@ class RepositoryBackup final : public RestorableBackup {
  private:
   std::shared_ptr<const Repository> repository_;
   BackupRecord record_;
-  std::shared_ptr<const std::vector<LogObject>> log_;
-  LogObject end_{.last_position = record_.get_state().position,
-                 .last_time = record_.get_state().timestamp};
+  // Shared by the backups of one cluster.
+  std::shared_ptr<LogArchive> log_;
 };
 
 std::vector<RepositoryBackup> list_backups(const std::shared_ptr<const Repository>& repository,
@@ -129,10 +128,14 @@ std::vector<RepositoryBackup> list_backups(const std::shared_ptr<const Repositor
   if (records.empty()) {
     throw OperationError("--repository={} holds no complete backup", repository->get_name());
   }
-  const auto log = std::make_shared<const std::vector<LogObject>>(repository->list_log_objects());
+  std::map<ClusterId, std::shared_ptr<LogArchive>> logs;
   std::vector<RepositoryBackup> backups;
   backups.reserve(records.size());
   for (BackupRecord& record : records) {
+    std::shared_ptr<LogArchive>& log = logs[record.description.cluster_id];
+    if (!log) {
+      log = std::make_shared<LogArchive>(*repository, record.description.cluster_id);
+    }
     backups.emplace_back(repository, std::move(record), log);
   }
   return backups;
@@ -163,21 +166,23 @@ std::size_t check_repository(const RepositoryConfiguration& configuration) {
       }
     }
   }
-  // The log may have a gap before a backup, but none before entries that no backup reaches.
-  for (const LogObject& object : repository->list_log_objects()) {
-    const auto is_continued = [&](const RepositoryBackup& backup) {
-      return backup.get_description().cluster_id == object.cluster_id &&
-             backup.get_description().manifest.state.position.sequence_number <
-                 object.last_position.sequence_number;
+  for (const DirectoryEntry& entry : repository->get_store().list_objects(log_end_group)) {
+    backup_by_object[fmt::format("{}/{}", log_end_group, entry.name)] = &backups.back();
+  }
+  for (const RepositoryBackup& backup : backups) {
+    const std::optional<SequenceNumber> gap_end = backup.find_gap_end();
+    // After an outage of the archiver, the log continues from a later backup.
+    const auto closes_gap = [&](const RepositoryBackup& other) {
+      const auto& [cluster_id, manifest] = other.get_description();
+      return cluster_id == backup.get_description().cluster_id &&
+             manifest.state.position.sequence_number > backup.get_last_sequence_number() &&
+             manifest.state.position.sequence_number <= *gap_end &&
+             other.get_last_sequence_number() >= *gap_end;
     };
-    const auto backup = std::find_if(backups.rbegin(), backups.rend(), is_continued);
-    if (backup != backups.rend() &&
-        backup->get_last_sequence_number() < object.previous_position.sequence_number) {
-      if (const auto damage = backup->find_log_damage()) {
-        fmt::print("The log after backup {} has a gap: {}\n", backup->get_name(), *damage);
-        ++problem_count;
-        break;
-      }
+    if (gap_end && (backup.needs_catch_up() || std::ranges::none_of(backups, closes_gap))) {
+      fmt::print("The log after backup {} has a gap: {}\n", backup.get_name(),
+                 backup.find_log_damage().value());
+      ++problem_count;
     }
   }
   std::vector<std::string> names;

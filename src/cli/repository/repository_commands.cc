@@ -4,10 +4,9 @@
 #include <set>
 
 #include "cli/archiver.h"
-#include "cli/checkpoint_fetcher.h"
-#include "cli/copy_progress.h"
 #include "cli/output.h"
-#include "cli/repository/repository.h"
+#include "cli/repository/file_copy.h"
+#include "cli/repository/log_archive.h"
 #include "common/status_macros.h"
 #include "server/errors.h"
 
@@ -19,7 +18,6 @@ using enum Repository::BackupState;
 // A prune writes this object and then reads the pending backups; a backup writes its pending record
 // and then reads this object. So no backup relies on a file that a prune is removing.
 constexpr const char* prune_marker_name = "pruning";
-constexpr std::size_t max_upload_count = 6;
 constexpr Duration archive_poll_interval = std::chrono::seconds(1);
 constexpr Duration backup_check_interval = std::chrono::seconds(3);
 constexpr std::size_t removal_thread_count = 16;
@@ -49,63 +47,76 @@ std::vector<BackupRecord> require_cluster_backups(const Repository& repository,
   return backups;
 }
 
-std::vector<FilePiece> list_missing_pieces(const Repository& repository,
-                                           const BackupRecord& backup) {
-  const std::vector<DirectoryEntry> stored = repository.get_store().list_objects("files");
-  std::vector<FilePiece> pieces = backup.list_pieces();
-  std::erase_if(pieces, [&](const FilePiece& piece) {
-    const auto entry = std::ranges::lower_bound(stored, piece.name, {}, &DirectoryEntry::name);
-    return entry != stored.end() && entry->name == piece.name && entry->size > piece.size;
-  });
-  return pieces;
+// Returns the last entry. Without a target, it never returns.
+SequenceNumber extend_archive(const Configuration& configuration, const Repository& repository,
+                              LogArchive& log, const BackupRecord& backup,
+                              std::optional<SequenceNumber> target) {
+  LogObject end = log.find_chain_end(backup.get_state());
+  std::string base_name = backup.get_name();
+  MonotonicTime next_check_time;
+  const auto store_batches = [&](std::span<const Batch> batches) {
+    if (!batches.empty()) {
+      end = log.append_batches(end.last_position, batches, /*is_catch_up=*/false);
+    }
+    repository.check_header();
+    if (const MonotonicTime time = SystemClock().get_monotonic_time(); time >= next_check_time) {
+      next_check_time = time + backup_check_interval;
+      if (std::ranges::count(repository.get_store().list_objects("backups"), base_name,
+                             &DirectoryEntry::name) == 0) {
+        base_name =
+            require_cluster_backups(repository, backup.description.cluster_id).back().get_name();
+      }
+      log.record_end(end);
+    }
+  };
+  const SequenceNumber last =
+      Archiver(configuration, backup.description, repository.get_name(), target)
+          .copy_log(end.last_position, store_batches, archive_poll_interval);
+  log.record_end(end);
+  return last;
 }
 
-void require_all_pieces(const Repository& repository, const BackupRecord& backup) {
-  if (const auto pieces = list_missing_pieces(repository, backup); !pieces.empty()) {
-    throw OperationError("files/{} of backup {} is missing; take a new backup", pieces.front().name,
-                         backup.get_name());
+// Archives the commits between the first command and this one. NotFound if no node supplies them.
+absl::Status catch_up_backup(const Configuration& configuration, const Repository& repository,
+                             BackupRecord& backup) {
+  backup.catch_up_target = submit_barrier(configuration);
+  LogArchive log(repository, backup.description.cluster_id);
+  LogPosition position = log.find_chain_end(backup.get_state()).last_position;
+  const auto store_batches = [&](std::span<const Batch> batches) {
+    if (!batches.empty()) {
+      position = log.append_batches(position, batches, /*is_catch_up=*/true).last_position;
+    }
+  };
+  try {
+    Archiver(configuration, backup.description, repository.get_name(), backup.catch_up_target)
+        .copy_log(position, store_batches, archive_poll_interval);
+  } catch (const OperationError& error) {
+    return absl::NotFoundError(error.what());
   }
+  return absl::OkStatus();
 }
 
-// NotFound: the node no longer has the checkpoint.
-absl::Status copy_missing_pieces(const Configuration& configuration, const Repository& repository,
-                                 const BackupRecord& backup) {
+// The record of a complete backup is written last, so it implies every commit that was acknowledged
+// before this command. NotFound: the backup must begin again.
+absl::Status complete_backup(const Configuration& configuration, const Repository& repository,
+                             BackupRecord backup, bool is_resumed) {
   if (repository.get_store().read_object(prune_marker_name)) {
     throw OperationError(
         "`quorate backup prune` is running or was interrupted; complete it, and repeat this "
         "command");
   }
   const CheckpointManifest& manifest = backup.description.manifest;
-  const std::vector<FilePiece> pieces = list_missing_pieces(repository, backup);
-  std::deque<CheckpointFetcher::Range> ranges;
-  std::uint64_t missing_size = 0;
-  for (const FilePiece& piece : pieces) {
-    ranges.push_back({piece.offset, piece.offset + piece.size});
-    missing_size += piece.size;
-  }
   CheckpointFetcher fetcher(configuration, backup.node_name, manifest, 0);
-  fetcher.select_ranges(std::move(ranges));
-  QUORATE_RETURN_IF_ERROR(fetcher.report_stored_size(0));
-  CopyProgress progress(0, missing_size);
-  std::uint64_t copied_size = 0;
-  std::deque<std::future<void>> uploads;
-  for (std::size_t index = 0; index < pieces.size(); ++index) {
-    std::string bytes;
-    // With room for the object's trailer.
-    bytes.reserve(pieces[index].size + 64);
-    while (bytes.size() < pieces[index].size) {
-      QUORATE_DECLARE_OR_RETURN(chunk, fetcher.fetch_chunk(pieces[index - uploads.size()].offset));
-      bytes += chunk.get_view();
-      progress.report_if_due(copied_size += chunk.size());
-    }
-    if (uploads.size() == max_upload_count) {
-      uploads.front().get();
-      uploads.pop_front();
-    }
-    uploads.push_back(std::async(std::launch::async, &Repository::write_object, &repository,
-                                 "files/" + pieces[index].name, std::move(bytes)));
+  const absl::StatusOr<std::uint64_t> copied_size = copy_missing_files(repository, backup, fetcher);
+  if (absl::IsDataLoss(copied_size.status())) {
+    repository.remove_backup(pending, backup);
+    throw OperationError("the files of node {} fail their verification; back up another node: {}",
+                         backup.node_name, get_message(copied_size.status()));
   }
-  std::ranges::for_each(uploads, &std::future<void>::get);
+  QUORATE_RETURN_IF_ERROR(copied_size.status());
+  if (is_resumed) {
+    QUORATE_RETURN_IF_ERROR(catch_up_backup(configuration, repository, backup));
+  }
   require_all_pieces(repository, backup);
   repository.write_backup(complete, backup);
   repository.check_header();
@@ -117,47 +128,8 @@ absl::Status copy_missing_pieces(const Configuration& configuration, const Repos
   }
   fmt::print("Backup {} of node {} is at sequence number {} ({}); copied {} of its {} bytes\n",
              backup.get_name(), backup.node_name, manifest.state.position.sequence_number,
-             format_time(manifest.state.timestamp), missing_size, manifest.get_total_size());
+             format_time(manifest.state.timestamp), *copied_size, manifest.get_total_size());
   return absl::OkStatus();
-}
-
-// Empty unless an object continues the backup.
-std::optional<LogPosition> find_archive_end(const std::vector<LogObject>& log,
-                                            const BackupRecord& backup) {
-  const std::vector<LogObject> chain = select_log_chain(log, backup);
-  return chain.empty() ? std::nullopt : std::optional(chain.back().last_position);
-}
-
-SequenceNumber extend_archive(const Configuration& configuration, const Repository& repository,
-                              const BackupRecord& backup, std::optional<SequenceNumber> target) {
-  LogPosition position =
-      find_archive_end(repository.list_log_objects(), backup).value_or(backup.get_state().position);
-  std::string base_name = backup.get_name();
-  MonotonicTime next_check_time;
-  const auto store_batches = [&](std::span<const Batch> batches) {
-    if (!batches.empty()) {
-      std::string bytes;
-      for (const Batch& batch : batches) {
-        bytes += batch.get_bytes().get_view();
-      }
-      const LogObject object{backup.description.cluster_id, position,
-                             batches.back().get_last_position(),
-                             batches.back().get_header().timestamp};
-      repository.write_object("log/" + object.get_name(), std::move(bytes));
-      position = object.last_position;
-    }
-    repository.check_header();
-    if (const MonotonicTime time = SystemClock().get_monotonic_time(); time >= next_check_time) {
-      next_check_time = time + backup_check_interval;
-      if (std::ranges::count(repository.get_store().list_objects("backups"), base_name,
-                             &DirectoryEntry::name) == 0) {
-        base_name =
-            require_cluster_backups(repository, backup.description.cluster_id).back().get_name();
-      }
-    }
-  };
-  return Archiver(configuration, backup.description, repository.get_name(), target)
-      .copy_log(position, store_batches, archive_poll_interval);
 }
 
 }  // namespace
@@ -182,15 +154,14 @@ void back_up_to_repository(const Configuration& configuration, const std::string
       continue;
     }
     fmt::print("Resuming backup {}\n", backup.get_name());
-    if (const absl::Status status = copy_missing_pieces(configuration, repository, backup);
-        !absl::IsNotFound(status)) {
+    const absl::Status status =
+        complete_backup(configuration, repository, backup, /*is_resumed=*/true);
+    if (!absl::IsNotFound(status)) {
       require_ok(status);
-      // Its checkpoint lacks the commits between the two commands.
-      extend_archive(configuration, repository, backup, submit_barrier(configuration));
       return;
     }
-    fmt::print(
-        "Its checkpoint was released; a new backup reuses the files that have not changed\n");
+    fmt::print("It cannot continue ({}); a new backup reuses the files that have not changed\n",
+               get_message(status));
   }
   const auto description =
       client.call_node(source_name, BeginIncrementalBackupRequest{}, checkpoint_timeout);
@@ -203,7 +174,8 @@ void back_up_to_repository(const Configuration& configuration, const std::string
   for (const BackupRecord& replaced : interrupted_backups) {
     repository.remove_backup(pending, replaced);
   }
-  if (const absl::Status status = copy_missing_pieces(configuration, repository, backup);
+  if (const absl::Status status =
+          complete_backup(configuration, repository, backup, /*is_resumed=*/false);
       !status.ok()) {
     throw OperationError("{}. Run the command again to resume the backup", get_message(status));
   }
@@ -213,27 +185,26 @@ void archive_to_repository(const Configuration& configuration, const std::string
                            bool exits_when_current) {
   const Repository repository(configuration.get_repository(repository_name), OpenMode::existing);
   ClusterClient client(configuration);
-  const std::vector<BackupRecord> backups =
-      require_cluster_backups(repository, fetch_cluster_id(client));
+  const ClusterId cluster_id = fetch_cluster_id(client);
+  const std::vector<BackupRecord> backups = require_cluster_backups(repository, cluster_id);
   // First the entries that an outage of the archiver has left out before the newest backup.
-  const std::vector<LogObject> log = repository.list_log_objects();
+  LogArchive log(repository, cluster_id);
   const auto archived =
       std::find_if(backups.rbegin(), std::prev(backups.rend()),
-                   [&](const auto& backup) { return find_archive_end(log, backup); });
+                   [&](const auto& backup) { return !log.list_chain(backup.get_state()).empty(); });
   const SequenceNumber newest = backups.back().get_state().position.sequence_number;
-  if (find_archive_end(log, *archived).value_or(archived->get_state().position).sequence_number <
-      newest) {
+  if (log.find_chain_end(archived->get_state()).last_position.sequence_number < newest) {
     try {
-      extend_archive(configuration, repository, *archived, newest);
+      extend_archive(configuration, repository, log, *archived, newest);
     } catch (const OperationError& error) {
       fmt::print(stderr, "quorate: warning: the log has a gap before backup {}: {}\n",
                  backups.back().get_name(), error.what());
     }
   }
+  const std::optional<SequenceNumber> target =
+      exits_when_current ? std::optional(submit_barrier(configuration)) : std::nullopt;
   fmt::print("Archived through sequence number {}\n",
-             extend_archive(
-                 configuration, repository, backups.back(),
-                 exits_when_current ? std::optional(submit_barrier(configuration)) : std::nullopt));
+             extend_archive(configuration, repository, log, backups.back(), target));
 }
 
 void prune_repository(const Configuration& configuration, const std::string& repository_name,
@@ -258,6 +229,7 @@ void prune_repository(const Configuration& configuration, const std::string& rep
          list_cluster_backups(repository, pending, removed_cluster_id)) {
       repository.remove_backup(pending, backup);
     }
+    LogArchive(repository, removed_cluster_id).remove_recorded_end();
   }
   for (const auto& [cluster_id, backups] : backups_by_cluster) {
     const std::size_t removed_count =
@@ -297,7 +269,7 @@ void prune_repository(const Configuration& configuration, const std::string& rep
       names.push_back("files/" + entry.name);
     }
   }
-  for (const LogObject& object : repository.list_log_objects()) {
+  for (const LogObject& object : list_log_objects(repository)) {
     if (const auto oldest = oldest_by_cluster.find(object.cluster_id);
         oldest == oldest_by_cluster.end() ||
         object.last_position.sequence_number <= oldest->second) {

@@ -11,10 +11,10 @@
 
 namespace quorate {
 
-// Returns up to 4 KiB, without a byte-order mark and surrounding white space. `key` names the file
+// Returns up to 16 KiB, without a byte-order mark and surrounding white space. `key` names the file
 // in the OperationError.
 inline std::string read_secret_file(std::string_view key, const std::filesystem::path& path) {
-  const absl::StatusOr<std::string> text = read_file(path, 0, 4096);
+  const absl::StatusOr<std::string> text = read_file(path, 0, 16384);
   if (!text.ok()) {
     throw OperationError("{}: {}", key, get_message(text.status()));
   }

@@ -9,6 +9,7 @@ import time
 from urllib.parse import urlsplit
 
 import pytest
+from backup_repository import configure_repository, get_error, list_backups, run_command
 from cluster import wait_until
 from disk_damage import flip_bit
 from object_storage import CREDENTIALS, create_certificate, put_objects, run_s3_server
@@ -31,27 +32,6 @@ def repository(cluster, tmp_path):
     configure_repository(cluster, directory=tmp_path / "main", key_file=cluster.directory / "key")
     yield tmp_path / "main"
     shutil.rmtree(tmp_path / "main", ignore_errors=True)
-
-
-def configure_repository(cluster, **keys):
-    cluster.write_configuration()
-    with cluster.configuration_path.open("a") as file:
-        file.write('[[repositories]]\nname = "main"\n')
-        file.writelines(f'{key} = "{value}"\n' for key, value in keys.items())
-
-
-def run_command(cluster, *arguments, **options):
-    return cluster.run_command(*arguments, "--repository", "main", **options)
-
-
-def get_error(cluster, *arguments):
-    result = run_command(cluster, *arguments, check=False)
-    assert result.returncode != 0
-    return result.stdout + result.stderr
-
-
-def list_backups(cluster):
-    return json.loads(run_command(cluster, "backup", "list", "--json").stdout)
 
 
 def insert_parcels(cluster, row_count=100):

@@ -97,38 +97,38 @@ FEATURE_WORKLOADS = LOCK_WORKLOADS | {"ttl": use_changing_ttl, "replay": load_tr
 FEATURE_SCHEMA = LOCK_SCHEMA + REPLAY_SCHEMA + TTL_SCHEMA
 FEATURE_FINAL_QUERIES = LOCK_FINAL_QUERIES | REPLAY_FINAL_QUERIES | TTL_FINAL_QUERIES
 FEATURE_CHECKS = [*LOCK_CHECKS, check_replays, check_ttl_changes]
-# A run that starts on the previous release adds these once the cluster version is 4.
-VERSION_4_WORKLOADS = (
+# A run that starts on the previous release adds these once the cluster version is 6.
+VERSION_6_WORKLOADS = (
     {"routine": call_routine, "create": create_table} | TABLE_WORKLOADS | NOTIFICATION_WORKLOADS
 )
-VERSION_4_SCHEMA = (
+VERSION_6_SCHEMA = (
     ROUTINE_SCHEMA + TABLE_SCHEMA + NOTIFICATION_SCHEMA + POSITION_SCHEMA + SCHEMA_CHANGE_SCHEMA
 )
-VERSION_4_FINAL_QUERIES = (
+VERSION_6_FINAL_QUERIES = (
     ROUTINE_FINAL_QUERIES
     | TABLE_FINAL_QUERIES
     | NOTIFICATION_FINAL_QUERIES
     | SCHEMA_CHANGE_FINAL_QUERIES
 )
-VERSION_4_CHECKS = [
+VERSION_6_CHECKS = [
     check_routines,
     check_tables,
     check_notifications,
     check_positions,
     check_created_tables,
 ]
-VERSION_4_TWO_CLIENT_WORKLOADS = {"position": pass_position}
+VERSION_6_TWO_CLIENT_WORKLOADS = {"position": pass_position}
 RARE_WORKLOAD_NAMES = {"spill", "audit"}
 ALL_SINGLE_CLIENT_WORKLOADS = (
     SINGLE_CLIENT_WORKLOADS
     | LONG_SINGLE_CLIENT_WORKLOADS
     | FEATURE_WORKLOADS
-    | VERSION_4_WORKLOADS
+    | VERSION_6_WORKLOADS
     | HEAVY_WORKLOADS
     | LOCKED_READ_WORKLOADS
 )
 ALL_TWO_CLIENT_WORKLOADS = (
-    TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS | VERSION_4_TWO_CLIENT_WORKLOADS
+    TWO_CLIENT_WORKLOADS | LONG_TWO_CLIENT_WORKLOADS | VERSION_6_TWO_CLIENT_WORKLOADS
 )
 LONG_WORKLOAD_NAMES = [
     *WORKLOAD_NAMES,
@@ -213,7 +213,7 @@ def record_run(
     has_power_loss: bool = False,
     benchmark_options: dict[str, object] | None = None,
     workloads: list[str] | None = None,
-    uses_version_4: bool = False,
+    uses_version_6: bool = False,
     has_feed: bool = False,
     has_standby: bool = False,
     has_backup: bool = False,
@@ -224,8 +224,8 @@ def record_run(
     workloads = workloads or (LONG_WORKLOAD_NAMES if is_long else WORKLOAD_NAMES)
     final_queries = FINAL_QUERIES | (LONG_FINAL_QUERIES | FEATURE_FINAL_QUERIES if is_long else {})
     settings = SETTINGS
-    if uses_version_4:
-        final_queries = final_queries | VERSION_4_FINAL_QUERIES
+    if uses_version_6:
+        final_queries = final_queries | VERSION_6_FINAL_QUERIES
     if is_heavy:
         schema += HEAVY_SCHEMA
         workloads = [*workloads, *HEAVY_WORKLOADS]
@@ -271,11 +271,11 @@ def record_run(
 
         benchmark = cluster.start_benchmark(**benchmark_options) if benchmark_options else None
         remaining_names = iter(fault_names)
-        if uses_version_4:
+        if uses_version_6:
             if initial_binary_directory:
                 run_faults(take_until_upgraded(remaining_names), workloads)
-            execute_with_retry(cluster.nodes[0], VERSION_4_SCHEMA)
-            workloads = [*workloads, *VERSION_4_WORKLOADS, *VERSION_4_TWO_CLIENT_WORKLOADS]
+            execute_with_retry(cluster.nodes[0], VERSION_6_SCHEMA)
+            workloads = [*workloads, *VERSION_6_WORKLOADS, *VERSION_6_TWO_CLIENT_WORKLOADS]
         with contextlib.ExitStack() as copy_stack:
             if has_feed:
                 consumers += start_consumers(cluster, record, seed)
@@ -379,7 +379,7 @@ def main() -> int:
             workloads=[*LONG_WORKLOAD_NAMES, *LOCKED_READ_WORKLOADS]
             if arguments.locked_reads
             else None,
-            uses_version_4=True,
+            uses_version_6=True,
             has_feed=arguments.feed,
             has_standby=arguments.standby,
             has_backup=arguments.backup,
@@ -391,7 +391,7 @@ def main() -> int:
     print("observations:", dict(Counter(record.observations)))
     print("feed transactions:", {slot: len(feed) for slot, feed in record.feeds.items()})
     violation_count = 0
-    checks = CHECKS + LONG_CHECKS + FEATURE_CHECKS + VERSION_4_CHECKS
+    checks = CHECKS + LONG_CHECKS + FEATURE_CHECKS + VERSION_6_CHECKS
     checks += [check_heavy_writes] if arguments.heavy else []
     checks += [check_feeds] if arguments.feed else []
     checks += [check_standby] if arguments.standby else []
