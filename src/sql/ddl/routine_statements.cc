@@ -273,7 +273,7 @@ void validate_types(const Routine& routine) {
                 "trigger functions cannot have declared arguments or return a set");
 }
 
-void assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace) {
+const Routine* assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace) {
   validate_types(routine);
   const Schema& schema = ddl.catalog.get_schema(routine.schema_oid);
   const Routine* old_routine = find_same_signature(ddl, routine, schema, routine.name);
@@ -292,6 +292,7 @@ void assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace
     routine.access = old_routine->access;
     routine.comment = old_routine->comment;
   }
+  return old_routine;
 }
 
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
@@ -318,7 +319,7 @@ void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statemen
         "an unquoted body needs language SQL and no polymorphic parameter");
     routine.body = extract_standard_body(statement_text);
   }
-  assign_routine_identity(ddl, routine, statement.replace != 0);
+  const Routine* old_routine = assign_routine_identity(ddl, routine, statement.replace != 0);
   // The body may call the routine itself.
   ddl.editor.put_descriptor(routine);
   try {

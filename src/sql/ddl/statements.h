@@ -108,7 +108,8 @@ void add_parameter(DdlContext& ddl, Routine& routine, const PgQuery__FunctionPar
 void validate_types(const Routine& routine);
 // Gives a routine with its signature a definition, and a new OID or that of the routine it
 // replaces.
-void assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace);
+// Returns the routine that it replaces, or null.
+const Routine* assign_routine_identity(DdlContext& ddl, Routine& routine, bool may_replace);
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
                     std::string_view statement_text);
 void alter_routine(DdlContext& ddl, const PgQuery__AlterFunctionStmt& statement);
