@@ -4,11 +4,15 @@
 
 #include "common/codec.h"
 #include "sql/analysis/statement_limits.h"
+#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
 #include "sql/types/storage_encoding.h"
+#include "sql/types/text.h"
+#include "transaction/transaction.h"
 
 namespace quorate::sql {
 namespace {
@@ -67,9 +71,62 @@ class RangeRelations {
   absl::flat_hash_map<RangeId, Oid> oids_;
 };
 
+// Throws for a function, a type or a part of a system table that a node of the cluster lacks.
+class VersionCheck final : public TreeVisitor, private RangeRelations {
+ public:
+  explicit VersionCheck(const StatementContext& context)
+      : catalog_(*context.catalog), version_(context.transaction->get_cluster_version()) {}
+
+  bool visit_expression(const ResolvedExpression& node, std::size_t /*depth*/) override {
+    std::ignore = restrict_stored_type(node.type, version_);
+    if (node.call != nullptr && node.call->function.overload != nullptr) {
+      require_function_version(node.get_overload(), version_);
+      check_encoding(node);
+    }
+    const Oid oid = node.kind == ResolvedKind::column            ? get_relation_oid(node.range)
+                    : node.kind == ResolvedKind::field_selection ? node.relation_oid
+                                                                 : 0;
+    if (is_system_relation(oid)) {
+      const Relation& table = catalog_.get_relation(oid);
+      require_system_table_version(table, table.columns[node.index].name, version_);
+    }
+    return true;
+  }
+
+  void visit_item(const FromItem& item) override {
+    record_item(item);
+    if (const Oid oid = get_relation_oid(item.range); is_system_relation(oid)) {
+      require_system_table_version(catalog_.get_relation(oid), {}, version_);
+    }
+  }
+
+ private:
+  // Before release 0.6, convert_from(), convert_to() and length() accept only UTF-8.
+  void check_encoding(const ResolvedExpression& call) const {
+    const FunctionDefinition& function = call.get_overload();
+    if (function.routine_oid != 0 ||
+        (!function.name.starts_with("convert_") && function.name != "length") ||
+        call.arguments.size() != 2 || !call.arguments[1]->type.is(types::name) ||
+        !call.arguments[1]->is_constant() || call.arguments[1]->value.is_null()) {
+      return;
+    }
+    const std::string name = convert_to_lower_case(call.arguments[1]->value.get_string());
+    if (name != "utf8" && name != "utf-8" && name != "unicode") {
+      require_cluster_version(version_, ClusterVersion::v6,
+                              fmt::format("storing a conversion with encoding \"{}\"", name));
+    }
+  }
+
+  const Catalog& catalog_;
+  ClusterVersion version_;
+};
+
 class TreeWriter : public RangeRelations {
  public:
-  TreeWriter(std::string& output, const Catalog& catalog) : encoder_(output), catalog_(&catalog) {}
+  TreeWriter(std::string& output, const StatementContext& context)
+      : encoder_(output),
+        catalog_(context.catalog),
+        version_(context.transaction->get_cluster_version()) {}
   // Writes the canonical form, in which the ranges from `first_range` on are renumbered.
   TreeWriter(std::string& output, RangeId first_range)
       : encoder_(output), first_range_(first_range) {}
@@ -145,11 +202,14 @@ class TreeWriter : public RangeRelations {
   }
   void write_field(const ResolvedFunction& function) {
     if (const Oid oid = function.overload->routine_oid; oid != 0) {
-      return encoder_(std::string_view(), oid, function.argument_types);
+      encoder_(std::string_view(), oid);
+    } else {
+      encoder_(function.overload->name, function.overload->parameter_types);
     }
-    encoder_(function.overload->name, function.overload->parameter_types, function.argument_types);
+    write_field(function.argument_types);
   }
-  void write_field(const RecordField& field) { encoder_(field.name, field.type); }
+  void write_field(Type type) { encoder_(restrict_stored_type(type, version_)); }
+  void write_field(const RecordField& field) { (*this)(field.name, field.type); }
   template <typename T>
   void write_field(const std::vector<T>& elements) {
     encoder_(elements.size());
@@ -178,6 +238,7 @@ class TreeWriter : public RangeRelations {
 
   Encoder encoder_;
   const Catalog* catalog_ = nullptr;
+  ClusterVersion version_ = latest_cluster_version;
   RangeId first_range_{};
   absl::flat_hash_map<RangeId, std::size_t> range_numbers_;
   std::vector<RangeId> numbered_ranges_;
@@ -315,12 +376,22 @@ class TreeReader : public RangeRelations {
 }  // namespace
 
 void append_encoded_tree(std::string& output, const ResolvedExpression& root,
-                         const Catalog& catalog) {
-  TreeWriter(output, catalog)(root);
+                         const StatementContext& context) {
+  VersionCheck check(context);
+  walk_tree(root, check);
+  TreeWriter(output, context)(root);
 }
 
-void append_encoded_tree(std::string& output, const ResolvedQuery& root, const Catalog& catalog) {
-  TreeWriter(output, catalog)(root);
+void append_encoded_tree(std::string& output, const ResolvedQuery& root,
+                         const StatementContext& context) {
+  require_statement_version(root, context);
+  TreeWriter(output, context)(root);
+}
+
+void require_statement_version(const ResolvedQuery& root, const StatementContext& context) {
+  VersionCheck check(context);
+  walk_tree(root, check);
+  walk_actions(root, check);
 }
 
 ResolvedPtr decode_expression_tree(std::string_view bytes, const StatementContext& context,

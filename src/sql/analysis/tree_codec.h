@@ -10,10 +10,14 @@
 
 namespace quorate::sql {
 
+// Both throw 55000 if a node of the cluster could not use the tree (version_requirements.h).
 // Precondition: the tree has neither a parameter nor a Modification.
 void append_encoded_tree(std::string& output, const ResolvedExpression& root,
-                         const Catalog& catalog);
-void append_encoded_tree(std::string& output, const ResolvedQuery& root, const Catalog& catalog);
+                         const StatementContext& context);
+void append_encoded_tree(std::string& output, const ResolvedQuery& root,
+                         const StatementContext& context);
+// The same check for a statement that is stored as text. It may have both.
+void require_statement_version(const ResolvedQuery& root, const StatementContext& context);
 
 // Changes a tree while it is decoded. It receives each part after the parts of that, and an item
 // before the expressions that read it.

@@ -3,6 +3,7 @@
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/extensions.h"
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/parser/nodes.h"
 #include "sql/types/collation.h"
 #include "transaction/transaction.h"
@@ -167,11 +168,14 @@ Type apply_collation(NodeList qualified_name, Type type, const StatementContext&
         .with_hint(R"(Use "C.utf8", or an ICU collation such as "de-DE-x-icu".)");
   }
   const CollationId collation = CollationId::from_name(name);
-  if (has_row_types(context)) {
+  const ClusterVersion version = context.transaction != nullptr
+                                     ? context.transaction->get_cluster_version()
+                                     : latest_cluster_version;
+  if (version >= collation_cluster_version) {
     type.collation = collation;
   } else if (collation.has_unicode_rules()) {
-    throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                    "collation \"{}\" cannot be used until every node is upgraded", name);
+    require_cluster_version(version, collation_cluster_version,
+                            fmt::format("collation \"{}\"", name));
   }
   return type;
 }

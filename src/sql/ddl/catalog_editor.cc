@@ -8,6 +8,7 @@
 #include "sql/catalog/schema_service.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/table/index_text_rules.h"
 #include "sql/table/index_zones.h"
@@ -112,20 +113,6 @@ void discard_unreferenced_storage(Transaction& transaction, const Relation& rela
   }
 }
 
-void reject_version_4_types(const Relation& relation) {
-  const auto check_column = [](const Column& column) {
-    if (get_descriptor(column.type).min_cluster_version >= ClusterVersion::v4) {
-      throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                      "column \"{}\" cannot have type {} until every node is upgraded", column.name,
-                      format_type(column.type));
-    }
-  };
-  std::ranges::for_each(relation.columns, check_column);
-  if (relation.column_rewrite) {
-    check_column(relation.column_rewrite->column);
-  }
-}
-
 // A tid means nothing after its session.
 void reject_row_locator_columns(const Relation& relation) {
   const auto is_locator = [](const Column& column) {
@@ -134,16 +121,6 @@ void reject_row_locator_columns(const Relation& relation) {
   if (std::ranges::any_of(relation.columns, is_locator) ||
       (relation.column_rewrite && is_locator(relation.column_rewrite->column))) {
     throw_unsupported("a column of type tid");
-  }
-}
-
-// Below cluster version 4, only "C" occurs: it is derived from the type `name`.
-void remove_collations(Relation& relation) {
-  for (Column& column : relation.columns) {
-    column.type.collation = {};
-  }
-  for (Index& index : relation.indexes) {
-    std::ranges::for_each(index.keys, [](IndexKey& key) { key.type.collation = {}; });
   }
 }
 
@@ -282,6 +259,7 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
   }
   SchemaSession::from_context(context_).has_put_type_or_role |=
       !std::holds_alternative<Routine>(descriptor) && !std::holds_alternative<Schema>(descriptor);
+  restrict_stored_types(descriptor, context_.transaction->get_cluster_version());
   if (auto* relation = std::get_if<Relation>(&descriptor)) {
     if (relation->indexes.size() + relation->constraints.size() > max_table_element_count) {
       throw_sql_error(SqlState::program_limit_exceeded,
@@ -289,10 +267,6 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
                       relation->name, max_table_element_count);
     }
     reject_row_locator_columns(*relation);
-    if (context_.transaction->get_cluster_version() < ClusterVersion::v4) {
-      reject_version_4_types(*relation);
-      remove_collations(*relation);
-    }
     if (const Relation* old_relation = catalog_->find_relation(relation->oid)) {
       if (old_relation->column_rewrite && relation->column_rewrite &&
           !only_loses_referencing_tables(*old_relation, *relation) &&

@@ -4,6 +4,7 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/token_classes.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/existing_rows.h"
 #include "sql/ddl/online_change.h"
@@ -114,6 +115,9 @@ IndexKey make_column_key(const Relation& table, ColumnIndex column,
 
 IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__IndexElem& element,
                         const std::string& token_method) {
+  // Without collations, neither a COLLATE clause nor an operator class changes the order.
+  const bool has_collations =
+      ddl.context.transaction->get_cluster_version() >= collation_cluster_version;
   IndexKey key{.name = derive_key_name(element)};
   if (is_present(element.expr)) {
     ResolvedPtr value =
@@ -122,7 +126,7 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
       throw_sql_error(SqlState::invalid_table_definition, "an index key has pseudo-type record");
     }
     key.type = value->type;
-    while (value->kind == ResolvedKind::collation && can_store_element_attributes(ddl)) {
+    while (value->kind == ResolvedKind::collation && has_collations) {
       value = ResolvedPtr(value->arguments[0]);
     }
     if (value->kind == ResolvedKind::column) {
@@ -157,7 +161,7 @@ IndexKey make_index_key(DdlContext& ddl, const Relation& table, const PgQuery__I
   if (element.n_opclass > 0) {
     const std::string_view name = get_string(*QUORATE_NODES(element, opclass).back());
     validate_operator_class(name, key.type, ddl.context);
-    if (name.ends_with("_pattern_ops") && can_store_element_attributes(ddl)) {
+    if (name.ends_with("_pattern_ops") && has_collations) {
       key.operator_class = name;
     }
   }

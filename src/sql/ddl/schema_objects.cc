@@ -7,6 +7,7 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/name_mentions.h"
@@ -241,12 +242,7 @@ void require_cluster_version_4(const DdlContext& ddl, std::string_view feature) 
 
 void require_cluster_version(const DdlContext& ddl, ClusterVersion min_version,
                              std::string_view feature) {
-  if (ddl.context.transaction->get_cluster_version() < min_version) {
-    throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   fmt::format("{} requires cluster version {}", feature,
-                               static_cast<std::uint32_t>(min_version)))
-        .with_hint("Upgrade every node first.");
-  }
+  require_cluster_version(ddl.context.transaction->get_cluster_version(), min_version, feature);
 }
 
 }  // namespace quorate::sql

@@ -109,7 +109,7 @@ StoredDefinition store_expression(const ResolvedExpression& expression, const Re
     return {write_expression_text(expression, table, context)};
   }
   StoredDefinition definition = encode_header({collect_references(expression, table)});
-  append_encoded_tree(definition.bytes, expression, *context.catalog);
+  append_encoded_tree(definition.bytes, expression, context);
   return definition;
 }
 
@@ -129,7 +129,7 @@ void store_view_query(Relation& view, const ResolvedQuery& query, StatementConte
 StoredDefinition store_query(const ResolvedQuery& query, StatementContext& context) {
   reject_row_locators(query);
   StoredDefinition definition = encode_header({collect_references(query)});
-  append_encoded_tree(definition.bytes, query, *context.catalog);
+  append_encoded_tree(definition.bytes, query, context);
   return definition;
 }
 
@@ -229,7 +229,7 @@ bool adapt_definition(StoredDefinition& definition, const DefinitionSite& site,
   const auto store_if_affected = [&](const auto& tree, std::vector<ObjectReference> references) {
     if (adapter.is_affected()) {
       definition = encode_header({std::move(references)});
-      append_encoded_tree(definition.bytes, tree, *context.catalog);
+      append_encoded_tree(definition.bytes, tree, context);
     }
   };
   if (site.get_form() == DefinitionForm::query) {

@@ -6,6 +6,7 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/analysis/resolved_modification.h"
+#include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/maintenance_scope.h"
@@ -318,6 +319,9 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
     const ScopedAssignment search_path(context.search_path, schema_names);
     return analyze_body(routine, context);
   }();
+  for (const QueryPtr& statement : body.statements) {
+    require_statement_version(*statement, context);
+  }
   routine.body =
       edit_body(routine.body, body.names,
                 {.qualifies_names = true, .literals = format_literals(body.names, context)},

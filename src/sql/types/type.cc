@@ -72,9 +72,6 @@ Type get_array_type(Type element_type) {
   if (is_domain_type(element_type) && is_array_type(element_type)) {
     throw_unsupported("an array of a domain over an array");
   }
-  if (is_domain_type(element_type) && is_array_type(element_type)) {
-    throw_unsupported("an array of a domain over an array");
-  }
   throw_sql_error(SqlState::undefined_object, "could not find array type for data type {}",
                   format_type(element_type));
 }

@@ -11,6 +11,8 @@ NESTED_QUERIES = {
     "jsonpath_evaluation": "SELECT jsonb_path_query('1', ('$' || repeat('[*]', 990))::jsonpath)",
     "json": "SELECT (repeat('[', 990) || repeat(']', 990))::jsonb::text",
     "regex": "SELECT 'a' ~ (repeat('(', 99) || 'a' || repeat(')', 99))",
+    "tsquery": "SELECT (repeat('(', 990) || 'a' || repeat(')', 990))::tsquery::text",
+    "tsquery_match": "SELECT 'a'::tsvector @@ (repeat('!', 990) || 'a')::tsquery",
     "subqueries": "SELECT " + "(SELECT " * 480 + "1" + ")" * 480,
     "operators": "SELECT " + "random() + " * 900 + "1",
     "blocks": "DO $body$ " + "BEGIN " * 900 + "END; " * 900 + "$body$",

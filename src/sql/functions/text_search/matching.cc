@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -111,6 +112,7 @@ class QueryMatcher {
 }  // namespace
 
 bool test_search_query(const SearchQuery& query, LexemeFinder find_lexeme) {
+  check_stack_space();
   return QueryMatcher(find_lexeme).test_node(query);
 }
 
@@ -143,6 +145,7 @@ bool test_search_query(const SearchQuery& query, const Value& vector) {
 }
 
 std::shared_ptr<const SearchQuery> decode_cached_query(const Value& value) {
+  check_stack_space();
   constexpr std::size_t max_cached_size = 4096;
   thread_local std::string cached_bytes;
   thread_local std::shared_ptr<const SearchQuery> cached_query;

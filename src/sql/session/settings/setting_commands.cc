@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "sql/catalog/privileges.h"
+#include "sql/catalog/version_requirements.h"
 #include "sql/ddl/temporary_objects.h"
 #include "sql/parser/nodes.h"
 #include "sql/session/client_positions.h"
@@ -187,6 +188,17 @@ void reset_all_settings(SessionState& session) {
   copy_transaction_modes(session, *previous);
 }
 
+// The first version whose releases all accept `value`, which is canonical.
+ClusterVersion get_min_cluster_version(const SettingDefinition& definition,
+                                       std::string_view value) {
+  Settings settings;
+  if (definition.apply != nullptr) {
+    definition.apply(settings, value);
+  }
+  return std::max(definition.min_cluster_version,
+                  settings.value_settings.get_min_cluster_version());
+}
+
 }  // namespace
 
 void assign_session_role(Settings& settings, const Role& role) {
@@ -285,11 +297,19 @@ void apply_to_role_settings(SessionState& session, const PgQuery__VariableSetStm
                     name);
   }
   const std::string stored_name = definition != nullptr ? std::string(definition->name) : name;
+  const auto store_value = [&](std::string_view text) {
+    std::string value = normalize_setting(name, text);
+    if (definition != nullptr) {
+      require_cluster_version(session.environment.get_context().transaction->get_cluster_version(),
+                              get_min_cluster_version(*definition, value),
+                              fmt::format("storing {} = \"{}\"", stored_name, value));
+    }
+    role_settings[stored_name] = std::move(value);
+  };
   if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_VALUE) {
-    role_settings[stored_name] = normalize_setting(name, join_arguments(command));
+    store_value(join_arguments(command));
   } else if (command.kind == PG_QUERY__VARIABLE_SET_KIND__VAR_SET_CURRENT) {
-    role_settings[stored_name] =
-        normalize_setting(name, find_setting_value(settings, name).value_or(""));
+    store_value(find_setting_value(settings, name).value_or(""));
   } else if (role_settings.erase(stored_name) == 0 && definition == nullptr &&
              name.find('.') == std::string::npos) {
     throw_unknown_setting(name);

@@ -167,6 +167,11 @@ SettingDefinition set_normalizer(std::optional<std::string> (*normalize)(std::st
   return definition;
 }
 
+SettingDefinition set_min_cluster_version(ClusterVersion version, SettingDefinition definition) {
+  definition.min_cluster_version = version;
+  return definition;
+}
+
 std::vector<SettingDefinition> list_effective_settings() {
   return {
       set_choices("prefix|linearizable",
@@ -255,10 +260,12 @@ std::vector<SettingDefinition> list_effective_settings() {
                                       settings.value_settings.prints_iso_intervals =
                                           value == "iso_8601";
                                     }})),
-      set_normalizer(
-          normalize_search_configuration,
-          {"default_text_search_config", "pg_catalog.english", text, user,
-           "The language of a text search that names none.", apply_search_configuration}),
+      set_min_cluster_version(
+          ClusterVersion::v6,
+          set_normalizer(
+              normalize_search_configuration,
+              {"default_text_search_config", "pg_catalog.english", text, user,
+               "The language of a text search that names none.", apply_search_configuration})),
       {"statement_timeout", "0", duration, user, "Cancels a statement that runs longer.",
        apply_duration<&Settings::statement_timeout>},
       {"lock_timeout", "0", duration, user, "Cancels a statement that waits longer for a lock.",

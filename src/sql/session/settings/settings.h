@@ -115,6 +115,8 @@ struct SettingDefinition {
   std::optional<std::string> (*normalize)(std::string_view value) = nullptr;
   // That of a number without one, such as "8kB". Empty for milliseconds or KiB.
   std::string_view unit;
+  // Earlier releases lack the setting, so no role or routine may store it below this version.
+  ClusterVersion min_cluster_version = ClusterVersion::v1;
 };
 
 // Sorted by lower-case name.

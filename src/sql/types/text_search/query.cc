@@ -4,6 +4,7 @@
 
 #include "sql/types/binary_fields.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/stack_check.h"
 
 namespace quorate::sql {
 namespace {
@@ -139,6 +140,7 @@ SearchQuery read_binary_node(std::string_view& input, std::uint32_t& remaining_c
 }
 
 Value read_binary_query(std::string_view& input, Type /*type*/, const EvaluationContext& context) {
+  check_stack_space();
   auto node_count = read_integer<std::uint32_t>(input);
   const SearchQuery query =
       node_count > 0 ? read_binary_node(input, node_count, 1, context) : SearchQuery();
@@ -201,6 +203,7 @@ SearchQuery combine_queries(SearchQuery::Kind kind, SearchQuery left, SearchQuer
 }
 
 SearchQuery remove_stop_words(SearchQuery query) {
+  check_stack_space();
   prune_query(query);
   return query;
 }
@@ -230,6 +233,7 @@ int check_phrase_distance(std::int64_t distance) {
 }
 
 Value encode_search_query(const SearchQuery& query) {
+  check_stack_space();
   QueryEncoder encoder;
   if (!query.is_empty()) {
     encoder.append_node(query);
@@ -241,6 +245,7 @@ Value encode_search_query(const SearchQuery& query) {
 }
 
 SearchQuery decode_search_query(const Value& value) {
+  check_stack_space();
   const std::string_view tree_bytes = get_query_tree_bytes(value);
   std::string_view input = tree_bytes.substr(header_size);
   std::string_view node_flags = value.get_string().substr(tree_bytes.size());

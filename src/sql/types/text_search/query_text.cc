@@ -1,6 +1,7 @@
 // The text format of tsquery.
 
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/stack_check.h"
 #include "sql/types/text.h"
 #include "sql/types/text_search/query.h"
 
@@ -133,6 +134,7 @@ const TextFormat text_formats::tsquery{
 
 SearchQuery parse_search_query(std::string_view literal,
                                absl::FunctionRef<SearchQuery(SearchQuery)> expand_lexeme) {
+  check_stack_space();
   return QueryParser(literal, expand_lexeme).parse_query();
 }
 
