@@ -123,10 +123,10 @@ groups:
         annotations:
           summary: The archive lacks more than 5 minutes of commits.
       - alert: QuorateSlotBehind
-        expr: quorate_slot_retention_ratio > 0.5
+        expr: min(quorate_slot_retention_ratio) > 0.5
         labels: {severity: warning}
         annotations:
-          summary: "A replication slot needs over half of the log of {{ $labels.instance }}."
+          summary: "A replication slot needs over half of the log of every node."
       - alert: QuorateSubscriptionFailed
         expr: max(quorate_failed_subscriptions) > 0
         for: 1m

@@ -31,6 +31,24 @@ Only the last option was built, so there are no figures for the others.
 A write plan looks up publications without certifying them, so an unpublished table's write-set is
 unchanged. Instead, a change of a publication writes the descriptors of its tables.
 
+## A position for each change
+
+An entry has 65,536 LSNs, so 100,000 inserts got 65,533 distinct ones. A consumer that resumes after its last LSN could skip the rest.
+
+| Option | Verdict |
+|---|---|
+| 20 bits for an entry | A million changes, of about 20 million that fit into 1 GiB. The LSNs last 9 years at 60,000 entries a second |
+| 25 bits | Enough changes, but the LSNs last 106 days |
+| **A change takes an LSN of the fragment that holds its record** | No change of the format. LSNs no longer ascend across transactions, which is PostgreSQL's behavior too |
+
+A commit of up to 2 MiB has no fragments, yet may have over 65,536 messages: an insert into a table with a `ttl` takes two. So over 32,000 records are staged as well.
+
+## A node that lacks a position
+
+A replaced node accepted a consumer's connection and answered 55000 for ever, because libpq tries another host only if the connection fails.
+Refusing the login cannot work, since the slot is named only later. The node now asks its peers for their first entries, and reads the log records from one
+of them, 1 MiB at a time. The peer drops the row mutations. Such replies take the transfer channel, so that they delay no commit.
+
 ## Retention
 
 A slot pins nothing. The log is already kept up to a size, so a pin could only exceed that size.
@@ -83,6 +101,9 @@ original took the slot and confirmed changes that the original lacked. The subsc
 At first its worker recorded that, so a backup from before the worker's start looked new. The statement that
 creates or enables it does so now.
 
+A worker sent its status between changes, so 12 MiB that took longer than `wal_sender_timeout` were repeated for ever. Sending from the
+interrupt check would miss the waits for a commit, and that check runs on several threads. A thread of its own now repeats the status.
+
 Triggers were documented and never tested: any trigger on a target aborted the node, and then the next one.
 
 ## Plugins, partitions and dumps
@@ -92,6 +113,12 @@ cost every cluster. So such a slot has a publication without a name, which the s
 The supervisor takes no lock, since that would fail a client that creates the slot again. The creator always
 rewrites the publication instead, so one of the two commits conflicts.
 
+That publication commits beside the session's transaction, which then conflicted with it. After a creation the transaction refreshes its snapshot.
+A drop leaves the publication until the transaction ends, and keeps the slot's lock, so that no supervisor removes it earlier.
+
+PostgreSQL logs an old row by the partition's identity, and labels it by the ancestor's. With `FULL` only on the ancestor, it sends NULL for the other columns,
+and a subscriber finds no row. Quorate sends the columns of both identities.
+
 A partition logs a change once for each level as which it is published. The description of a lower level lists
 the publications of the higher ones, so a consumer of both gets only the topmost.
 
@@ -100,6 +127,8 @@ the publications of the higher ones, so a consumer of both gets only the topmost
 | A comment or security label | Restored after the publication, which has failed by then |
 | Assume it while `check_function_bodies` is off | An edited dump of PostgreSQL would lose deletes without being asked |
 | **A table option that names the publications** | `pg_dump` copies `reloptions` verbatim |
+
+PostgreSQL refuses that option, so a table without a `ttl` gets it only if no other table of the publication can carry it.
 
 ## Measurements
 

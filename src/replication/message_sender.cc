@@ -14,10 +14,14 @@ Channel select_channel(const PeerMessage& message) {
       std::holds_alternative<PositionReply>(message)) {
     return Channel::control;
   }
+  if (const auto* direct = std::get_if<DirectMessage>(&message)) {
+    // A large one would delay the commits.
+    constexpr std::size_t max_stream_payload_size = std::size_t{64} << 10U;
+    return direct->payload.size() <= max_stream_payload_size ? Channel::stream : Channel::transfer;
+  }
   if (std::holds_alternative<SubmissionBatch>(message) ||
       std::holds_alternative<SubmissionGap>(message) ||
-      std::holds_alternative<RelayedBatch>(message) ||
-      std::holds_alternative<DirectMessage>(message)) {
+      std::holds_alternative<RelayedBatch>(message)) {
     return Channel::stream;
   }
   return Channel::transfer;

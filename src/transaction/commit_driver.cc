@@ -23,7 +23,8 @@ constexpr std::size_t min_bulk_key_count = 1000;
 
 std::optional<StagingOptions> choose_staging(const RunningTransaction& transaction) {
   if (transaction.writes.get_encoded_size() <=
-      (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size)) {
+          (transaction.allows_revalidation ? staging_threshold : max_direct_mutations_size) &&
+      transaction.writes.get_log_record_count() <= max_direct_log_record_count) {
     return std::nullopt;
   }
   const std::shared_ptr<const Snapshot> latest = transaction.services.storage.get_snapshot();

@@ -10,7 +10,11 @@ namespace quorate {
 inline constexpr std::size_t max_read_set_size = std::size_t{1} << 20U;
 // Larger mutations are staged, because other commits wait while one entry is sent and certified.
 inline constexpr std::size_t staging_threshold = std::size_t{2} << 20U;
-// The same for a transaction that cannot be revalidated, which staging usually requires.
+// More log records are staged too, which spreads them over entries. The change feed has 65,534
+// positions in an entry, and a record may need two.
+inline constexpr std::size_t max_direct_log_record_count = 32'000;
+// The staging_threshold of a transaction that cannot be revalidated, which staging usually
+// requires.
 inline constexpr std::size_t max_direct_mutations_size =
     max_submission_size - 4 * max_read_set_size;
 inline constexpr std::size_t max_mutations_size = std::size_t{1} << 30U;

@@ -37,7 +37,8 @@ OrderedTail LogFollower::read_tail(SequenceNumber after, SequenceNumber through)
       return *std::move(tail);
     }
   }
-  throw MissingLogError(after + 1);
+  tail = read_missing_tail_ ? read_missing_tail_(after, through) : std::nullopt;
+  return tail ? *std::move(tail) : throw MissingLogError(after + 1);
 }
 
 const OrderedCommit* LogFollower::find_next_commit(SequenceNumber through) {
@@ -75,14 +76,16 @@ const OrderedCommit* LogFollower::find_next_commit(SequenceNumber through) {
   return nullptr;
 }
 
-void LogFollower::visit_records(absl::FunctionRef<void(std::string_view)> visit) const {
+void LogFollower::visit_records(RecordVisitor visit) const {
   if (staged_ != nullptr) {
     visit_staged_records(visit);
   }
-  std::ranges::for_each(payloads_, std::ref(visit));
+  for (const std::string_view payload : payloads_) {
+    visit(payload, position_);
+  }
 }
 
-void LogFollower::visit_staged_records(absl::FunctionRef<void(std::string_view)> visit) const {
+void LogFollower::visit_staged_records(RecordVisitor visit) const {
   OrderedTail tail;
   std::string buffer;
   for (const SequenceNumber& entry : staged_->log_record_entries) {
@@ -101,7 +104,7 @@ void LogFollower::visit_staged_records(absl::FunctionRef<void(std::string_view)>
     while (is_last ? !decoder.is_at_end() : starts_with_whole_record(decoder.get_remaining())) {
       if (const Mutation record = read_mutation(decoder);
           decode<LogRecordKey>(record.key).kind == kind_) {
-        visit(record.value);
+        visit(record.value, entry);
       }
     }
     buffer.erase(0, buffer.size() - decoder.get_remaining().size());

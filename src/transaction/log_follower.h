@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <stdexcept>
 
@@ -26,24 +27,35 @@ struct MissingLogError : std::runtime_error {
 // MissingLogError. Not thread-safe.
 class LogFollower {
  public:
-  // `manager` must outlive the follower.
-  LogFollower(const TransactionManager& manager, LogRecordKind kind, SequenceNumber position)
-      : manager_(manager), kind_(kind), position_(position) {}
+  // As TransactionManager::read_applied_commits(), but the mutations may be only the log records.
+  using TailReader =
+      std::function<std::optional<OrderedTail>(SequenceNumber after, SequenceNumber through)>;
+  // `entry` holds the end of the record: it is the commit, or one of its fragments.
+  using RecordVisitor = absl::FunctionRef<void(std::string_view payload, SequenceNumber entry)>;
+
+  // `manager` must outlive the follower. `read_missing_tail` supplies what this node's log lacks.
+  LogFollower(const TransactionManager& manager, LogRecordKind kind, SequenceNumber position,
+              TailReader read_missing_tail = nullptr)
+      : manager_(manager),
+        read_missing_tail_(std::move(read_missing_tail)),
+        kind_(kind),
+        position_(position) {}
 
   // Advances the position to the next commit with such records, and returns it. Returns null after
   // a few megabytes of entries without one, or at `through`, which is the sequence number of a
   // snapshot and never decreases.
   [[nodiscard]] const OrderedCommit* find_next_commit(SequenceNumber through);
   // Passes each payload of that commit.
-  void visit_records(absl::FunctionRef<void(std::string_view)> visit) const;
+  void visit_records(RecordVisitor visit) const;
   // The last entry that has been returned or skipped.
   [[nodiscard]] SequenceNumber get_position() const { return position_; }
 
  private:
   [[nodiscard]] OrderedTail read_tail(SequenceNumber after, SequenceNumber through) const;
-  void visit_staged_records(absl::FunctionRef<void(std::string_view)> visit) const;
+  void visit_staged_records(RecordVisitor visit) const;
 
   const TransactionManager& manager_;
+  TailReader read_missing_tail_;
   LogRecordKind kind_;
   SequenceNumber position_;
   // Its commits include the staged ones.

@@ -12,6 +12,21 @@ const Index* find_primary_index(const Relation& table) {
                                                             : nullptr;
 }
 
+// PostgreSQL cannot restore a table with the option skip_expiry. So a table without a ttl has it
+// only if it is the publication's first, and none has a ttl.
+bool is_only_option_carrier(const Catalog& catalog, const Relation& table,
+                            const Publication& publication) {
+  const Catalog uncertified(catalog, nullptr);
+  for (const auto& [oid, other] : uncertified.get_relations()) {
+    if (!other->partitioning && (oid < table.oid || other->expiry) &&
+        std::ranges::count(list_table_publications(uncertified, *other), publication.oid,
+                           [](const auto& entry) { return entry.publication->oid; }) > 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool is_publishable(const Catalog& catalog, const Relation& table) {
@@ -19,8 +34,8 @@ bool is_publishable(const Catalog& catalog, const Relation& table) {
          get_persistence(catalog, table) == Persistence::permanent;
 }
 
-std::vector<TablePublication> list_table_publications(const Catalog& catalog,
-                                                      const Relation& table) {
+std::vector<TablePublication> list_table_publications(const Catalog& catalog, const Relation& table,
+                                                      bool is_truncation) {
   std::vector<TablePublication> result;
   const Catalog uncertified(catalog, nullptr);
   const Database* database =
@@ -37,8 +52,10 @@ std::vector<TablePublication> list_table_publications(const Catalog& catalog,
         topmost = level;
       }
     }
-    if (topmost == nullptr ||
-        (table.partitioning && (!publication.publishes_via_root || topmost != &table))) {
+    const bool includes_parent = publication.publishes_via_root
+                                     ? topmost == &table
+                                     : is_truncation && !publication.slot_name.empty();
+    if (topmost == nullptr || (table.partitioning && !includes_parent)) {
       continue;
     }
     const Relation& published = publication.publishes_via_root ? *topmost : table;
@@ -54,12 +71,13 @@ std::vector<TablePublication> list_table_publications(const Catalog& catalog,
 }
 
 std::string format_expiry_publications(const Catalog& catalog, const Relation& table) {
-  if (!table.expiry) {
+  if (table.partitioning && !table.expiry) {
     return "";
   }
   std::set<std::string> names = list_pending_expiry_publications(table);
   for (const TablePublication& entry : list_table_publications(catalog, table)) {
-    if (entry.publication->skips_expiry && entry.publication->slot_name.empty()) {
+    if (entry.publication->skips_expiry && entry.publication->slot_name.empty() &&
+        (table.expiry || is_only_option_carrier(catalog, table, *entry.publication))) {
       names.insert(entry.publication->name);
     }
   }

@@ -22,9 +22,10 @@ struct TablePublication {
 
 // Adds no read to the observer of `catalog`: a schema change that alters the result also writes the
 // descriptor of the table or of an ancestor. A partitioned table has only the entries whose
-// published_table it is.
+// published_table it is, and with `is_truncation` also those of test_decoding slots.
 [[nodiscard]] std::vector<TablePublication> list_table_publications(const Catalog& catalog,
-                                                                    const Relation& table);
+                                                                    const Relation& table,
+                                                                    bool is_truncation = false);
 
 // The value of the table option skip_expiry, by which a dump carries the publications' option of
 // that name. Empty if the table needs none.

@@ -4,6 +4,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/feed/replication_slots.h"
+#include "sql/table/table_lock.h"
 #include "transaction/statement_frame.h"
 
 namespace quorate::sql {
@@ -42,11 +43,15 @@ void add_publication(Database& database, CatalogEditor& editor, const std::strin
                                    .slot_name = slot_name});
   // A transaction that has written a table without log records then cannot commit.
   const Catalog& catalog = editor.get_old_catalog();
+  std::vector<Oid> table_oids;
   for (const auto& [oid, table] : catalog.get_relations()) {
     if (is_publishable(catalog, *table)) {
       editor.edit_relation(oid, [](Relation& edited) { ++edited.feed.publication_change_count; });
+      table_oids.push_back(oid);
     }
   }
+  wait_for_table_writers(*editor.get_context().transaction, table_oids,
+                         WriterExclusionMode::queued);
 }
 
 // A slot that is being created has only its lock, and a temporary one ends with it.

@@ -20,11 +20,9 @@ void derive_expiry(Relation& table, const EvaluationContext& context) {
   const auto lifetime = table.options.find("ttl");
   const auto column_name = table.options.find("ttl_column");
   if (lifetime == table.options.end()) {
-    for (const char* name : {"ttl_column", "skip_expiry"}) {
-      if (table.options.contains(name)) {
-        throw_sql_error(SqlState::invalid_parameter_value, R"(option "{}" requires option "ttl")",
-                        name);
-      }
+    if (column_name != table.options.end()) {
+      throw SqlError(SqlState::invalid_parameter_value,
+                     R"(option "ttl_column" requires option "ttl")");
     }
     table.expiry.reset();
     return;
@@ -67,7 +65,6 @@ void apply_options(const DdlContext& ddl, Relation& table, NodeList options, boo
   }
   if (is_reset && !table.options.contains("ttl")) {
     table.options.erase("ttl_column");
-    table.options.erase("skip_expiry");
   }
   std::ignore = list_pending_expiry_publications(table);
 }

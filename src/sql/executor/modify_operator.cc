@@ -61,6 +61,7 @@ class ModifyOperator final : public Operator {
   ModifyOperator(const PlanNode& node, PlanInstance& plan_instance)
       : Operator(plan_instance),
         modify_(std::get<ModifyNode>(node.details)),
+        input_node_(*node.children[0]),
         input_(plan_instance.create_operator(*node.children[0])),
         old_row_(frame.slots + modify_.old_row_slot, count_row_slots(*modify_.table)),
         new_row_(frame.slots + modify_.new_row_slot, old_row_.size()),
@@ -114,6 +115,38 @@ class ModifyOperator final : public Operator {
   }
 
  private:
+  void require_replica_identity(ChangeKind kind) {
+    if (modify_.write_plan->capture != nullptr) {
+      modify_.write_plan->capture->require_identity(kind);
+    }
+    if (modify_.table->partitioning &&
+        !Catalog(*instance.get_context().catalog, nullptr).get_database().publications.empty()) {
+      require_partition_identities(input_node_, kind);
+    }
+  }
+
+  // Of the target's partitions that `node` will scan, unless other rows select them.
+  void require_partition_identities(const PlanNode& node, ChangeKind kind) {
+    check_stack_space();
+    StatementContext& context = instance.get_context();
+    if (const auto* scan = node.find_details<ScanNode>();
+        scan != nullptr && scan->table->root_slot == modify_.old_row_slot) {
+      require_partition_identity(*scan->table->relation, kind, context);
+    }
+    const auto* append = node.find_details<SetOperationNode>();
+    if (append == nullptr || !append->select_inputs) {
+      for (const PlanNodePtr& child : node.children) {
+        require_partition_identities(*child, kind);
+      }
+    } else if (std::ranges::all_of(append->selection_operands, &Expression::is_invariant)) {
+      std::vector<Value> operands(append->selection_operands.size());
+      evaluate_expressions(append->selection_operands, frame, operands.data());
+      for (const std::size_t index : append->select_inputs(operands, *context.catalog)) {
+        require_partition_identities(*node.children[index], kind);
+      }
+    }
+  }
+
   void begin_operations() {
     for (const CommandKind command :
          {CommandKind::insert, CommandKind::update, CommandKind::remove}) {
@@ -132,10 +165,9 @@ class ModifyOperator final : public Operator {
       if (modify_.conflict_action) {
         add_action(*modify_.conflict_action);
       }
-      if (const auto& capture = modify_.write_plan->capture;
-          capture != nullptr && is_used && command != CommandKind::insert) {
-        capture->require_identity(command == CommandKind::update ? ChangeKind::update
-                                                                 : ChangeKind::remove);
+      if (is_used && command != CommandKind::insert) {
+        require_replica_identity(command == CommandKind::update ? ChangeKind::update
+                                                                : ChangeKind::remove);
       }
       if (is_used) {
         pipeline_->begin_operation(get_trigger_event(command), columns);
@@ -249,6 +281,7 @@ class ModifyOperator final : public Operator {
 
   const ModifyNode& modify_;
   std::vector<const Index*> arbiters_ = modify_.conflict_target.arbiters;
+  const PlanNode& input_node_;
   Operator& input_;
   std::span<Value> old_row_;
   std::span<Value> new_row_;

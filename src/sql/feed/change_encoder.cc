@@ -57,16 +57,19 @@ std::uint32_t ChangeEncoder::get_transaction_id(SequenceNumber entry) {
 
 void ChangeEncoder::encode_commit(const OrderedCommit& commit, const LogFollower& follower) {
   commit_ = &commit;
-  lsn_ = 0;
+  has_begun_ = false;
   if (tables_.size() > max_cached_table_count) {
     tables_.clear();
   }
-  follower.visit_records([this](std::string_view payload) {
+  follower.visit_records([this](std::string_view payload, SequenceNumber entry) {
+    if (std::exchange(record_entry_, entry) != entry) {
+      lsn_ = get_end_lsn(entry - 1);
+    }
     std::visit([this](const auto& record) { encode_record(record); },
                decode<ChangeRecord>(payload));
     yield_if_time_slice_expired();
   });
-  if (lsn_ != 0) {
+  if (has_begun_) {
     append_commit(commit);
     output_.consume_message(get_end_lsn(commit.sequence_number), message_);
     message_.clear();
@@ -74,7 +77,11 @@ void ChangeEncoder::encode_commit(const OrderedCommit& commit, const LogFollower
 }
 
 void ChangeEncoder::send_message() {
-  lsn_ = std::min(lsn_ + 1, get_end_lsn(commit_->sequence_number) - 2);
+  // max_direct_log_record_count and the size of a fragment keep it below the entry's commit LSN.
+  if (++lsn_ >= get_end_lsn(record_entry_) - 1) {
+    throw_sql_error(SqlState::internal_error, "entry {} has more changes than positions",
+                    record_entry_);
+  }
   output_.consume_message(lsn_, message_);
   message_.clear();
 }
@@ -122,8 +129,7 @@ void ChangeEncoder::encode_record(const DescriptionRecord& record) {
 }
 
 void ChangeEncoder::prepare_change(Table& table) {
-  if (lsn_ == 0) {
-    lsn_ = get_end_lsn(commit_->sequence_number - 1);
+  if (!std::exchange(has_begun_, true)) {
     append_begin(*commit_);
     send_message();
   }

@@ -87,7 +87,9 @@ class ChangeEncoder {
   Oid database_oid_;
   absl::node_hash_map<Oid, Table> tables_;
   const OrderedCommit* commit_ = nullptr;
-  // That of the last message, or zero before the commit's first.
+  bool has_begun_ = false;
+  // The entry that holds the current record, and the last LSN that a message has taken of it.
+  SequenceNumber record_entry_;
   Lsn lsn_ = 0;
 };
 

@@ -182,14 +182,13 @@ void AcquiredSlot::require_valid_slot(const LogStatus& log, Oid database_oid) co
 
 void AcquiredSlot::throw_missing_log(SequenceNumber entry) const {
   throw SqlError(SqlState::object_not_in_prerequisite_state,
-                 fmt::format("can no longer get changes from replication slot \"{}\" on this node",
-                             slot_.name))
-      .with_detail(fmt::format("The log of this node lacks position {}, which is beyond "
+                 fmt::format("can no longer get changes from replication slot \"{}\"", slot_.name))
+      .with_detail(fmt::format("No node that answered has position {}, which is beyond "
                                "log_retention_size or before a state transfer.",
                                format_lsn(get_end_lsn(entry))))
       .with_hint(
-          "Connect to another node. If pg_replication_slots.wal_status is \"lost\" on all nodes, "
-          "drop the slot and copy the tables again.");
+          "If pg_replication_slots.wal_status is \"lost\" while all nodes are synced, drop the "
+          "slot and copy the tables again.");
 }
 
 }  // namespace quorate::sql

@@ -3,6 +3,8 @@
 #include <future>
 #include <thread>
 
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
 #include <libpq-fe.h>
 #include <poll.h>
 
@@ -15,6 +17,7 @@ namespace {
 
 constexpr Duration interrupt_check_interval = std::chrono::milliseconds(50);
 constexpr Duration fiber_poll_interval = std::chrono::milliseconds(2);
+constexpr int first_version_with_transaction_timeout = 170000;
 
 // Host names, and the timeouts of several hosts, work only with libpq's blocking call.
 std::shared_ptr<PGconn> open_connection(const std::string& connection_string,
@@ -41,10 +44,8 @@ std::shared_ptr<PGconn> open_connection(const std::string& connection_string,
   return {PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1), PQfinish};
 }
 
-}  // namespace
-
-std::string remove_passwords(const std::string& connection_string) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+auto parse_connection_string(const std::string& connection_string) {
+  std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
       PQconninfoParse(connection_string.c_str(), nullptr), PQconninfoFree);
   if (options == nullptr) {
     // libpq's message may quote the password.
@@ -52,6 +53,30 @@ std::string remove_passwords(const std::string& connection_string) {
         .with_hint(
             "Use libpq's keywords, as in 'host=source dbname=parcels user=feed password=...'.");
   }
+  return options;
+}
+
+// libpq's default is a server on this node's host, and the worker may run on any node.
+void require_hosts(const std::string& connection_string) {
+  const auto options = parse_connection_string(connection_string);
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (const std::string_view keyword = option->keyword;
+        (keyword == "host" || keyword == "hostaddr") && option->val != nullptr) {
+      const std::vector<std::string> hosts = absl::StrSplit(option->val, ',');
+      if (std::ranges::none_of(hosts, &std::string::empty)) {
+        return;
+      }
+    }
+  }
+  throw SqlError(SqlState::invalid_parameter_value,
+                 "the connection string of a subscription must name each of its hosts")
+      .with_hint("Add host=... or hostaddr=... to it.");
+}
+
+}  // namespace
+
+std::string remove_passwords(const std::string& connection_string) {
+  const auto options = parse_connection_string(connection_string);
   std::string result;
   for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
     if (option->val == nullptr || *option->dispchar == '*') {
@@ -86,6 +111,7 @@ SourceConnection::SourceConnection(const std::string& connection_string,
                                    const std::string& application_name,
                                    std::function<void()> check_interrupts)
     : check_interrupts_(std::move(check_interrupts)), copy_data_(nullptr, PQfreemem) {
+  require_hosts(connection_string);
   std::packaged_task task(open_connection);
   auto result = task.get_future();
   std::thread(std::move(task), connection_string, application_name).detach();
@@ -100,10 +126,12 @@ SourceConnection::SourceConnection(const std::string& connection_string,
   PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
   // With row_security off, a policy fails the copy instead of hiding rows.
   execute_command(
-      "SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; SET "
-      "extra_float_digits = 3; "
-      "SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET row_security = "
-      "off");
+      "SET search_path = ''; SET DateStyle = ISO; SET IntervalStyle = postgres; "
+      "SET extra_float_digits = 3; SET statement_timeout = 0; SET lock_timeout = 0; "
+      "SET idle_in_transaction_session_timeout = 0; SET row_security = off");
+  if (get_server_version() >= first_version_with_transaction_timeout) {
+    execute_command("SET transaction_timeout = 0");
+  }
 }
 
 void SourceConnection::throw_connection_error() const {
@@ -116,13 +144,17 @@ int SourceConnection::get_server_version() const {
 }
 
 void SourceConnection::receive_input(Duration timeout) {
-  check_interrupts_();
-  if (get_current_fiber() != nullptr) {
-    sleep_for(std::min(timeout, fiber_poll_interval));
-  } else if (timeout > Duration::zero()) {
-    pollfd descriptor{.fd = PQsocket(connection_.get()), .events = POLLIN};
-    poll(&descriptor, 1,
-         static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
+  pollfd descriptor{.fd = PQsocket(connection_.get()), .events = POLLIN};
+  {
+    mutex_.unlock();
+    const absl::Cleanup lock_again = [this] { mutex_.lock(); };
+    check_interrupts_();
+    if (get_current_fiber() != nullptr) {
+      sleep_for(std::min(timeout, fiber_poll_interval));
+    } else if (timeout > Duration::zero()) {
+      poll(&descriptor, 1,
+           static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
+    }
   }
   if (PQconsumeInput(connection_.get()) == 0) {
     throw_connection_error();
@@ -130,6 +162,7 @@ void SourceConnection::receive_input(Duration timeout) {
 }
 
 SourceConnection::Rows SourceConnection::execute_command(const std::string& command) {
+  const std::scoped_lock lock(mutex_);
   if (PQsendQuery(connection_.get(), command.c_str()) == 0) {
     throw_connection_error();
   }
@@ -173,6 +206,7 @@ SourceConnection::Rows SourceConnection::read_results() {
 }
 
 std::optional<std::string_view> SourceConnection::read_copy_data(Duration timeout) {
+  const std::scoped_lock lock(mutex_);
   char* data = nullptr;
   int size = PQgetCopyData(connection_.get(), &data, /*async=*/1);
   // TLS may have input that the socket no longer shows.
@@ -194,6 +228,7 @@ std::optional<std::string_view> SourceConnection::read_copy_data(Duration timeou
 }
 
 void SourceConnection::write_copy_data(std::string_view message) {
+  const std::scoped_lock lock(mutex_);
   if (PQputCopyData(connection_.get(), message.data(), static_cast<int>(message.size())) < 0 ||
       PQflush(connection_.get()) < 0) {
     throw_connection_error();

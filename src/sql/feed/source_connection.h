@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -21,7 +22,7 @@ namespace quorate::sql {
 [[nodiscard]] std::string quote_literals(const std::vector<std::string>& texts);
 
 // A logical replication connection to the source of a subscription. Methods suspend the fiber or
-// block the thread, and throw SqlError. Not thread-safe.
+// block the thread, and throw SqlError. Only write_copy_data() may overlap another call.
 class SourceConnection {
  public:
   // NULL is an empty string.
@@ -41,11 +42,14 @@ class SourceConnection {
   [[nodiscard]] int get_server_version() const;
 
  private:
+  // Both require mutex_, and release it while they wait.
   Rows read_results();
   void receive_input(Duration timeout);
   [[noreturn]] void throw_connection_error() const;
 
   std::function<void()> check_interrupts_;
+  // Guards the calls of libpq.
+  std::mutex mutex_;
   std::shared_ptr<pg_conn> connection_;
   std::unique_ptr<char, void (*)(void*)> copy_data_;
 };

@@ -15,7 +15,7 @@
 
 namespace quorate::sql {
 
-// An entry's changes have the LSNs between the end of the previous entry and its own end.
+// The changes in an entry have the LSNs between the end of the previous entry and its own end.
 inline constexpr unsigned lsn_bits_per_entry = 16;
 
 [[nodiscard]] constexpr Lsn get_end_lsn(SequenceNumber entry) {

@@ -233,7 +233,7 @@ void SessionTransaction::begin_attempt(SnapshotRequest request) {
   attempt_.emplace(std::move(attempt));
   deferred_conflict_ = nullptr;
   is_snapshot_linearizable_ = request.is_linearizable;
-  is_refresh_due_ = false;
+  is_refresh_due_ = follows_separate_commit_ = false;
   if (!searches_.empty()) {
     searches_ = {};
   }
@@ -274,6 +274,14 @@ void SessionTransaction::attach_attempt(SnapshotRequest request) {
   if (std::exchange(is_refresh_due_, false) && !request.has_view && attempt_->is_read_committed()) {
     std::ignore = take_snapshot(request);
     std::ignore = attempt_->refresh_snapshot();
+  }
+  if (follows_separate_commit_ && !request.has_view && !attempt_->is_in_statement()) [[unlikely]] {
+    follows_separate_commit_ = false;
+    try {
+      std::ignore = attempt_->refresh_snapshot();
+    } catch (const ConflictError&) {  // NOLINT(bugprone-empty-catch)
+      // The attempt keeps its snapshot.
+    }
   }
   if (!request.has_view && environment_.get_settings().min_position != 0 &&
       !attempt_->is_in_statement()) [[unlikely]] {

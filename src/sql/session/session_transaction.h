@@ -56,6 +56,9 @@ class SessionTransaction {
 
   // At READ COMMITTED, the next use of the attempt takes a new snapshot.
   void request_refresh() { is_refresh_due_ = true; }
+  // At any level, the next statement moves past the session's last separate commit, if the attempt
+  // might as well have started after that.
+  void follow_separate_commit() { follows_separate_commit_ = true; }
   // Begins the attempt if there is none, and prepares the environment for a statement.
   void open_attempt(SnapshotRequest request);
   // Begins a new attempt on `snapshot`, or on a linearizable one if that is null.
@@ -160,6 +163,7 @@ class SessionTransaction {
   bool is_active_ = false;
   bool is_snapshot_linearizable_ = false;
   bool is_refresh_due_ = false;
+  bool follows_separate_commit_ = false;
   // A write statement has been planned or run on attempt_.
   bool has_write_statement_ = false;
   // No statement has used attempt_ since the last confirm_error().

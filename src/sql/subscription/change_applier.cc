@@ -7,6 +7,7 @@
 #include "sql/feed/source_connection.h"
 #include "sql/feed/wire_fields.h"
 #include "sql/subscription/change_batch.h"
+#include "sql/subscription/status_sender.h"
 #include "sql/subscription/truncation.h"
 #include "transaction/commit_chain.h"
 
@@ -29,7 +30,6 @@ constexpr Duration input_timeout = milliseconds(50);
 constexpr Duration commit_poll_interval = milliseconds(1);
 // Of the commits that record a position without changes.
 constexpr Duration idle_commit_interval = milliseconds(500);
-constexpr Duration status_interval = std::chrono::seconds(5);
 constexpr Duration source_timeout = std::chrono::seconds(60);
 
 // A batch is buffered, and executed in parallel while its predecessor commits. If that fails for
@@ -69,9 +69,6 @@ class ChangeApplier {
                           : time >= batch_time_ + idle_commit_interval)) {
         commit_batch();
       }
-      if (time >= status_time_ + status_interval) {
-        send_status(/*requests_reply=*/true);
-      }
     }
   }
 
@@ -102,18 +99,12 @@ class ChangeApplier {
         "START_REPLICATION SLOT {} LOGICAL {} (proto_version '1', publication_names {}{})",
         quote_token(subscription_.slot_name, '"'), format_lsn(committed_lsn_),
         quote_token(names, '\''), subscription_.is_binary ? ", binary 'true'" : ""));
+    status_sender_.emplace(source_);
     send_status(/*requests_reply=*/true);
   }
 
   void send_status(bool requests_reply) {
-    std::string message;
-    append_fields(message, 'r', received_lsn_, committed_lsn_, committed_lsn_,
-                  convert_to_timestamp(SystemClock().get_wall_time()),
-                  static_cast<char>(requests_reply));
-    source_.write_copy_data(message);
-    if (requests_reply) {
-      status_time_ = SystemClock().get_monotonic_time();
-    }
+    status_sender_.value().send_status(received_lsn_, committed_lsn_, requests_reply);
   }
 
   void handle_stream_message(Decoder message) {
@@ -353,6 +344,7 @@ class ChangeApplier {
   WorkerSession session_;
   CommitChain chain_;
   SourceConnection source_;
+  std::optional<StatusSender> status_sender_;
   // By the source's OID.
   std::map<Oid, std::unique_ptr<SourceTable>> tables_;
   // The open batch may refer to these.
@@ -369,7 +361,6 @@ class ChangeApplier {
   std::int64_t source_time_ = 0;
   bool is_batch_open_ = false;
   MonotonicTime batch_time_;
-  MonotonicTime status_time_;
   MonotonicTime receipt_time_ = SystemClock().get_monotonic_time();
 };
 

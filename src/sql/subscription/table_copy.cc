@@ -2,6 +2,7 @@
 
 #include "common/random.h"
 #include "runtime/background_tasks.h"
+#include "runtime/progress.h"
 #include "sql/ddl/copy_row_parser.h"
 #include "sql/ddl/subscriptions.h"
 #include "sql/definitions/definition_text.h"
@@ -20,6 +21,8 @@ constexpr std::size_t lane_count = 8;
 constexpr Duration input_timeout = std::chrono::milliseconds(50);
 constexpr int first_version_with_generated_columns = 120000;
 constexpr int first_version_with_row_filters = 150000;
+// From this version on, attnames has a generated column only if the stream has it too.
+constexpr int first_version_publishing_generated_columns = 180000;
 
 // Whole lines of COPY text.
 struct Chunk {
@@ -133,11 +136,13 @@ class TableCopier {
         "({})",
         quote_literal(context.catalog->get_schema(table.schema_oid).name),
         quote_literal(table.name), quote_literals(setup_.subscription.publication_names));
-    std::string condition = source_.get_server_version() >= first_version_with_generated_columns
+    const int version = source_.get_server_version();
+    std::string condition = version >= first_version_with_generated_columns &&
+                                    version < first_version_publishing_generated_columns
                                 ? " AND attgenerated = ''"
                                 : "";
     std::string filter = "true";
-    if (source_.get_server_version() >= first_version_with_row_filters) {
+    if (version >= first_version_with_row_filters) {
       condition += fmt::format(" AND attname IN (SELECT unnest(attnames) FROM {})", publications);
       filter =
           source_
@@ -180,6 +185,8 @@ class TableCopier {
       chunk.text += line.value_or("");
       line_count_ += line.value_or("").empty() ? 0 : 1;
     }
+    progress_.add_bytes(chunk.text.size());
+    progress_.add_rows(line_count_ + 1 - chunk.first_line_number);
     return chunk;
   }
 
@@ -263,6 +270,10 @@ class TableCopier {
   std::vector<std::string> column_names_;
   std::vector<std::uint64_t> storage_ids_;
   std::uint64_t line_count_ = 0;
+  Progress progress_{{.command = "COPY FROM",
+                      .phase = "copying for a subscription",
+                      .role_oid = setup_.subscription.access.owner,
+                      .table_oid = table_oid_}};
 };
 
 }  // namespace

@@ -28,15 +28,26 @@ std::vector<ColumnIndex> list_default_columns(const Relation& table,
   return columns;
 }
 
+// Prefers a unique index, and then the one with the most keys. Only a whole old row, as with
+// `has_full_identity`, identifies its row without a unique one.
 const Index* find_search_index(const Relation& table,
-                               const std::vector<ColumnIndex>& identity_columns) {
-  const auto index = std::ranges::find_if(table.indexes, [&](const Index& candidate) {
-    return candidate.is_unique && candidate.is_ready && !candidate.has_expressions() &&
-           std::ranges::all_of(candidate.keys, [&](const IndexKey& key) {
-             return std::ranges::count(identity_columns, *key.column) > 0;
-           });
-  });
-  return index != table.indexes.end() ? &*index : nullptr;
+                               const std::vector<ColumnIndex>& identity_columns,
+                               bool has_full_identity) {
+  const Index* best = nullptr;
+  for (const Index& index : table.indexes) {
+    const bool is_usable = index.is_ready && !index.has_expressions() &&
+                           index.exclusion_elements.empty() &&
+                           std::ranges::all_of(index.keys, [&](const IndexKey& key) {
+                             return std::ranges::count(identity_columns, *key.column) > 0;
+                           });
+    if (is_usable && index.is_unique) {
+      return &index;
+    }
+    if (is_usable && has_full_identity && index.keys.size() > (best ? best->keys.size() : 0)) {
+      best = &index;
+    }
+  }
+  return best;
 }
 
 }  // namespace
@@ -73,7 +84,7 @@ TargetTable::TargetTable(const SourceTable& source, const Relation& table,
       columns_(resolve_source_columns(table, source.column_names)),
       identity_columns_(list_identity_columns(source, columns_)),
       defaults_(table, list_default_columns(table, columns_), context),
-      search_index_(find_search_index(table, identity_columns_)),
+      search_index_(find_search_index(table, identity_columns_, source.has_full_identity)),
       has_full_identity_(source.has_full_identity),
       identity_row_(table.columns.size()),
       old_row_(identity_row_),
@@ -88,7 +99,7 @@ TargetTable::TargetTable(const SourceTable& source, const Relation& table,
         table, search_index_ != nullptr ? *search_index_ : table.get_clustered_index()));
   }
   // As in PostgreSQL, a key of the target then identifies the row, whatever its other columns hold.
-  if (has_full_identity_ && search_index_ != nullptr &&
+  if (has_full_identity_ && search_index_ != nullptr && search_index_->is_unique &&
       std::ranges::all_of(search_index_->keys, [&](const IndexKey& key) {
         return table.columns[*key.column].is_not_null;
       })) {

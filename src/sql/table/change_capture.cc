@@ -39,6 +39,28 @@ TableDescription::UserType describe_user_type(const StatementContext& context, T
           fmt::format("{}{}", is_array_type(type) ? "_" : "", name.name), std::move(sql_name)};
 }
 
+// As indexes into the columns of `description`, which is that of `table` or of an ancestor.
+std::vector<ColumnIndex> list_key_columns(const Relation& table,
+                                          const TableDescription& description) {
+  const Index* index = find_key_index(table);
+  if (index == nullptr || table.feed.identity == ReplicaIdentity::nothing) {
+    return {};
+  }
+  std::vector<ColumnIndex> positions;
+  for (const IndexKey& key : index->keys) {
+    const Column& column = table.columns[key.column.value()];
+    const auto described =
+        std::ranges::find(description.columns, column.name, &TableDescription::Column::name);
+    // Without its generated column, the key identifies no row.
+    if (column.generation == ColumnGeneration::stored || described == description.columns.end()) {
+      return {};
+    }
+    positions.push_back(static_cast<ColumnIndex>(described - description.columns.begin()));
+  }
+  std::ranges::sort(positions);
+  return positions;
+}
+
 TableDescription describe_table(const StatementContext& context, const Relation& table,
                                 const std::vector<ColumnIndex>& columns,
                                 std::span<const TablePublication> publications) {
@@ -56,23 +78,12 @@ TableDescription describe_table(const StatementContext& context, const Relation&
       description.user_types.push_back(describe_user_type(context, column.type));
     }
   }
-  if (const Index* index = find_key_index(table);
-      index != nullptr && table.feed.identity != ReplicaIdentity::nothing) {
-    for (const IndexKey& key : index->keys) {
-      description.key_columns.push_back(find_position(columns, key.column.value()));
-    }
-    std::ranges::sort(description.key_columns);
-    // Without its generated column, the key identifies no row.
-    if (std::ranges::any_of(index->keys, [&](const IndexKey& key) {
-          return table.columns[*key.column].generation == ColumnGeneration::stored;
-        })) {
-      description.key_columns.clear();
-    }
-  }
+  description.key_columns = list_key_columns(table, description);
   for (const TablePublication& entry : publications) {
     const Publication& publication = *entry.publication;
     // All partitions must describe their ancestor alike.
-    description.may_reuse_expired_keys |= table.partitioning && publication.skips_expiry;
+    description.may_reuse_expired_keys |=
+        table.partitioning && publication.publishes_via_root && publication.skips_expiry;
     description.publications.push_back(
         {publication.oid, publication.name, publication.change_kinds});
     for (const ColumnIndex column : entry.columns) {
@@ -118,9 +129,9 @@ std::optional<SqlError> find_identity_error(const TableDescription& table,
 
 std::shared_ptr<const ChangeCapture> ChangeCapture::create(const Relation& table,
                                                            StatementContext& context,
-                                                           bool includes_ancestors) {
+                                                           bool is_truncation) {
   const std::vector<TablePublication> all_publications =
-      list_table_publications(*context.catalog, table);
+      list_table_publications(*context.catalog, table, is_truncation);
   if (all_publications.empty() && table.feed.copying_subscription_oid == 0) {
     return nullptr;
   }
@@ -140,11 +151,11 @@ std::shared_ptr<const ChangeCapture> ChangeCapture::create(const Relation& table
         describe_table(context, *level, list_logged_columns(*level, publications), publications);
     description.ancestor_publications = ancestor_publications;
     std::ranges::copy(description.publications, std::back_inserter(ancestor_publications));
-    if (is_ancestor && !includes_ancestors) {
+    if (is_ancestor && is_truncation) {
       continue;
     }
     auto capture = std::make_shared<ChangeCapture>();
-    capture->bind_publications(*level, publications, description, context);
+    capture->bind_publications(*level, table, publications, description, context);
     if (is_ancestor) {
       capture->ancestor_column_count_ = level->columns.size();
       capture->ancestor_columns_ = map_columns(*level, table);
@@ -155,7 +166,7 @@ std::shared_ptr<const ChangeCapture> ChangeCapture::create(const Relation& table
   return result;
 }
 
-void ChangeCapture::bind_publications(const Relation& table,
+void ChangeCapture::bind_publications(const Relation& table, const Relation& written_table,
                                       std::span<const TablePublication> publications,
                                       const TableDescription& description,
                                       StatementContext& context) {
@@ -164,14 +175,23 @@ void ChangeCapture::bind_publications(const Relation& table,
   table_name_ = table.name;
   copying_subscription_oid_ = table.feed.copying_subscription_oid;
   description_record_ = encode(ChangeRecord(DescriptionRecord{table.oid, encode(description)}));
-  has_full_identity_ = description.identity == ReplicaIdentity::full;
+  // As in PostgreSQL, a partition needs an identity of its own. An old row also has the columns of
+  // the ancestor's, by which a consumer finds it.
+  TableDescription written = description;
+  written.name = written_table.name;
+  written.identity = written_table.feed.identity;
+  written.key_columns = list_key_columns(written_table, description);
+  has_full_identity_ =
+      description.identity == ReplicaIdentity::full || written.identity == ReplicaIdentity::full;
   for (const ColumnIndex index : columns) {
     const Type type = table.columns[index].type;
     columns_.push_back(
         {index, has_full_identity_, depends_on_catalog(type) ? std::optional(type) : std::nullopt});
   }
-  for (const ColumnIndex position : description.key_columns) {
-    columns_[position].is_in_identity = true;
+  for (const auto& key_columns : {description.key_columns, written.key_columns}) {
+    for (const ColumnIndex position : key_columns) {
+      columns_[position].is_in_identity = true;
+    }
   }
   for (std::size_t index = 0; index < publications.size(); ++index) {
     const TableDescription::Publication& publication = description.publications[index];
@@ -186,8 +206,9 @@ void ChangeCapture::bind_publications(const Relation& table,
     }
     for (const ChangeKind kind : {ChangeKind::update, ChangeKind::remove}) {
       if (std::optional<SqlError> error =
-              find_identity_error(description, publication, filter_columns, kind);
-          error && has_change_kind(publication.change_kinds, kind) && !publication.name.empty()) {
+              find_identity_error(written, publication, filter_columns, kind);
+          error && has_change_kind(publication.change_kinds, kind) && !publication.name.empty() &&
+          !written_table.partitioning) {
         identity_errors_.emplace(kind, *std::move(error));
       }
     }
@@ -195,6 +216,9 @@ void ChangeCapture::bind_publications(const Relation& table,
 }
 
 void ChangeCapture::require_identity(ChangeKind kind) const {
+  if (next_ != nullptr) {
+    next_->require_identity(kind);
+  }
   if (const auto error = identity_errors_.find(kind); error != identity_errors_.end()) {
     throw error->second;
   }
@@ -298,10 +322,21 @@ void ChangeCapture::append_values(std::string& output, std::span<const Value> ro
   }
 }
 
+void require_partition_identity(const Relation& partition, ChangeKind kind,
+                                StatementContext& context) {
+  if (partition.feed.identity == ReplicaIdentity::full ||
+      find_identity_index(partition) != nullptr) {
+    return;
+  }
+  if (const auto capture = ChangeCapture::create(partition, context)) {
+    capture->require_identity(kind);
+  }
+}
+
 void capture_truncation(TruncationRecord truncation, StatementContext& context) {
   std::erase_if(truncation.table_oids, [&](Oid oid) {
     const auto capture = ChangeCapture::create(context.catalog->get_relation(oid), context,
-                                               /*includes_ancestors=*/false);
+                                               /*is_truncation=*/true);
     if (capture != nullptr) {
       capture->record_description(context);
     }

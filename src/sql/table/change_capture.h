@@ -16,10 +16,10 @@ namespace quorate::sql {
 class ChangeCapture {
  public:
   // Null unless the table is published, or a subscription is copying it.
-  // Without `includes_ancestors`, it omits the publications of a partition as one of those.
+  // With `is_truncation`, it omits the publications of a partition as one of its ancestors.
   [[nodiscard]] static std::shared_ptr<const ChangeCapture> create(const Relation& table,
                                                                    StatementContext& context,
-                                                                   bool includes_ancestors = true);
+                                                                   bool is_truncation = false);
 
   // Throws if a publication has such changes, and the replica identity cannot describe them.
   void require_identity(ChangeKind kind) const;
@@ -37,7 +37,9 @@ class ChangeCapture {
     std::optional<Type> text_type;
   };
 
-  void bind_publications(const Relation& table, std::span<const TablePublication> publications,
+  // `table` is `written_table`, or the ancestor as which that is published.
+  void bind_publications(const Relation& table, const Relation& written_table,
+                         std::span<const TablePublication> publications,
                          const TableDescription& description, StatementContext& context);
   // The rows are those of table_oid_.
   void append_row_record(ChangeKind kind, std::span<const Value> old_row,
@@ -65,6 +67,10 @@ class ChangeCapture {
   std::vector<std::pair<std::size_t, StandaloneExpression>> filters_;
   std::map<ChangeKind, SqlError> identity_errors_;
 };
+
+// As ChangeCapture::require_identity(), but quick and only for a partition without an identity.
+void require_partition_identity(const Relation& partition, ChangeKind kind,
+                                StatementContext& context);
 
 // Omits the tables of `truncation` that are not published.
 void capture_truncation(TruncationRecord truncation, StatementContext& context);

@@ -114,6 +114,7 @@ class WriteBuffer {
     absl::InlinedVector<const BufferedWrite*, 8> group_;
   };
   [[nodiscard]] bool has_log_records() const { return log_record_count_ > 0; }
+  [[nodiscard]] std::size_t get_log_record_count() const { return log_record_count_; }
 
   [[nodiscard]] bool is_spill_due(std::size_t max_tree_size) const {
     return arena_.has_full_region() || index_.get_tree_memory_size() > max_tree_size;

@@ -23,7 +23,7 @@ def cluster(shared_cluster):
 
 @pytest.fixture
 def store(cluster):
-    (cluster.directory / "credentials").write_text("id:secret\n")
+    (cluster.directory / "s3-credentials").write_text("id:secret\n")
     with run_mock_store(cluster.host) as mock_store:
         configure_store(cluster, mock_store)
         yield mock_store
@@ -34,7 +34,7 @@ def configure_store(cluster, store, **keys):
         cluster,
         s3_url=store.url,
         s3_region="test",
-        s3_credentials_file=cluster.directory / "credentials",
+        s3_credentials_file=cluster.directory / "s3-credentials",
         key_file=cluster.directory / "key",
         **keys,
     )
@@ -164,7 +164,7 @@ def test_every_upload_has_content_md5(cluster, store):
 
 @pytest.mark.parametrize("refusal", [REFUSAL, make_error(400, "ExpiredToken")])
 def test_renewed_session_token_is_read_after_a_refusal(cluster, store, refusal):
-    path = cluster.directory / "credentials"
+    path = cluster.directory / "s3-credentials"
     path.write_text("id:secret\r\nold-token\r\n")
 
     def expire_old_token(request):

@@ -95,6 +95,21 @@ ALTER PUBLICATION feed DROP TABLE root; ALTER PUBLICATION part SET TABLE root (i
 INSERT INTO root VALUES (3, 'f'), (13, 'g'), (33, 'h'); UPDATE low SET id = 14 WHERE id = 3
 ALTER PUBLICATION part SET (publish_via_partition_root = false)
 ALTER TABLE root DETACH PARTITION middle; DELETE FROM low
+CREATE TABLE logs (id int PRIMARY KEY, note text) PARTITION BY RANGE (id)
+CREATE TABLE log_all PARTITION OF logs DEFAULT; ALTER TABLE log_all REPLICA IDENTITY FULL
+CREATE TABLE lines (id int, note text) PARTITION BY LIST (id)
+CREATE TABLE line_one PARTITION OF lines FOR VALUES IN (1)
+CREATE TABLE line_two PARTITION OF lines FOR VALUES IN (2)
+ALTER TABLE line_two REPLICA IDENTITY FULL; ALTER PUBLICATION part ADD TABLE logs, lines
+UPDATE lines SET note = 'no row'
+DELETE FROM lines WHERE id = 1
+DELETE FROM lines WHERE id = 2
+ALTER PUBLICATION part SET (publish_via_partition_root); INSERT INTO logs VALUES (1, 'a')
+UPDATE logs SET note = 'b'; DELETE FROM logs
+INSERT INTO lines VALUES (2, 'a'); UPDATE lines SET note = 'b' WHERE id = 2
+DELETE FROM line_one
+ALTER TABLE log_all REPLICA IDENTITY NOTHING; DELETE FROM logs
+DROP TABLE logs, lines
 COMMENT ON PUBLICATION part IS 'text'
 SELECT pubviaroot, obj_description(oid, 'pg_publication') FROM pg_publication ORDER BY pubname
 ALTER PUBLICATION feed ADD TABLE scratch
@@ -164,6 +179,10 @@ def test_text_output_matches_postgres(shared_cluster, postgres, create_database)
         for statement in [types, *script.strip().splitlines()]:
             with contextlib.suppress(psycopg.Error):
                 connection.execute(statement)
+        connection.execute("""
+            CREATE TABLE days (n int) PARTITION BY LIST (n);
+            CREATE TABLE one PARTITION OF days DEFAULT; INSERT INTO days VALUES (1)""")
+        connection.execute("TRUNCATE days")
         connection.execute("TRUNCATE parents RESTART IDENTITY CASCADE; TRUNCATE audit")
         outputs.append(connection.execute(query).fetchall())
         assert connection.execute("TABLE pg_publication").fetchall() == []
@@ -271,6 +290,51 @@ def test_large_copy_is_one_transaction_in_input_order(source):
             copy.write_row(row)
     [commit] = take_commits(source)
     assert [change.new_row for change in commit.changes] == rows
+
+
+@pytest.mark.parametrize("row_count", [30_000, 100_000])
+def test_every_change_has_its_own_position(shared_cluster, create_database, row_count):
+    source = create_database(shared_cluster.nodes[0].get_connection_string())
+    # Each insert into a table with a ttl takes two positions.
+    source.execute("CREATE TABLE events (id int PRIMARY KEY) WITH (ttl = '1 day')")
+    source.execute("SELECT pg_create_logical_replication_slot('positions', 'test_decoding', true)")
+    for first_id in (1, row_count + 1):
+        source.execute(f"INSERT INTO events SELECT {first_id} + generate_series(1, {row_count})")
+    query = "SELECT count(*), count(DISTINCT lsn) "
+    query += "FROM pg_logical_slot_peek_changes('positions', NULL, NULL, 'skip-expiry', 'on')"
+    assert source.execute(query).fetchall() == [(4 * row_count + 4,) * 2]
+    source.execute("SELECT pg_drop_replication_slot('positions')")
+
+
+def test_text_slot_does_not_conflict_with_its_own_transaction(source):
+    create = "SELECT pg_create_logical_replication_slot('own', 'test_decoding')"
+    drop = "SELECT pg_drop_replication_slot('own')"
+    source.execute(f"{create}; INSERT INTO items VALUES (1); CREATE PUBLICATION other")
+    query = "SELECT count(*) FROM pg_logical_slot_get_changes('own', NULL, NULL)"
+    assert source.execute(query).fetchall() == [(3,)]
+    source.execute(f"{drop}; {create}")
+    # The sleep outlasts the period at which the nodes look for unused slot publications.
+    source.execute(f"{drop}; SELECT pg_sleep(0.6); DROP PUBLICATION other")
+    source.execute(create)
+    source.execute(f"DROP PUBLICATION feed; {drop}")
+    source.execute("ALTER TABLE items ADD weight float8 DEFAULT random()")
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+        source.execute(f"INSERT INTO items VALUES (2); {create}")
+
+
+def test_text_slot_waits_for_read_committed_writers(source):
+    with (
+        concurrent.futures.ThreadPoolExecutor() as executor,
+        psycopg.connect(source.address, autocommit=True) as writer,
+    ):
+        writer.execute("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO items VALUES (1)")
+        statement = "SELECT pg_create_logical_replication_slot('waiting', 'test_decoding')"
+        creation = executor.submit(source.execute, statement)
+        query = f"SELECT cardinality(pg_blocking_pids({source.info.backend_pid})) > 0"
+        wait_until(lambda: creation.done() or writer.execute(query).fetchone()[0], "it waits")
+        writer.execute("COMMIT")
+        creation.result()
+    source.execute("SELECT pg_drop_replication_slot('waiting')")
 
 
 @pytest.mark.parametrize("tables", ["TABLE late", "ALL TABLES", "TABLES IN SCHEMA public"])

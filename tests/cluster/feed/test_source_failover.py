@@ -3,13 +3,10 @@
 import os
 import shutil
 
-import pytest
 from cluster import wait_until
 
 
-@pytest.mark.known_bug("a subscription retries only the first host that accepts its connection")
-@pytest.mark.parametrize("first_index", [0, 1], ids=["replaced first", "control"])
-def test_subscription_skips_a_node_that_lacks_its_position(create_cluster, first_index):
+def test_replaced_node_serves_a_slot_from_the_log_of_a_peer(create_cluster):
     source = create_cluster(node_count=3, settings={"log_retention_size": "16MiB"})
     replaced, writer, _ = source.initialize_cluster().nodes
     (target,) = create_cluster(node_count=1).initialize_cluster().nodes
@@ -29,10 +26,9 @@ def test_subscription_skips_a_node_that_lacks_its_position(create_cluster, first
     for node in (writer, target):
         node.execute_sql("CREATE TABLE parcels (id int PRIMARY KEY)")
     writer.execute_sql("CREATE PUBLICATION feed FOR TABLE parcels")
-    nodes = source.nodes[first_index:] + source.nodes[:first_index]
     address = writer.get_connection_string(
-        host=",".join(node.host for node in nodes),
-        port=",".join(str(node.sql_port) for node in nodes),
+        host=",".join(node.host for node in source.nodes),
+        port=",".join(str(node.sql_port) for node in source.nodes),
     )
     target.execute_sql(f"CREATE SUBSCRIPTION feed CONNECTION '{address}' PUBLICATION feed")
     writer.execute_sql("INSERT INTO parcels VALUES (1)")
@@ -40,17 +36,22 @@ def test_subscription_skips_a_node_that_lacks_its_position(create_cluster, first
 
     target.kill_process()
     writer.execute_sql("INSERT INTO parcels VALUES (2)")
+    # A staged commit, whose records need several replies.
+    writer.execute_sql("INSERT INTO parcels SELECT generate_series(3, 100000)")
     replaced.kill_process()
     shutil.rmtree(replaced.data_directory)
     source.start_nodes()
     assert replaced.get_status()["last_transfer"]["kind"] == "snapshot"
-    target.cluster.start_nodes()
-
-    def has_second_row():
-        return len(target.execute_sql("TABLE parcels")) == 2
-
-    wait_until(
-        lambda: has_second_row() or target.read_log().count("sqlstate=55000") >= 3,
-        "the second row arrives, or three attempts fail",
+    assert replaced.execute_sql("SELECT wal_status FROM pg_replication_slots") == [("reserved",)]
+    query = (
+        "SELECT count(*), md5(string_agg(lsn::text || data::text, '')) FROM "
+        "pg_logical_slot_peek_binary_changes('feed', NULL, NULL, 'proto_version', '1', "
+        "'publication_names', 'feed')"
     )
-    assert has_second_row()
+    assert replaced.execute_sql(query) == writer.execute_sql(query)
+    target.cluster.start_nodes()
+    wait_until(
+        lambda: target.execute_sql("SELECT count(*) FROM parcels") == [(100000,)], "all rows arrive"
+    )
+    assert replaced.execute_sql("SELECT count(*) FROM pg_stat_replication") == [(1,)]
+    assert "sqlstate=55000" not in target.read_log()

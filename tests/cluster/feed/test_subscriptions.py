@@ -271,6 +271,89 @@ def test_failed_creation_leaves_no_slot(quorate, postgres, create_database):
     quorate.execute(f"DROP SUBSCRIPTION {name}")
 
 
+@pytest.mark.parametrize("postgres", [15], indirect=True)
+def test_slow_large_transaction_outlasts_wal_sender_timeout(quorate, postgres, create_database):
+    source = create_database(postgres)
+    source.execute(f"ALTER DATABASE {source.info.dbname} SET wal_sender_timeout = '4s'")
+    for connection in (source, quorate):
+        connection.execute("CREATE TABLE labels (id int PRIMARY KEY, image text)")
+    source.execute("CREATE PUBLICATION feed FOR TABLE labels")
+    quorate.execute("""
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN PERFORM pg_sleep(6); RETURN NEW; END $$;
+        CREATE TRIGGER delay BEFORE INSERT ON labels FOR EACH ROW WHEN (NEW.id = 1)
+            EXECUTE FUNCTION delay_row();
+        ALTER TABLE labels ENABLE ALWAYS TRIGGER delay""")
+    name = subscribe_target(quorate, source, "WITH (copy_data = false)")
+    source.execute("INSERT INTO labels SELECT generate_series(1, 800), repeat('x', 50000)")
+    wait_for_rows(quorate, "SELECT count(*) FROM labels", [(800,)])
+    errors = f"SELECT apply_error_count FROM pg_stat_subscription_stats WHERE subname = '{name}'"
+    assert get_rows(quorate, errors) == [(0,)]
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+
+
+def test_full_identity_is_searched_in_an_index_that_is_not_unique(quorate, create_database):
+    """With a scan of the table for each change, this would read a billion rows."""
+    source = create_database(quorate.address)
+    for connection in (source, quorate):
+        connection.execute("CREATE TABLE scans (parcel int, n int); CREATE INDEX ON scans (parcel)")
+    source.execute("""
+        ALTER TABLE scans REPLICA IDENTITY FULL; CREATE PUBLICATION feed FOR TABLE scans;
+        INSERT INTO scans SELECT nullif(i / 3, 0), i % 2 FROM generate_series(0, 79999) i""")
+    name = subscribe_target(quorate, source)
+    wait_for_rows(quorate, "SELECT count(*) FROM scans", [(80000,)])
+    source.execute("UPDATE scans SET n = 2 WHERE n = 1; DELETE FROM scans WHERE parcel IS NULL")
+    checksum = "SELECT md5(string_agg(s::text, '' ORDER BY parcel, n)) FROM scans s"
+    wait_for_rows(quorate, checksum, get_rows(source, checksum))
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+
+
+def test_copy_ignores_the_timeouts_of_the_source(quorate, postgres, create_database):
+    source = create_database(postgres)
+    for connection in (source, quorate):
+        connection.execute("CREATE TABLE items (id int)")
+    source.execute("INSERT INTO items VALUES (1); CREATE PUBLICATION feed FOR TABLE items")
+    name = subscribe_target(quorate, source, "WITH (enabled = false)")
+    source.execute(f"ALTER DATABASE {source.info.dbname} SET lock_timeout = '10ms'")
+    if source.info.server_version >= 170000:
+        source.execute(f"ALTER DATABASE {source.info.dbname} SET transaction_timeout = '1s'")
+    # PostgreSQL creates the copy's slot only after the running transactions.
+    with source.transaction():
+        source.execute("SELECT pg_current_xact_id()")
+        quorate.execute(f"ALTER SUBSCRIPTION {name} ENABLE")
+        source.execute("SELECT pg_sleep(2)")
+    wait_for_rows(quorate, "TABLE items", [(1,)])
+    errors = f"SELECT sync_error_count FROM pg_stat_subscription_stats WHERE subname = '{name}'"
+    assert get_rows(quorate, errors) == [(0,)]
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+
+
+def test_copy_reports_its_progress(shared_cluster, quorate, create_database):
+    source = create_database(quorate.address)
+    source.execute("CREATE TABLE items AS SELECT 1 AS id; CREATE PUBLICATION feed FOR ALL TABLES")
+    quorate.execute("""
+        CREATE TABLE items (id int);
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql AS
+            $$ BEGIN PERFORM pg_sleep(600); RETURN NEW; END $$;
+        CREATE TRIGGER delay BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION delay_row();
+        ALTER TABLE items ENABLE ALWAYS TRIGGER delay""")
+    name = subscribe_target(quorate, source)
+    query = "SELECT datname, tuples_processed FROM pg_stat_progress_copy"
+    wait_until(
+        lambda: any(node.execute_sql(query) == [(name, 1)] for node in shared_cluster.nodes),
+        "the worker's node lists the copy",
+    )
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+
+
+@pytest.mark.parametrize("hosts", ["", "host=''", "host={},"])
+def test_connection_string_must_name_its_hosts(quorate, hosts):
+    # If libpq connected, it would refuse this port before it opens a socket.
+    address = f"{hosts.format(quorate.info.host)} port=invalid"
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="hosts"):
+        quorate.execute(f"CREATE SUBSCRIPTION s CONNECTION $${address}$$ PUBLICATION feed")
+
+
 def test_conflict_stops_the_subscription_until_it_is_resolved(quorate, create_database):
     source = create_database(quorate.address)
     for connection in (source, quorate):

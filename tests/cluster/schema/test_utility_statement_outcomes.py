@@ -108,7 +108,6 @@ def test_aggregate_calls_support_function_with_privilege_of_its_owner(connection
     assert (outcome.sqlstate, outcome.rows) == (SUCCESS, [(6,)])
 
 
-@pytest.mark.known_bug("a dump stores skip_expiry only as an option of tables with a ttl")
 @pytest.mark.parametrize("options", ["", "WITH (ttl = '1 day')"], ids=["no_ttl", "control"])
 def test_dump_restores_skip_expiry(node, options):
     source, target = (f"{name}_{int(bool(options))}" for name in ("source", "target"))

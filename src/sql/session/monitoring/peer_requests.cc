@@ -2,6 +2,7 @@
 
 #include "sql/catalog/predefined_roles.h"
 #include "sql/catalog/privileges.h"
+#include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {

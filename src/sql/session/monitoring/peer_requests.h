@@ -67,10 +67,23 @@ struct ListAccessCountsRequest {
   void serialize(auto& /*archive*/) {}
 };
 
-using PeerRequest = std::variant<CancelByKeyRequest, ListSessionsRequest, SignalSessionRequest,
-                                 ListAccessCountsRequest>;
+// The reply is a PeerLogStatus.
+struct LogStatusRequest {
+  void serialize(auto& /*archive*/) {}
+};
 
-// Thread-safe, and does not wait.
+// The reply has the log records of the first entries in that range; see peer_log.cc.
+struct ReadLogRecordsRequest {
+  std::uint64_t history_id = 0;
+  SequenceNumber after;
+  SequenceNumber through;
+  void serialize(auto& archive) { archive(history_id, after, through); }
+};
+
+using PeerRequest = std::variant<CancelByKeyRequest, ListSessionsRequest, SignalSessionRequest,
+                                 ListAccessCountsRequest, LogStatusRequest, ReadLogRecordsRequest>;
+
+// Thread-safe. Only a ReadLogRecordsRequest blocks.
 [[nodiscard]] std::string serve_peer_request(Engine::State& engine, const PeerRequest& request);
 
 // Asks the node of that session, or all nodes, this one included. Sends a warning for each node

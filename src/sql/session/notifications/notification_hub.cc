@@ -83,7 +83,7 @@ void NotificationHub::follow_log() {
       }
       // As in PostgreSQL, a transaction delivers equal notifications once.
       absl::flat_hash_set<std::pair<std::uint64_t, std::uint64_t>> digests;
-      follower.visit_records([&](std::string_view record) {
+      follower.visit_records([&](std::string_view record, SequenceNumber /*entry*/) {
         if (const XXH128_hash_t digest = XXH3_128bits(record.data(), record.size());
             digests.emplace(digest.low64, digest.high64).second) {
           queue_notification(record, follower.get_position());

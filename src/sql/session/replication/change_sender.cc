@@ -7,6 +7,7 @@
 #include "runtime/fiber_run_time.h"
 #include "sql/feed/wire_fields.h"
 #include "sql/session/replication/feed_session.h"
+#include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
 
 namespace quorate::sql {
@@ -30,7 +31,7 @@ class ChangeSender {
       : session_(session),
         manager_(session.environment.get_engine().transaction_manager),
         slot_(slot),
-        follower_(manager_, LogRecordKind::change, start),
+        follower_(follow_changes(session.environment.get_engine(), start)),
         encoder_(ChangeEncoder::create(
             slot.get_slot(), options, session.environment.get_catalog(),
             {session.environment.get_evaluation(),

@@ -58,10 +58,18 @@ void FeedSession::create_slot(const std::string& name, std::string_view plugin, 
     throw_sql_error(SqlState::duplicate_object, "replication slot \"{}\" already exists", name);
   }
   Engine::State& engine = session.environment.get_engine();
-  auto slot = std::make_shared<AcquiredSlot>(engine.transaction_manager, name, session.monitor);
+  std::shared_ptr<AcquiredSlot> slot = lock_slot(name);
   const Oid database_oid = session.environment.get_context().database_oid;
   if (plugin == test_decoding_plugin) {
+    // Those writes would lack their log records.
+    if (const Transaction* attempt = session.transaction.find_attempt();
+        attempt != nullptr && attempt->has_writes()) {
+      throw SqlError(
+          SqlState::active_sql_transaction,
+          "cannot create logical replication slot in transaction that has performed writes");
+    }
     create_slot_publication(engine.schema_service, database_oid, name, session.monitor);
+    session.transaction.follow_separate_commit();
   }
   slot->create_slot({.database_oid = database_oid,
                      .history_id = engine.options.get_log_status().history_id,
@@ -78,22 +86,33 @@ std::shared_ptr<AcquiredSlot> FeedSession::acquire_slot(const std::string& name)
   if (const auto found = temporary_slots.find(name); found != temporary_slots.end()) {
     return found->second;
   }
-  auto slot = std::make_shared<AcquiredSlot>(session.environment.get_engine().transaction_manager,
-                                             name, session.monitor);
+  std::shared_ptr<AcquiredSlot> slot = lock_slot(name);
   slot->load_slot();
   return slot;
 }
 
+std::shared_ptr<AcquiredSlot> FeedSession::lock_slot(const std::string& name) {
+  const auto found = dropped_slots.find(name);
+  return found != dropped_slots.end()
+             ? found->second
+             : std::make_shared<AcquiredSlot>(session.environment.get_engine().transaction_manager,
+                                              name, session.monitor);
+}
+
 void FeedSession::drop_slot(const std::string& name) {
-  acquire_slot(name)->drop_slot();
+  std::shared_ptr<AcquiredSlot> slot = acquire_slot(name);
+  slot->drop_slot();
   temporary_slots.erase(name);
-  try {
-    drop_unused_slot_publications(session.environment.get_engine().schema_service,
-                                  &session.monitor);
-  } catch (const ConflictError&) {
-    // SubscriptionSupervisor repeats it.
+  if (slot->get_slot().plugin != test_decoding_plugin) {
     return;
   }
+  dropped_slots[name] = std::move(slot);
+  // SubscriptionSupervisor repeats it after a failure.
+  session.environment.get_schema().add_cleanup_task([this] {
+    dropped_slots.clear();
+    drop_unused_slot_publications(session.environment.get_engine().schema_service,
+                                  &session.monitor);
+  });
 }
 
 void FeedSession::require_valid_slot(const AcquiredSlot& slot) const {

@@ -47,6 +47,8 @@ struct FeedSession {
   void create_slot(const std::string& name, std::string_view plugin, bool is_temporary,
                    absl::FunctionRef<SequenceNumber()> take_snapshot);
   [[nodiscard]] std::shared_ptr<AcquiredSlot> acquire_slot(const std::string& name);
+  // The slot need not exist.
+  [[nodiscard]] std::shared_ptr<AcquiredSlot> lock_slot(const std::string& name);
   void drop_slot(const std::string& name);
   void require_valid_slot(const AcquiredSlot& slot) const;
 
@@ -64,6 +66,9 @@ struct FeedSession {
   // The connection accepts replication commands.
   bool is_replication = false;
   std::map<std::string, std::shared_ptr<AcquiredSlot>> temporary_slots;
+  // The test_decoding slots that the transaction has dropped. Their locks keep their publications
+  // until it ends, because dropping those could conflict with it.
+  std::map<std::string, std::shared_ptr<AcquiredSlot>> dropped_slots;
   // By sequence number.
   std::map<SequenceNumber, std::string> exported_ids;
   // That of CREATE_REPLICATION_SLOT, until the next command.

@@ -6,6 +6,7 @@
 #include "sql/feed/subscription_state.h"
 #include "sql/feed/wire_fields.h"
 #include "sql/session/monitoring/activity_views.h"
+#include "sql/session/replication/peer_log.h"
 #include "sql/session/statement_environment.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
@@ -23,28 +24,42 @@ void emit_cells(RowConsumer emit_row, std::initializer_list<Cell> cells) {
   emit_row(row);
 }
 
+// The bytes by which `log` can grow before it evicts what the slot needs. Nullopt if it lacks that.
+std::optional<std::uint64_t> estimate_safe_size(const ReplicationSlot& slot, const LogStatus& log,
+                                                const TransactionManager& manager) {
+  const std::optional<std::uint64_t> size = estimate_required_size(slot, log, manager);
+  return size ? std::optional(log.retention_size - std::min(*size, log.retention_size))
+              : std::nullopt;
+}
+
 void list_slots(StatementContext& context, RowConsumer emit_row) {
   Engine::State& engine = context.evaluation->get_service<StatementEnvironment>().get_engine();
   TransactionManager& manager = engine.transaction_manager;
   const auto users = list_slot_users(manager, context.transaction->get_client());
   const LogStatus log = engine.options.get_log_status();
   Transaction latest = manager.begin();
+  std::optional<std::vector<PeerLogStatus>> peers;
   for (const ReplicationSlot& slot : read_slots(latest)) {
     const bool is_active = users.contains(slot.name);
     if (slot.is_temporary && !is_active) {
       continue;
     }
     const Database* database = context.catalog->find_database(slot.database_oid);
-    const std::optional<std::uint64_t> size = estimate_required_size(slot, log, manager);
+    std::optional<std::uint64_t> safe_size = estimate_safe_size(slot, log, manager);
+    if (!safe_size) {
+      if (!peers) {
+        peers = fetch_peer_log_statuses(engine);
+      }
+      for (const PeerLogStatus& peer : *peers) {
+        safe_size = std::max(safe_size, estimate_safe_size(slot, peer.log, manager));
+      }
+    }
     const Value lsn = make_log_position(get_end_lsn(slot.confirmed_entry));
     emit_cells(emit_row,
                {slot.name, slot.plugin, "logical", slot.database_oid,
                 make_nullable_text(database != nullptr ? database->name : ""), slot.is_temporary,
                 is_active, is_active ? std::optional(users.at(slot.name)) : std::nullopt, lsn, lsn,
-                size ? "reserved" : "lost",
-                size ? std::optional(log.retention_size - std::min(*size, log.retention_size))
-                     : std::nullopt,
-                false});
+                safe_size ? "reserved" : "lost", safe_size, false});
   }
 }
 

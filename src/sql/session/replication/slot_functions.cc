@@ -5,6 +5,7 @@
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
 #include "sql/session/replication/feed_session.h"
+#include "sql/session/replication/peer_log.h"
 #include "sql/session/session_state.h"
 #include "sql/types/log_position.h"
 
@@ -92,7 +93,7 @@ std::unique_ptr<RowGenerator> read_changes(const FunctionCall& call) {
   const std::int64_t max_row_count =
       call[2].is_null() || call.get_integer(2) == 0 ? INT64_MAX : call.get_integer(2);
   auto result = std::make_unique<RowList>();
-  LogFollower follower(manager, LogRecordKind::change, slot->get_slot().confirmed_entry);
+  LogFollower follower = follow_changes(environment.get_engine(), slot->get_slot().confirmed_entry);
   const auto add_row = [&](Lsn lsn, std::string_view message) {
     environment.get_context().check_interrupts();
     call.context.check_memory(message.size());
