@@ -1,4 +1,4 @@
-# A child's commit deadlocks where PostgreSQL does not (open)
+# A child's commit deadlocks where PostgreSQL does not
 
 - **Found by:** Independent testing of locks (a model).
 - **Symptom:** One block locks parent 2 and inserts a child of parent 1. Another locks both parents in
@@ -11,3 +11,5 @@
   - A commit that passes the holder of the parent would add a child under `FOR UPDATE`.
   - Failing the other block instead still fails one.
 - **Test:** `tests/cluster/locks/test_foreign_key_deadlocks.py`, an expected failure.
+
+**Status in release 0.5.0:** the test passes, and is no longer an expected failure. The text above is from before that.

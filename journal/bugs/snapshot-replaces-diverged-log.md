@@ -1,4 +1,4 @@
-# Before cluster version 3, a snapshot can replace a diverged log (open)
+# Before cluster version 3, a snapshot can replace a diverged log
 
 - **Found by** a review of the fix for rollbacks (a model), and since reproduced.
 - **Symptom:** during an upgrade, two of three nodes hold a commit. One is rolled back in place, forms a quorum with the third, and both evict their logs. The node with the commit returns, takes a snapshot, and loses the commit without an error.
@@ -9,3 +9,5 @@
   - That change of incarnation also follows a harmless rollback, and a second restart of the node hides it.
   - Keeping the replaced log in quarantine would hold up to `log_retention_size` for good after every such snapshot, and no command could read it without its storage.
 - **Test:** `test_rollback_is_detected_during_upgrade[evicted_log]`, an expected failure.
+
+**Status in release 0.5.0:** the test passes, and is no longer an expected failure. The text above is from before that.

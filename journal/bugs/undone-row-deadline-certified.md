@@ -1,4 +1,4 @@
-# A block gets 40001 for an expiring row that it has undone (open)
+# A block gets 40001 for an expiring row that it has undone
 
 **Found by.** Independent testing of replication and clocks (a model).
 
@@ -9,3 +9,5 @@
 **Fix.** None yet. The earliest deadline should come from the final writes. The earlier fix stays, because it replaced an acknowledged row that nobody could see with a retryable error.
 
 **Test.** `tests/cluster/expiry/test_undone_expiring_rows.py`, an expected failure.
+
+**Status in release 0.5.0:** the test passes, and is no longer an expected failure. The text above is from before that.

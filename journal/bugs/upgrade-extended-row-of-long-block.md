@@ -12,3 +12,5 @@
 - **Not tried:** Searching the log for the table's earlier descriptors, or for the view that raised the cluster version.
 - **Test:** `test_upgrade_keeps_deadline_of_row_from_long_block`, an expected failure.
 - **Since release 0.4:** see [inherited tables](../inherited-tables.md).
+
+**Status in release 0.5.0:** the test passes, and is no longer an expected failure.
