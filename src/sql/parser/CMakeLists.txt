@@ -1,1 +1,1 @@
-quorate_add_module(quorate_sql_types)
+quorate_add_module(quorate_sql_types ${RE2_LIBRARY})

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
 #include "sql/parser/tokens.h"
 
@@ -15,12 +16,22 @@ bool contains_word(std::string_view text, std::string_view lower_case_word) {
   return !std::ranges::search(text, lower_case_word, {}, absl::ascii_tolower).empty();
 }
 
+// The words may be within a routine's body or the argument of EXECUTE.
+bool mentions_secret(std::string_view text) {
+  return contains_word(text, "password") ||
+         (contains_word(text, "subscription") && contains_word(text, "connection"));
+}
+
 }  // namespace
 
+bool may_store_secret(std::string_view text) {
+  static const RE2 storing_statement(
+      R"((?is)(create|alter)(\s|\\[nrt]|/\*.*\*/|--.*\n)+(role|user|group|subscription)\b)");
+  return mentions_secret(text) && RE2::PartialMatch({text.data(), text.size()}, storing_statement);
+}
+
 std::string redact_statement(std::string_view text) {
-  // The words may be within a routine's body or the argument of EXECUTE.
-  const bool has_secret = contains_word(text, "password") || (contains_word(text, "subscription") &&
-                                                              contains_word(text, "connection"));
+  const bool has_secret = mentions_secret(text);
   std::string result;
   bool names_second_password = false;
   Token previous{PG_QUERY__TOKEN__NUL, {}};

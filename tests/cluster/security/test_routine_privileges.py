@@ -97,8 +97,10 @@ def test_definer_function_cannot_write_after_user_left_role(node, body):
         "DO $$ BEGIN EXECUTE format('alter /**/ role {} password %L', '{}'); END $$",
         "SELECT run_sql($$ALTER ROLE {} PASSWORD '{}'$$)",
         "SELECT run_sql('ALTER ROLE {} PASSWORD ''{}''')",
+        "DO $$ BEGIN IF false THEN CREATE SUBSCRIPTION {} CONNECTION 'postgresql://u:{}@h'"
+        " PUBLICATION p; END IF; END $$",
     ],
-    ids=["block", "dynamic", "dollar_quoted_argument", "argument"],
+    ids=["block", "dynamic", "dollar_quoted_argument", "argument", "subscription"],
 )
 def test_nested_password_is_in_no_log_or_view(node, template):
     user = create_owner(node)[0]

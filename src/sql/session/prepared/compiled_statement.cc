@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include <re2/re2.h>
 #include <xxhash.h>
 
 #include "sql/parser/nodes.h"
+#include "sql/parser/redaction.h"
 #include "sql/session/monitoring/statement_statistics.h"
 #include "sql/types/text.h"
 
@@ -156,17 +156,6 @@ std::string_view CompiledStatement::get_display_text() const {
              : redacted.substr(0, find_character_offset(redacted, max_display_character_count));
 }
 
-namespace {
-
-// The role statement may be in a routine's body, or in the text of a dynamic statement.
-bool may_set_password(const std::string& text) {
-  static const RE2 role_statement(
-      R"((?is)(create|alter)(\s|\\[nrt]|/\*.*\*/|--.*\n)+(role|user|group)\b)");
-  return strcasestr(text.c_str(), "password") != nullptr && RE2::PartialMatch(text, role_statement);
-}
-
-}  // namespace
-
 StatementPointer classify_statement(ParsedStatement parsed, std::string_view text,
                                     std::span<const Type> type_hints) {
   auto statement = std::make_shared<CompiledStatement>();
@@ -179,7 +168,7 @@ StatementPointer classify_statement(ParsedStatement parsed, std::string_view tex
     statement->is_parameterized_utility =
         statement->kind == StatementKind::utility && has_parameterized_query(*parsed.node);
   }
-  statement->has_nested_password = may_set_password(statement->text);
+  statement->has_nested_password = may_store_secret(statement->text);
   statement->parsed = std::move(parsed);
   const std::string query = normalize_query(statement->get_redacted_text());
   statement->query_id = XXH3_64bits(query.data(), query.size());
