@@ -109,10 +109,15 @@ def test_retry_certifies_search_of_its_trigger(sessions):
 
 
 @pytest.mark.parametrize("statement", ["UPDATE stock SET quantity = 1", "DELETE FROM stock"])
-def test_before_trigger_gets_no_outdated_row(sessions, statement):
+@pytest.mark.parametrize(
+    "partitioning",
+    ["", "PARTITION BY RANGE (id); CREATE TABLE all_stock PARTITION OF stock DEFAULT"],
+    ids=["plain", "partitioned"],
+)
+def test_before_trigger_gets_no_outdated_row(sessions, statement, partitioning):
     """The trigger of row 1 changes row 2, whose trigger would archive OLD and skip the row."""
     sessions.create_schema(
-        """CREATE TABLE stock (id int PRIMARY KEY, quantity int);
+        f"""CREATE TABLE stock (id int PRIMARY KEY, quantity int) {partitioning};
         CREATE TABLE archive (quantity int);
         INSERT INTO stock VALUES (1, 0), (2, 0);
         CREATE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
