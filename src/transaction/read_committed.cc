@@ -254,6 +254,7 @@ void Transaction::record_query_read(std::string_view key) {
 }
 
 void Transaction::record_untracked_access() {
+  record_untraced_read();
   if (state_->read_committed) {
     state_->read_committed->has_untracked_access = true;
   }

@@ -364,6 +364,14 @@ CommandId Transaction::find_last_outdated_reader(const CommandList& replayed_com
   return state_->trace.find_last_outdated_reader(replayed_commands);
 }
 
+void Transaction::record_untraced_read() {
+  state_->trace.record_untraced_read();
+}
+
+CommandId Transaction::find_last_untraced_reader(const CommandList& replayed_commands) const {
+  return state_->trace.find_last_untraced_reader(replayed_commands);
+}
+
 void Transaction::end_traced_command(bool is_replayable) {
   state_->record_cursor_ranges();
   state_->trace.end_command(is_replayable);

@@ -261,6 +261,8 @@ class Transaction {
   void end_traced_command(bool is_replayable);
   // See CommandTrace.
   [[nodiscard]] CommandId find_last_outdated_reader(const CommandList& replayed_commands) const;
+  void record_untraced_read();
+  [[nodiscard]] CommandId find_last_untraced_reader(const CommandList& replayed_commands) const;
   // Call when the statement turns out to write or lock. At every level, commit() then certifies all
   // that it has read and will read, even if nothing is written. Throws NotPrimaryError outside the
   // primary component.

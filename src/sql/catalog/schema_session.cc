@@ -219,6 +219,12 @@ std::vector<Oid> SchemaSession::list_routine_oids(const RoutineReference& refere
   return oids;
 }
 
+void SchemaSession::record_catalog_query() const {
+  if (context_.transaction != nullptr) {
+    context_.transaction->record_untraced_read();
+  }
+}
+
 RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
   const Relation* relation = context_.catalog != nullptr
                                  ? find_relation_by_identity(*context_.catalog, type_oid)

@@ -99,6 +99,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   [[nodiscard]] std::optional<Type> find_type(Oid oid) const override;
   [[nodiscard]] std::vector<Oid> list_routine_oids(
       const RoutineReference& reference) const override;
+  void record_catalog_query() const override;
   [[nodiscard]] RecordShape find_record_shape(Oid type_oid) const override;
   void check_domain_value(const Value& value, Oid domain_oid) const override;
   [[nodiscard]] bool is_below_version_4() const override;

@@ -124,6 +124,7 @@ ReadIntent get_read_intent(const ScanNode& scan, PlanInstance& instance) {
   if (std::ranges::count(instance.skip_locked_slots, scan.table->get_root_slot()) != 0 &&
       !context.certifies_skipping_search &&
       instance.skip_locked_intent == ReadIntent::skipping_search) {
+    context.transaction->record_untraced_read();
     return ReadIntent::skipping_search;
   }
   if (context.is_retried_search && context.is_snapshot_current && context.routine_depth == 0) {

@@ -13,6 +13,7 @@ class UnavailableCatalog : public TypeCatalog {
   [[nodiscard]] std::vector<Oid> list_routine_oids(const RoutineReference&) const override {
     throw WorkerRefusalError();
   }
+  void record_catalog_query() const override { throw WorkerRefusalError(); }
   [[nodiscard]] RecordShape find_record_shape(Oid) const override { throw WorkerRefusalError(); }
   void check_domain_value(const Value&, Oid) const override { throw WorkerRefusalError(); }
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid) const override {

@@ -109,6 +109,9 @@ Value count_null_arguments(const FunctionCall& call) {
 }
 
 Value find_object(const FunctionCall& call) {
+  if (call.context.catalog != nullptr) {
+    call.context.catalog->record_catalog_query();
+  }
   const std::optional<Oid> oid =
       find_referenced_oid(call.get_string(0), call.function.result_type, call.context);
   return oid ? Value::from_integer(*oid) : Value();

@@ -13,6 +13,7 @@ namespace quorate::sql {
 }
 
 [[nodiscard]] inline const Catalog& get_catalog(const FunctionCall& call) {
+  call.context.get_service<SchemaSession>().record_catalog_query();
   return *get_context(call).catalog;
 }
 

@@ -41,6 +41,8 @@ class TypeCatalog {
   [[nodiscard]] virtual std::optional<Type> find_type(Oid oid) const = 0;
   [[nodiscard]] virtual std::vector<Oid> list_routine_oids(
       const RoutineReference& reference) const = 0;
+  // Call it in each function that returns what it has looked up, such as to_regclass().
+  virtual void record_catalog_query() const = 0;
   // Null if there is no such composite type.
   [[nodiscard]] virtual RecordShape find_record_shape(Oid type_oid) const = 0;
   // Throws unless `value`, which may be NULL, satisfies the constraints of the domain.

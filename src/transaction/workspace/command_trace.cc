@@ -70,6 +70,24 @@ CommandId CommandTrace::find_last_outdated_reader(const CommandList& replayed_co
   return last_reader;
 }
 
+void CommandTrace::record_untraced_read() {
+  if (is_in_command()) {
+    commands_.back().has_untraced_read = true;
+  } else {
+    untraced_read_successor_ = get_last_command() + 1;
+  }
+}
+
+CommandId CommandTrace::find_last_untraced_reader(const CommandList& replayed_commands) const {
+  for (CommandId command = get_last_command(); command > untraced_read_successor_; --command) {
+    if (commands_[command - 1].has_untraced_read &&
+        !std::ranges::binary_search(replayed_commands, command)) {
+      return command;
+    }
+  }
+  return untraced_read_successor_;
+}
+
 bool CommandTrace::find_encoded_access(std::string_view accesses, AccessPredicate predicate) {
   for (Decoder decoder{accesses}; !decoder.is_at_end();) {
     Access access;

@@ -47,6 +47,11 @@ class CommandTrace {
   // The commands below the result precede such an access that none of `replayed_commands` has made.
   // A new result for one of them could show a commit which that access has missed.
   [[nodiscard]] CommandId find_last_outdated_reader(const CommandList& replayed_commands) const;
+  // For a read that no access describes, and that no replay therefore validates.
+  void record_untraced_read();
+  // The commands below the result precede such a read that none of `replayed_commands` has made.
+  // It is no_command only if there is no such read.
+  [[nodiscard]] CommandId find_last_untraced_reader(const CommandList& replayed_commands) const;
   void record_access(AccessKind kind, const CertifiedRead& keys) {
     if (is_enabled_) {
       append_access(kind, keys);
@@ -68,6 +73,7 @@ class CommandTrace {
  private:
   struct Command {
     bool is_replayable = false;
+    bool has_untraced_read = false;
   };
 
   static bool find_encoded_access(std::string_view accesses, AccessPredicate predicate);
@@ -78,6 +84,8 @@ class CommandTrace {
 
   bool is_enabled_ = false;
   CommandId current_command_ = no_command;
+  // The command that follows the last untraced read outside any command.
+  CommandId untraced_read_successor_ = no_command;
   // Command n has index n - 1.
   absl::InlinedVector<Command, 4> commands_;
   // Encoded.

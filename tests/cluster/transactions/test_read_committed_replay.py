@@ -105,24 +105,22 @@ def test_last_query_of_earlier_snapshot_gets_new_result(sessions):
     assert finish_pipeline(caller, [COUNT_VISIT]) == [2]
 
 
-@pytest.mark.parametrize(
+UNTRACED_QUERIES = pytest.mark.parametrize(
     ("query", "change"),
     [
-        pytest.param(
+        (
             "SELECT count(*) FROM (TABLE invoices FOR UPDATE SKIP LOCKED) i",
             "INSERT INTO invoices VALUES (1)",
-            marks=pytest.mark.known_bug("a search certifies only its rows", strict=False),
         ),
         ("SELECT count(*) FROM pg_class WHERE relname = 'added'", "CREATE TABLE added ()"),
         ("SELECT is_called::int FROM numbers", "SELECT nextval('numbers')"),
-        pytest.param(
-            "SELECT count(to_regclass('added'))",
-            "CREATE TABLE added ()",
-            marks=pytest.mark.known_bug("the query names no relation", strict=False),
-        ),
+        ("SELECT count(to_regclass('added'))", "CREATE TABLE added ()"),
     ],
     ids=["search", "catalog", "sequence", "catalog_function"],
 )
+
+
+@UNTRACED_QUERIES
 def test_untraced_query_sees_commit_that_earlier_query_has_seen(sessions, query, change):
     caller, writer = open_connections(sessions)
     writer.execute("CREATE SEQUENCE numbers")
@@ -132,7 +130,6 @@ def test_untraced_query_sees_commit_that_earlier_query_has_seen(sessions, query,
     assert first_count <= second_count
 
 
-@pytest.mark.known_bug("a retained read of a system table is not certified", strict=False)
 def test_catalog_query_of_last_snapshot_sees_commit_that_earlier_query_has_seen(sessions):
     caller, writer = open_connections(sessions)
     query = "SELECT count(*) FROM pg_class WHERE relname = 'added'"
@@ -140,3 +137,37 @@ def test_catalog_query_of_last_snapshot_sees_commit_that_earlier_query_has_seen(
     writer.execute("BEGIN; CREATE TABLE added (); UPDATE series SET n = 1 WHERE id = 1; COMMIT")
     first_count, second_count = finish_pipeline(caller)
     assert first_count <= second_count
+
+
+@UNTRACED_QUERIES
+@pytest.mark.parametrize("level", ["serializable", "repeatable read"])
+@pytest.mark.parametrize(
+    "is_untraced_first", [False, True], ids=["untraced_last", "untraced_first"]
+)
+@pytest.mark.parametrize("prefix", ["", "INSERT INTO results "], ids=["returned", "stored"])
+def test_message_at_higher_level_reads_one_snapshot(
+    sessions, query, change, level, is_untraced_first, prefix
+):
+    caller, writer = open_connections(sessions)
+    writer.execute("CREATE SEQUENCE numbers; CREATE TABLE results (value bigint)")
+    caller.execute(f"SET default_transaction_isolation = '{level}'")
+    queries = [prefix + "SELECT n FROM series WHERE id = 1", prefix + query]
+    start_pipeline(caller, [*queries[:: -1 if is_untraced_first else 1], COUNT_VISIT], writer)
+    writer.execute(f"BEGIN; {change}; UPDATE series SET n = 1 WHERE id = 1; COMMIT")
+    values = finish_pipeline(caller) or [row[0] for row in sessions.fetch_rows("TABLE results")]
+    assert values == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_sqlstate"),
+    [
+        pytest.param("SELECT FROM invoices FOR UPDATE SKIP LOCKED", "40001", id="search"),
+        pytest.param("INSERT INTO invoices VALUES (nextval('numbers'))", SUCCESS, id="control"),
+    ],
+)
+def test_block_with_untraced_read_is_not_replayed(sessions, query, expected_sqlstate):
+    caller, writer = open_connections(sessions)
+    caller.execute("CREATE SEQUENCE numbers; SET quorate.replay_transactions = on")
+    caller.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {query}; {COUNT_VISIT}")
+    writer.execute(COUNT_VISIT)
+    assert try_execute(caller, "COMMIT").sqlstate == expected_sqlstate

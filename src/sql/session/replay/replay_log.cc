@@ -72,10 +72,6 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   // A suspended portal returns the other rows of its first execution, which no replay compares.
   is_replayable = !portal.execution && values_.size() <= max_replay_size &&
                   can_replay_statement(transaction.get_statement_effects());
-  if (const auto& body = entry.statement->plan->body;
-      transaction.is_read_committed() && (body == nullptr || !body->required_privileges.empty())) {
-    entry.snapshot_sequence_number = transaction.get_snapshot_sequence_number();
-  }
   entry.end_offset = values_.size();
   entry.output_end = channel_.get_output_position();
   entries_.reserve(initial_entry_capacity);
@@ -102,8 +98,20 @@ void ReplayLog::prefetch_entries() const {
                         std::min(entries_.size(), initial_entry_capacity) * sizeof(Entry));
 }
 
+// The replay reads a later snapshot than the retained commands, which is unobservable only where
+// their reads are validated. READ COMMITTED permits it for the results that follow the other reads.
+std::optional<std::string> ReplayLog::encode_commands(const CommandList& commands) {
+  const Transaction& transaction = *environment_.get_context().transaction;
+  const CommandId untraced_reader = transaction.find_last_untraced_reader(commands);
+  if (untraced_reader != no_command && !transaction.is_read_committed()) {
+    return std::nullopt;
+  }
+  return encode_entries(commands,
+                        std::max(untraced_reader, transaction.find_last_outdated_reader(commands)));
+}
+
 std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands,
-                                                     bool keeps_results) {
+                                                     CommandId first_replaceable_command) {
   std::string encoded;
   encoded.reserve(initial_request_capacity);
   Encoder encoder(encoded);
@@ -114,19 +122,9 @@ std::optional<std::string> ReplayLog::encode_entries(const CommandList& commands
   }
   const std::string_view values = values_;
   const Settings* settings = nullptr;
-  const Transaction& transaction = *environment_.get_context().transaction;
-  CommandId outdated_reader = transaction.find_last_outdated_reader(commands);
-  // The trace lacks reads of the catalog and of sequences.
-  for (const Entry& entry : entries_) {
-    if (entry.snapshot_sequence_number &&
-        *entry.snapshot_sequence_number != transaction.get_snapshot_sequence_number() &&
-        !std::ranges::binary_search(commands, entry.command)) {
-      outdated_reader = std::max(outdated_reader, entry.command);
-    }
-  }
   for (Entry& entry : entries_) {
     const bool is_selected = std::ranges::binary_search(commands, entry.command);
-    const bool is_received = keeps_results || entry.command < outdated_reader ||
+    const bool is_received = entry.command < first_replaceable_command ||
                              entry.output_begin < channel_.get_flushed_position();
     entry.awaits_result = is_selected && !is_received;
     if (!is_selected) {

@@ -41,13 +41,11 @@ class ReplayLog final : public CommandEncoder {
   // See add_fiber_working_set().
   void prefetch_entries() const;
 
-  std::optional<std::string> encode_commands(const CommandList& commands) override {
-    return encode_entries(commands, /*keeps_results=*/false);
-  }
+  std::optional<std::string> encode_commands(const CommandList& commands) override;
   [[nodiscard]] ClusterVersion get_replay_version(const CommandList& commands) const override;
   // Its result must come out the same, even if the client has not received it.
   std::optional<std::string> encode_with_result(CommandId command) {
-    return encode_entries({command}, /*keeps_results=*/true);
+    return encode_entries({command}, command + 1);
   }
   // Replaces the buffered results of the commands that were encoded last. Throws ConflictError if
   // the replay has written nothing after all.
@@ -69,13 +67,13 @@ class ReplayLog final : public CommandEncoder {
     std::uint64_t output_end = 0;
     FormatList result_formats;
     ResultSummary result;
-    // Set if it has read a relation at READ COMMITTED, which leaves its snapshots unvalidated.
-    std::optional<SequenceNumber> snapshot_sequence_number;
     // The latest replay returns a new result for it.
     bool awaits_result = false;
   };
 
-  std::optional<std::string> encode_entries(const CommandList& commands, bool keeps_results);
+  // The results of the commands below `first_replaceable_command` count as received.
+  std::optional<std::string> encode_entries(const CommandList& commands,
+                                            CommandId first_replaceable_command);
   void send_result(const Entry& entry, const ReplayedResult& result);
 
   StatementEnvironment& environment_;
