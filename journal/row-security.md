@@ -9,3 +9,17 @@ printing of views. An empty projection above the policies' filter lets only leak
 
 **Wrong guess.** Column pruning runs before the optimizer too, and removed that projection as unused. A division by
 a hidden row's zero then raised an error; the comparison with PostgreSQL found it.
+
+## Other ways to a hidden value
+
+A user found two: an upsert's `WHERE` ran before the policy, and `quorate.conflicting_keys` tested only `SELECT`. A review
+of everything that formats or counts stored values found these too.
+
+| Way | Fix | Rejected |
+|---|---|---|
+| `secret < 'm' OR 1 / (SELECT 0) = 1` counted as leakproof, because the failing operand reads no column. A hidden row decides whether it runs | Such operands are computed into slots before the scan, so they still bound an index range | Forcing their first evaluation relies on a cache that a change of settings clears. Removing conditions from the finished plan could remove a policy's |
+| Row estimates reveal the sample's quantiles to a binary search | A scan under a policy ignores frequent values and quantiles. This can cost a good plan on skewed columns; that was not measured | Hiding the estimates leaves the plan's shape as an oracle, and breaks tools that read them |
+| `EXPLAIN ANALYZE` counts the rows that an index range matched | Only the root has counts | Hiding the scan's alone: the loops of a policy's subquery count the same rows |
+| `idx_tup_read` and similar counters do the same | Zero for a role to which any policy applies | Not counting such scans leaves an operator of a multi-tenant database with no counters |
+
+Timing and conflicts remain, as in PostgreSQL.

@@ -66,7 +66,8 @@ void change_grant(AccessControl& access, Oid grantee, std::uint16_t privileges, 
 // Whether the table's policies apply to the role.
 [[nodiscard]] bool is_row_security_active(const Catalog& catalog, Oid role_oid,
                                           const Relation& table);
-// Whether the role has SELECT on all rows of the relation, and USAGE on its schema.
+// Whether the role has SELECT on all rows of the relation, and USAGE on its schema. Whatever
+// shows a stored key or value outside a query's result must test this.
 [[nodiscard]] bool can_read_relation(const Catalog& catalog, Oid role_oid,
                                      const Relation& relation);
 

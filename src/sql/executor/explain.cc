@@ -185,7 +185,7 @@ class Explainer {
       line += fmt::format("  (cost={:.2f}..{:.2f} rows={:.0f} width=0)", estimate.setup_cost,
                           estimate.get_total_cost(), estimate.row_count);
     }
-    if (options_.is_analyzing) {
+    if (shows_actual_counts(*description.node)) {
       const NodeStatistics& actual = statistics_.at(description.node);
       const auto loops = static_cast<double>(actual.start_count);
       const std::string time =
@@ -223,7 +223,7 @@ class Explainer {
       object["Total Cost"] = estimate.get_total_cost();
       object["Plan Rows"] = static_cast<std::int64_t>(std::min(estimate.row_count, 1e18));
     }
-    if (options_.is_analyzing) {
+    if (shows_actual_counts(*description.node)) {
       const NodeStatistics& actual = statistics_.at(description.node);
       const std::uint64_t loops = std::max<std::uint64_t>(actual.start_count, 1);
       if (options_.shows_timing) {
@@ -240,6 +240,12 @@ class Explainer {
   }
 
  private:
+  // Under a policy, the counts of every node but the root can include hidden rows.
+  [[nodiscard]] bool shows_actual_counts(const PlanNode& node) const {
+    return options_.is_analyzing &&
+           (body_.row_security_table == nullptr || &node == body_.root.get());
+  }
+
   NodeDescription describe_query(const PlanNode& root, const ExpressionList& outputs,
                                  std::string name) {
     NodeDescription description = describe_node(root);
@@ -259,8 +265,9 @@ class Explainer {
     }
     printer_.name_computed_slots(node);
     std::visit(NodeDescriber(printer_, description), node.details);
-    if (const auto actual = statistics_.find(&node);
-        actual != statistics_.end() && actual->second.worker_count > 0) {
+    if (const auto actual = statistics_.find(&node); actual != statistics_.end() &&
+                                                     actual->second.worker_count > 0 &&
+                                                     body_.row_security_table == nullptr) {
       description.properties.emplace_back(
           "Workers", fmt::format("threads={} ranges={}", actual->second.worker_count,
                                  actual->second.worker_range_count));

@@ -250,6 +250,8 @@ class ModifyOperator final : public Operator {
               "Ensure that no rows proposed for insertion within the same command have duplicate "
               "constrained values.");
     }
+    // Before any condition of the statement or of a view reads the row.
+    apply_policies(action);
     if (!test_conditions(modify_.conflict_view_conditions, frame)) {
       pipeline_->retain_row(old_row_);
       throw SqlError(SqlState::object_not_in_prerequisite_state,
@@ -259,7 +261,6 @@ class ModifyOperator final : public Operator {
       pipeline_->retain_row(old_row_);
       return false;
     }
-    apply_policies(action);
     // The assignments read the new row as EXCLUDED, so it is replaced only after all of them.
     updated_values_.resize(new_row_.size());
     compute_row(action, updated_values_, old_row_);

@@ -65,6 +65,8 @@ struct TableReference {
   std::vector<std::pair<const Relation*, ExpressionList>> partition_levels;
   // For such a leaf: the first slot of the partitioned table.
   std::optional<Slot> root_slot;
+  // A policy filters the scan, so no estimate may depend on the values of its rows.
+  bool has_hidden_rows = false;
 
   [[nodiscard]] SlotSet get_slots() const;
   // Identifies the table that the statement names.

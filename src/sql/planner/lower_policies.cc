@@ -9,6 +9,17 @@
 #include "sql/planner/query_lowering.h"
 
 namespace quorate::sql {
+namespace {
+
+// The references belong to the plan that is being lowered.
+void mark_hidden_rows(const TableReference& table) {
+  const_cast<TableReference&>(table).has_hidden_rows = true;
+  for (const auto& partition : table.partitions) {
+    mark_hidden_rows(*partition);
+  }
+}
+
+}  // namespace
 
 ExpressionList QueryLowering::lower_policies(const LoweredRange& row, Oid role_oid,
                                              std::span<const PolicyCommand> commands,
@@ -69,10 +80,13 @@ ExpressionPtr QueryLowering::lower_policy_condition(const StoredDefinition& defi
 }
 
 PlanNodePtr QueryLowering::add_policy_filter(PlanNodePtr scan, ExpressionList conditions) {
-  return conditions.empty()
-             ? scan
-             : make_node(ProjectNode{.is_security_barrier = true},
-                         {make_node(FilterNode{std::move(conditions)}, {std::move(scan)})});
+  if (conditions.empty()) {
+    return scan;
+  }
+  const PlanNode& leaf = scan->children.empty() ? *scan : *scan->children[0];
+  mark_hidden_rows(*std::get<ScanNode>(leaf.details).table);
+  return make_node(ProjectNode{.is_security_barrier = true},
+                   {make_node(FilterNode{std::move(conditions)}, {std::move(scan)})});
 }
 
 ExpressionList QueryLowering::lower_target_policies(const ModifyTarget& target, CommandKind command,

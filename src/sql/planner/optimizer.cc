@@ -93,6 +93,12 @@ ExpressionPtr find_chosen_branch(const Expression& expression, Estimator& estima
   return expression.arguments.back();
 }
 
+// True for a constant, a parameter, a column, and an array of those.
+bool is_infallible(const Expression& expression) {
+  return expression.is_leaf() || (expression.kind == ExpressionKind::array_constructor &&
+                                  std::ranges::all_of(expression.arguments, &Expression::is_leaf));
+}
+
 }  // namespace
 
 double scale_row_count(double row_count, double factor) {
@@ -305,13 +311,10 @@ PlannedNode Optimizer::optimize_repeated_node(const PlanNodePtr& node, Expressio
 
 PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                            ExpressionList conditions, Request request) {
-  ExpressionList pushed =
-      projection.is_security_barrier
-          ? extract_conditions(conditions,
-                               [&](const Expression& condition) {
-                                 return is_leakproof(condition, child->produced_slots);
-                               })
-          : push_conditions(conditions, projection.assignments, {}, {});
+  if (projection.is_security_barrier) {
+    return optimize_security_barrier(child, std::move(conditions), request);
+  }
+  ExpressionList pushed = push_conditions(conditions, projection.assignments, {}, {});
   if (!request.ordering.empty()) {
     request.ordering = substitute_ordering(std::move(request.ordering), projection.assignments);
     if (request.ordering.empty()) {
@@ -319,10 +322,40 @@ PlannedNode Optimizer::optimize_projection(const ProjectNode& projection, const 
     }
   }
   PlannedNode result = optimize(child, std::move(pushed), request);
-  result.node = add_filter(projection.is_security_barrier
-                               ? result.node
-                               : make_node(projection, {result.node}, result.node->estimate),
+  result.node = add_filter(make_node(projection, {result.node}, result.node->estimate),
                            std::move(conditions));
+  return result;
+}
+
+// A pushed condition may run on hidden rows, which decide whether AND and OR reach an operand. So
+// each operand that can fail or have an effect is computed before the scan.
+PlannedNode Optimizer::optimize_security_barrier(const PlanNodePtr& child,
+                                                 ExpressionList conditions,
+                                                 const Request& request) {
+  const SlotSet& row_slots = child->produced_slots;
+  ExpressionList pushed = extract_conditions(
+      conditions, [&](const Expression& condition) { return is_leakproof(condition, row_slots); });
+  ProjectNode operands;
+  const auto replace_operand = [&](const ExpressionPtr& part) -> ExpressionPtr {
+    if (part->slots.intersects(row_slots)) {
+      return nullptr;
+    }
+    if (is_infallible(*part)) {
+      return part;
+    }
+    operands.assignments.push_back({allocate_slot(), part});
+    return make_slot_reference(operands.assignments.back().slot, part->type);
+  };
+  for (ExpressionPtr& condition : pushed) {
+    condition = rewrite_expression(condition, replace_operand);
+  }
+  PlannedNode result = optimize(child, std::move(pushed), request);
+  if (!operands.assignments.empty()) {
+    const PlanNodePtr operand_row =
+        make_node(std::move(operands), {make_node(SingleRowNode{}, {}, {1, 1})}, {1, 1});
+    result.node = make_node(JoinNode{}, {operand_row, result.node}, result.node->estimate);
+  }
+  result.node = add_filter(result.node, std::move(conditions));
   return result;
 }
 

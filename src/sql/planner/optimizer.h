@@ -82,6 +82,8 @@ class Optimizer {
                                      const Request& request);
   PlannedNode optimize_projection(const ProjectNode& projection, const PlanNodePtr& child,
                                   ExpressionList conditions, Request request);
+  PlannedNode optimize_security_barrier(const PlanNodePtr& child, ExpressionList conditions,
+                                        const Request& request);
   PlannedNode optimize_aggregate(const PlanNode& node, ExpressionList conditions,
                                  const Request& request);
   PlanNodePtr plan_extreme_values(const AggregateNode& aggregate, const PlanNodePtr& child,

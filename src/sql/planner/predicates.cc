@@ -391,7 +391,7 @@ ExpressionList extract_conditions(ExpressionList& conditions,
 bool is_leakproof(const Expression& expression, const SlotSet& row_slots) {
   using enum ExpressionKind;
   if (!expression.slots.intersects(row_slots)) {
-    return true;
+    return !expression.is_volatile();
   }
   const bool is_safe_operation =
       std::ranges::count(

@@ -62,7 +62,8 @@ struct HashKey {
 [[nodiscard]] bool can_distinguish_equal_values(const Expression& condition,
                                                 const SlotSet& inexact_slots);
 
-// Whether only its result, and no error or effect, can depend on the values in `row_slots`.
+// Whether only its result, and no error or effect, can depend on the values in `row_slots`,
+// provided that its operands without those slots are evaluated in advance.
 [[nodiscard]] bool is_leakproof(const Expression& expression, const SlotSet& row_slots);
 
 [[nodiscard]] bool contains_subquery(const Expression& expression);

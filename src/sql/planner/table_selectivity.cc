@@ -159,8 +159,8 @@ std::optional<double> TableSelectivity::estimate_equality(const Expression& subj
     return 0;
   }
   if (const ColumnStatistics* column = find_statistics(subject)) {
-    return value ? column->estimate_equal_fraction(*value)
-                 : (1 - column->null_fraction) / column->distinct_count;
+    return value && !table_.has_hidden_rows ? column->estimate_equal_fraction(*value)
+                                            : (1 - column->null_fraction) / column->distinct_count;
   }
   const std::optional<double> distinct_count = estimate_distinct_count(subject);
   return distinct_count ? std::optional(1 / *distinct_count) : std::nullopt;
@@ -194,7 +194,7 @@ bool TableSelectivity::add_range_bound(const Expression& condition,
   }
   const Expression& subject = *condition.arguments[condition.arguments[0]->slots.empty() ? 1 : 0];
   const ColumnStatistics* column = find_statistics(subject);
-  if (column == nullptr) {
+  if (column == nullptr || table_.has_hidden_rows) {
     return false;
   }
   const auto add_bound = [&](Comparison comparison, const Value& value) {
@@ -234,8 +234,9 @@ bool TableSelectivity::add_range_bound(const Expression& condition,
 std::optional<ExpressionList> TableSelectivity::bind_to_sample(
     const ExpressionList& expressions) const {
   // Plans are shared between roles, so this look-up must not become one of their catalog reads.
-  if (statistics_.rows.empty() || !can_read_relation(Catalog(*context_.catalog, nullptr),
-                                                     context_.role_oid, *table_.relation)) {
+  if (statistics_.rows.empty() || table_.has_hidden_rows ||
+      !can_read_relation(Catalog(*context_.catalog, nullptr), context_.role_oid,
+                         *table_.relation)) {
     return std::nullopt;
   }
   bool is_testable = std::ranges::none_of(expressions, &Expression::calls_routine);

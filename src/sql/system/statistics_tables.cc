@@ -79,7 +79,8 @@ void scan_table_of_kind(SystemScan& scan, const Relation& relation) {
 
 template <bool includes_system_tables>
 void scan_table_accesses(SystemScan& scan) {
-  const AccessCountMap all_counts = collect_access_counts();
+  const AccessCountMap all_counts =
+      select_visible_counts(collect_access_counts(), scan.catalog, scan.context.role_oid);
   for (const auto& [oid, table] : scan.catalog.get_relations()) {
     if (!is_listed_schema(table->schema_oid) ||
         (!includes_system_tables && table->kind != RelationKind::table)) {
@@ -94,7 +95,8 @@ void scan_table_accesses(SystemScan& scan) {
 }
 
 void scan_index_accesses(SystemScan& scan) {
-  const AccessCountMap all_counts = collect_access_counts();
+  const AccessCountMap all_counts =
+      select_visible_counts(collect_access_counts(), scan.catalog, scan.context.role_oid);
   for (const auto& [oid, table] : scan.catalog.get_relations()) {
     for (const Index& index : list_named_indexes(*table)) {
       const AccessCounts counts = find_access_counts(all_counts, index.oid);

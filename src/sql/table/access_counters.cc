@@ -7,8 +7,23 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "sql/catalog/predefined_roles.h"
+#include "sql/catalog/privileges.h"
+
 namespace quorate::sql {
 namespace {
+
+constexpr auto read_counter_count = static_cast<std::size_t>(AccessCounter::inserted_rows);
+
+// It ignores privileges, because the role may reach the table through a view or a function.
+bool is_subject_to_policies(const Catalog& catalog, Oid role_oid) {
+  for (const auto& [oid, table] : catalog.get_relations()) {
+    if (is_row_security_active(catalog, role_oid, *table)) {
+      return true;
+    }
+  }
+  return false;
+}
 
 constexpr std::size_t min_pruning_size = 1024;
 
@@ -92,6 +107,16 @@ AccessCountMap collect_access_counts() {
     }
   }
   return totals;
+}
+
+AccessCountMap select_visible_counts(AccessCountMap counts, const Catalog& catalog, Oid role_oid) {
+  if (!has_privileges_of_role(catalog, role_oid, read_all_stats_role_oid) &&
+      is_subject_to_policies(catalog.select_database(0), role_oid)) {
+    for (auto& [oid, object_counts] : counts) {
+      std::fill_n(object_counts.values.begin(), read_counter_count, 0);
+    }
+  }
+  return counts;
 }
 
 AccessCounts sum_table_counts(const AccessCountMap& counts, const Relation& table) {

@@ -12,7 +12,7 @@
 namespace quorate::sql {
 
 enum class AccessCounter : std::uint8_t {
-  // Of an index.
+  // Of an index. The counters of reads come first.
   scans,
   scanned_rows,
   // Of a table. A sequential scan reads the clustered index without a bound.
@@ -59,6 +59,10 @@ using AccessCountMap = std::map<Oid, AccessCounts>;
 void count_access(const Catalog* catalog, Oid oid, AccessCounter counter, std::uint64_t count = 1);
 // The sum over all threads. It may include dropped objects.
 [[nodiscard]] AccessCountMap collect_access_counts();
+// Returns `counts` as the role may see them. The counts of reads are zero if any table's policies
+// apply to it, because they would tell it how many hidden rows a condition has matched.
+[[nodiscard]] AccessCountMap select_visible_counts(AccessCountMap counts, const Catalog& catalog,
+                                                   Oid role_oid);
 [[nodiscard]] AccessCounts find_access_counts(const AccessCountMap& counts, Oid oid);
 // Includes its indexes.
 [[nodiscard]] AccessCounts sum_table_counts(const AccessCountMap& counts, const Relation& table);

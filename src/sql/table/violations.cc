@@ -16,10 +16,8 @@ void throw_violation(StatementContext& context, const Relation& table, Violation
   const Relation& shown_table = violation.shown_table != nullptr ? *violation.shown_table : table;
   const Oid client_role_oid =
       context.calling_role_oid != 0 ? context.calling_role_oid : context.role_oid;
-  if (has_privilege(*context.catalog, client_role_oid, shown_table.access, Privilege::select)) {
-    error.detail = is_row_security_active(*context.catalog, client_role_oid, shown_table)
-                       ? ""
-                       : std::move(violation.detail);
+  if (can_read_relation(*context.catalog, client_role_oid, shown_table)) {
+    error.detail = std::move(violation.detail);
   }
   error.schema_name = context.catalog->get_schema(table.schema_oid).name;
   error.table_name = table.name;

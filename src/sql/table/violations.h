@@ -20,8 +20,8 @@ struct Violation {
 };
 
 // Waits until the transaction's reads are known to be current, so that a lagging node reports a
-// conflict instead of a violation that no longer exists. Omits the detail if the role may not read
-// the table.
+// conflict instead of a violation that no longer exists. Omits the detail unless
+// can_read_relation().
 [[noreturn]] void throw_violation(StatementContext& context, const Relation& table,
                                   Violation violation);
 

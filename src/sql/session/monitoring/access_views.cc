@@ -16,7 +16,8 @@ using enum AccessCounter;
 void list_database_totals(StatementContext& context, RowSink emit_row) {
   Engine::State& engine = get_session(context).environment.get_engine();
   const Catalog catalog = context.catalog->select_database(0);
-  AccessCountMap all_counts = collect_access_counts();
+  AccessCountMap all_counts =
+      select_visible_counts(collect_access_counts(), catalog, context.role_oid);
   for (const auto& [oid, table] : catalog.get_relations()) {
     if (table->kind == RelationKind::table) {
       all_counts[catalog.get_schema(table->schema_oid).database_oid] +=
@@ -41,7 +42,8 @@ void list_database_totals(StatementContext& context, RowSink emit_row) {
 template <bool lists_indexes>
 void list_cluster_accesses(StatementContext& context, RowSink emit_row) {
   for (const PeerReply& reply : call_nodes(get_session(context), ListAccessCountsRequest{})) {
-    const auto all_counts = decode<AccessCountMap>(reply.payload);
+    const AccessCountMap all_counts = select_visible_counts(decode<AccessCountMap>(reply.payload),
+                                                            *context.catalog, context.role_oid);
     for (const auto& [oid, table] : context.catalog->get_relations()) {
       if (table->kind != RelationKind::table) {
         continue;

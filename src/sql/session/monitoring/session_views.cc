@@ -111,7 +111,6 @@ std::string format_key(std::string_view key, const Index& index, const Evaluatio
   return fmt::format("({})", text);
 }
 
-// Lists the keys of the tables that the reader may select from.
 void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
   const Catalog& catalog = *context.catalog;
   const TransactionManager& manager =
@@ -119,8 +118,7 @@ void list_conflicting_keys(StatementContext& context, RowSink emit_row) {
   for (const KeyConflictCount& entry : manager.get_most_conflicting_keys()) {
     std::string_view key = entry.key;
     const KeyOwner owner = find_key_owner(catalog, key);
-    if (owner.table != nullptr &&
-        has_privilege(catalog, context.role_oid, owner.table->access, Privilege::select)) {
+    if (owner.table != nullptr && can_read_relation(catalog, context.role_oid, *owner.table)) {
       emit_row(std::array{make_text(owner.table->name), make_text(owner.index->name),
                           make_text(format_key(key, *owner.index, *context.evaluation)),
                           make_count(entry.conflict_count)});
