@@ -6,7 +6,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -62,16 +62,30 @@ def run_postgres(version: int = 15, **settings: object) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def run_pgbouncer(node: Node) -> Iterator[str]:
-    """Yields the connection string of a pooler in transaction mode with one session on `node`."""
+def run_pgbouncer(
+    node: Node, auth_users: Mapping[str, str] | None = None, auth_query: str = ""
+) -> Iterator[str]:
+    """Yields the connection string of a pooler in transaction mode with one session on `node`.
+
+    `auth_users` maps the pooler's database names to the roles that run `auth_query`, which must
+    have ADMIN_PASSWORD.
+    """
     port = node.sql_port + 100
     with create_unprivileged_directory() as directory:
-        (directory / "users.txt").write_text(f'"admin" "{ADMIN_PASSWORD}"\n')
+        users = auth_users or {"quorate": "admin"}
+        passwords = "".join(f'"{user}" "{ADMIN_PASSWORD}"\n' for user in users.values())
+        (directory / "users.txt").write_text(passwords)
+        databases = "".join(
+            f"{name} = host={node.host} port={node.sql_port} dbname=quorate"
+            + (f" auth_user={user}\n" if auth_query else "\n")
+            for name, user in users.items()
+        )
         (directory / "pgbouncer.ini").write_text(
-            f"[databases]\nquorate = host={node.host} port={node.sql_port}\n"
+            f"[databases]\n{databases}"
             f"[pgbouncer]\nlisten_addr = {node.host}\nlisten_port = {port}\nunix_socket_dir =\n"
             "auth_type = scram-sha-256\nauth_file = users.txt\npool_mode = transaction\n"
             "default_pool_size = 1\nserver_tls_sslmode = require\n"
+            + (f"auth_query = {auth_query}\n" if auth_query else "")
         )
         command = ["/usr/sbin/pgbouncer", "pgbouncer.ini"]
         with subprocess.Popen(command, cwd=directory, **UNPRIVILEGED_USER) as process:

@@ -1,15 +1,17 @@
 """Client rules, client certificates, second passwords and predefined roles: docs/security.md."""
 
+import itertools
 import os
 import re
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import psycopg
 import pytest
 from cluster import ADMIN_PASSWORD, Cluster, wait_until
-from postgres_server import run_postgres
+from postgres_server import run_pgbouncer, run_postgres
 
 CERTIFICATE_RULES = """
 [[client_rules]]
@@ -200,6 +202,47 @@ def test_both_passwords_work_until_the_password_is_set(cluster):
     assert list_accepted_passwords("ALTER ROLE rotated RESET quorate.second_password") == ["third"]
     first.execute_sql(add_password("old"))
     assert list_accepted_passwords("ALTER ROLE rotated VALID UNTIL '2020-01-01'") == []
+
+
+def test_password_is_rotated_behind_pgbouncer(cluster):
+    """Runs the function of docs/security.md."""
+    node = cluster.nodes[0]
+    manual = (Path(__file__).parents[3] / "docs/security.md").read_text()
+    [function] = re.findall(r"```sql\n(CREATE FUNCTION get_verifier.*?)```", manual, re.DOTALL)
+    [auth_query] = re.findall(r"auth_query = (.*)", manual)
+    node.execute_sql(
+        f"""CREATE USER pooler PASSWORD '{ADMIN_PASSWORD}';
+            CREATE USER pooler_next PASSWORD '{ADMIN_PASSWORD}'; {function}
+            CREATE USER pooled PASSWORD 'old'; CREATE ROLE dumper IN ROLE pg_read_all_data"""
+    )
+    auth_users = {"quorate": "pooler", "quorate_next": "pooler_next"}
+    with run_pgbouncer(node, auth_users, auth_query) as address:
+
+        def is_accepted(database, password):
+            try:
+                with psycopg.connect(
+                    address, user="pooled", dbname=database, password=password
+                ) as connection:
+                    return connection.execute("SELECT current_user").fetchall() == [("pooled",)]
+            except psycopg.OperationalError:
+                return False
+
+        def list_accepted_logins(sql):
+            node.execute_sql(sql)
+            logins = itertools.product(auth_users, ("old", "new"))
+            return [login for login in logins if is_accepted(*login)]
+
+        logins = list_accepted_logins("ALTER ROLE pooled SET quorate.second_password = 'new'")
+        assert logins == [("quorate", "old"), ("quorate_next", "new")]
+        query = "TABLE quorate.second_passwords"
+        with node.open_connection() as connection:
+            connection.execute("SET ROLE dumper")
+            assert ("pooled", None) in connection.execute(query).fetchall()
+            connection.execute("SET ROLE clerk")
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(query)
+        logins = list_accepted_logins("ALTER ROLE pooled PASSWORD 'new'")
+        assert logins == [("quorate", "new"), ("quorate_next", "new")]
 
 
 def test_pg_read_all_data_reads_everything_but_verifiers(cluster):
