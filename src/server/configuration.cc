@@ -168,6 +168,16 @@ class TableReader {
     }
   }
 
+  void read_boolean(std::string_view key, bool& target) {
+    if (const toml::node* node = find_value(key)) {
+      const std::optional<bool> value = node->value_exact<bool>();
+      if (!value) {
+        reject_value(key, "expected true or false");
+      }
+      target = *value;
+    }
+  }
+
   void read_name(std::string_view key, std::string& target) {
     read_string(
         key, target, fmt::format("expected 1 to {} letters, digits, '-' or '_'", max_name_size),
@@ -254,6 +264,7 @@ void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_integer("background_thread_count", settings.background_thread_count, 1, 256);
   reader.read_integer("max_connections", settings.reloadable.max_connections, 1, 1'000'000);
   reader.read_duration("slow_query_threshold", settings.reloadable.slow_query_threshold);
+  reader.read_boolean("slow_query_literals", settings.reloadable.slow_query_literals);
   reader.read_duration("verify_interval", settings.verify_interval);
   reader.read_duration("drain_timeout", settings.reloadable.drain_timeout);
   reader.read_roles("audited_roles", settings.reloadable.audited_roles);

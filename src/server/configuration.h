@@ -26,6 +26,7 @@ bool is_url(std::string_view text);
 struct ReloadableSettings {
   std::uint64_t max_connections = 20'000;
   Duration slow_query_threshold = std::chrono::seconds(1);
+  bool slow_query_literals = false;
   Duration drain_timeout = std::chrono::seconds(5);
   std::string log_level = "info";
   std::vector<std::string> audited_roles;

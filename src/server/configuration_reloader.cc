@@ -24,6 +24,7 @@ std::string list_reloadable_changes(const ReloadableSettings& first,
                                     const ReloadableSettings& second) {
   return join_changed_keys({QUORATE_COMPARE_KEY(first, second, max_connections),
                             QUORATE_COMPARE_KEY(first, second, slow_query_threshold),
+                            QUORATE_COMPARE_KEY(first, second, slow_query_literals),
                             QUORATE_COMPARE_KEY(first, second, drain_timeout),
                             QUORATE_COMPARE_KEY(first, second, log_level),
                             QUORATE_COMPARE_KEY(first, second, audit_log_file),
@@ -73,6 +74,7 @@ void ConfigurationReloader::apply_settings(const ReloadableSettings& settings) {
   auto access = require_value(
       ClientAccess::load_files(settings.client_rules, files.certificate, files.revocation_list));
   require_ok(engine_.apply_options({.slow_query_threshold = settings.slow_query_threshold,
+                                    .logs_slow_query_literals = settings.slow_query_literals,
                                     .max_connection_count = settings.max_connections,
                                     .audit_log_path = settings.audit_log_file,
                                     .audited_roles = settings.audited_roles}));

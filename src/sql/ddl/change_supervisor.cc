@@ -8,6 +8,7 @@
 #include "sql/ddl/load_storage.h"
 #include "sql/ddl/online_change.h"
 #include "sql/ddl/provisional_index.h"
+#include "sql/types/logged_error.h"
 #include "transaction/snapshot_reads.h"
 #include "transaction/transaction_manager.h"
 
@@ -217,7 +218,7 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   }
 } catch (const std::exception& error) {
   spdlog::warn("online schema change failed table_oid={} oid={} error={}", table_oid, pending_oid,
-               error.what());
+               format_logged_error(error));
 }
 
 void append_change_cancellations(std::string& mutations, const Snapshot& snapshot) {

@@ -9,6 +9,7 @@
 #include "sql/session/engine_state.h"
 #include "sql/session/monitoring/access_views.h"
 #include "sql/session/monitoring/activity_views.h"
+#include "sql/session/monitoring/password_view.h"
 #include "sql/session/monitoring/session_views.h"
 #include "sql/session/notifications/notification_commands.h"
 #include "sql/session/notifications/notification_hub.h"
@@ -49,6 +50,7 @@ SessionFeatures make_session_features(const EngineOptions& options) {
   add_feed_views(tables);
   tables.push_back(make_audit_events_view());
   add_access_views(tables);
+  tables.push_back(make_second_passwords_view());
   return {get_function_registry(), create_routine_runner, std::move(tables)};
 }
 
@@ -107,6 +109,7 @@ Engine::~Engine() = default;
 absl::Status Engine::apply_options(const ReloadableEngineOptions& options) {
   QUORATE_RETURN_IF_ERROR(state_->audit_log.open_file(options.audit_log_path));
   state_->slow_query_threshold = options.slow_query_threshold;
+  state_->logs_slow_query_literals = options.logs_slow_query_literals;
   state_->max_connection_count = options.max_connection_count;
   {
     const std::lock_guard lock(state_->audit_mutex);

@@ -35,6 +35,7 @@ struct PeerReply {
 struct ReloadableEngineOptions {
   // The default of log_min_duration_statement.
   Duration slow_query_threshold{};
+  bool logs_slow_query_literals = false;
   // Only reported, as the setting max_connections.
   std::size_t max_connection_count = 0;
   // Empty disables the audit log.

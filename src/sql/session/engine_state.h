@@ -58,6 +58,7 @@ struct Engine::State {
   const FunctionRegistry& functions;
   const WallTime start_time;
   std::atomic<Duration> slow_query_threshold{std::chrono::seconds(1)};
+  std::atomic<bool> logs_slow_query_literals = false;
   std::atomic<std::size_t> max_connection_count = 0;
   NodeMemory memory;
   SessionRegistry sessions{options.get_node_index};

@@ -7,6 +7,7 @@
 
 #include "runtime/thread_name.h"
 #include "sql/catalog/standalone_context.h"
+#include "sql/types/logged_error.h"
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
@@ -180,7 +181,8 @@ void StatisticsService::serve_requests() {
       refresh_table(table_oid);
     } catch (const std::exception& error) {
       // The next plan that needs the table asks again.
-      spdlog::debug("sampling failed: table_oid={} error={}", table_oid, error.what());
+      spdlog::debug("sampling failed: table_oid={} error={}", table_oid,
+                    format_logged_error(error));
     }
     lock.lock();
     state_changed_.wait_for(lock, pause_factor * (SystemClock().get_monotonic_time() - start_time),

@@ -9,6 +9,7 @@
 #include "sql/subscription/change_batch.h"
 #include "sql/subscription/status_sender.h"
 #include "sql/subscription/truncation.h"
+#include "sql/types/logged_error.h"
 #include "transaction/commit_chain.h"
 
 namespace quorate::sql {
@@ -277,7 +278,7 @@ class ChangeApplier {
     try {
       parts = buffer_.execute_parts(setup_, chain_.take_snapshot());
     } catch (const std::exception& error) {
-      return suspend_pipelining(error.what());
+      return suspend_pipelining(format_logged_error(error));
     }
     wait_for_predecessor();
     session_.begin_transaction();

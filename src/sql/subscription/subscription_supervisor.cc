@@ -8,6 +8,7 @@
 #include "sql/feed/cluster_lock.h"
 #include "sql/subscription/change_applier.h"
 #include "sql/subscription/table_copy.h"
+#include "sql/types/logged_error.h"
 
 namespace quorate::sql {
 namespace {
@@ -85,7 +86,7 @@ void disable_if_restored(const WorkerSetup& setup) {
 void record_error(const WorkerSetup& setup, const SqlError& error, Lsn lsn) try {
   spdlog::warn("a subscription has failed: name={:?} sqlstate={} lsn={} error={:?}",
                setup.subscription.name, format_sqlstate(error.sqlstate), format_lsn(lsn),
-               error.message);
+               format_logged_error(error));
   WorkerSession session(setup);
   session.begin_transaction();
   SubscriptionState state = session.read_state();

@@ -7,6 +7,7 @@
 #include "sql/ddl/table_elements.h"
 #include "sql/table/inherited_index.h"
 #include "sql/table/row_expiry.h"
+#include "sql/types/logged_error.h"
 #include "sql/upgrade/bindable_indexes.h"
 #include "sql/upgrade/step_scanner.h"
 #include "storage/expiry_history.h"
@@ -160,7 +161,7 @@ void resume_expiry(StatementContext& context, const Relation& table) {
     ttl = parse_ttl(table.options.at("ttl"), *context.evaluation);
   } catch (const SqlError& error) {
     spdlog::warn("no row expires until the option ttl is set again: table={:?} error={:?}",
-                 table.name, error.message);
+                 table.name, format_logged_error(error));
     return;
   }
   CatalogEditor editor(context);

@@ -8,6 +8,7 @@
 #include "sql/ddl/catalog_editor.h"
 #include "sql/table/index_zones.h"
 #include "sql/table/inherited_index.h"
+#include "sql/types/logged_error.h"
 #include "sql/upgrade/bindable_indexes.h"
 #include "sql/upgrade/step_scanner.h"
 
@@ -109,7 +110,7 @@ bool advance_verification(StatementContext& context, const Relation& table, cons
       "an index keeps the entries of the earlier release, because its table's owner cannot "
       "compute them; correct the cause, and create the index again: table={:?} index={:?} "
       "error={:?}",
-      table.name, index.name, error.message);
+      table.name, index.name, format_logged_error(error));
   return false;
 }
 

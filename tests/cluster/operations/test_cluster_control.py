@@ -153,12 +153,13 @@ def test_reload_applies_settings_and_names_those_that_need_a_restart(cluster):
     with node.open_connection() as connection:
         node.settings |= {
             "slow_query_threshold": "1ms",
+            "slow_query_literals": True,
             "max_connections": 1,
             "sql_thread_count": 3,
         }
         cluster.write_configuration()
         node.send_signal(signal.SIGHUP)
-        summary = "applied max_connections, slow_query_threshold"
+        summary = "applied max_connections, slow_query_threshold, slow_query_literals"
         summary += "; a restart is needed for sql_thread_count"
         wait_until(lambda: summary in node.read_log(), "the reload")
         with pytest.raises(psycopg.OperationalError, match="too many clients"):

@@ -160,6 +160,29 @@ def test_slow_queries_are_logged_without_secrets(create_cluster):
     assert node.get_metrics()["quorate_slow_statements_total"] == 3
 
 
+def test_slow_queries_are_logged_without_literals(create_cluster):
+    cluster = create_cluster(node_count=1, settings={"slow_query_threshold": "0s"})
+    [node] = cluster.initialize_cluster().nodes
+    statements = [
+        "SELECT 'Harbour Street', 987654321 -- Harbour",
+        "SELECT 'it''s Harbour', E'\\' Harbour', $tag$ ' Harbour $tag$, U&'Harbour'",
+        "SELECT /* /* */ ' */ 'Harbour'",
+        "SELECT -- '\r'Harbour\nHarbour'",
+        "SELECT E'a' -- '\n'\\' Harbour'",
+        "SELECT 1 AS a$b$, '$b$ Harbour'",
+        "DO $$ BEGIN PERFORM 'Harbour'; END $$",
+        f"SELECT '{'Harbour ' * 2000}'",
+        "SELECT 1 AS last_statement",
+    ]
+    with node.open_connection() as connection:
+        for statement in statements:
+            connection.execute(statement)
+    wait_until(lambda: "AS last_statement" in node.read_log(), "the last statement is logged")
+    log = node.read_log()
+    assert log.count("slow query") == len(statements) and '"SELECT $1, $2"' in log
+    assert "Harbour" not in log and "987654321" not in log
+
+
 def test_status_page_shows_both_sides_of_a_partition(create_cluster, tmp_path):
     cluster = create_cluster(node_count=5, is_emulated=True).initialize_cluster()
     minority, majority = cluster.get_node("east-1"), cluster.get_node("central-1")

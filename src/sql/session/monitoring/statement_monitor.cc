@@ -191,7 +191,9 @@ void StatementMonitor::log_slow_request(std::string_view statement_text) {
         "slow query: duration_ms={:.1f} pid={} user={:?} client_address={} statement_count={} "
         "last_statement={:?}",
         static_cast<double>(request_duration_.count()) / 1000, record_->key.process_id,
-        record_->user_name, record_->client_address, request_statement_count_, statement_text);
+        record_->user_name, record_->client_address, request_statement_count_,
+        environment_.get_engine().logs_slow_query_literals ? std::string(statement_text)
+                                                           : normalize_query(statement_text));
   }
 }
 

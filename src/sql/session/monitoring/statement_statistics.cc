@@ -21,29 +21,53 @@ bool is_word_character(char character) {
   return absl::ascii_isalnum(character) || character == '_' || !absl::ascii_isascii(character);
 }
 
-// Both return at most text.size().
+// These return at most text.size().
 std::size_t skip_past(std::string_view text, std::string_view delimiter, std::size_t offset) {
   offset = text.find(delimiter, offset);
   return offset == std::string_view::npos ? text.size() : offset + delimiter.size();
 }
 
-std::size_t skip_string(std::string_view text, bool has_escapes) {
-  std::size_t offset = has_escapes ? 2 : 1;
-  while (offset < text.size() && (text[offset] != '\'' || text.substr(offset, 2) == "''")) {
-    offset += text[offset] == '\'' || (has_escapes && text[offset] == '\\') ? 2 : 1;
-  }
-  return std::min(offset + 1, text.size());
+std::size_t skip_line_comment(std::string_view text) {
+  return std::min(text.find_first_of("\r\n"), text.size());
 }
 
-// Returns the kind and size of the first token. Only the grouping of statistics depends on it, and
-// libpg_query's normalizer would parse each statement a second time.
+std::size_t skip_block_comment(std::string_view text) {
+  std::size_t offset = 2;
+  for (int depth = 1; depth > 0 && offset < text.size();) {
+    const std::string_view pair = text.substr(offset, 2);
+    const int depth_change = pair == "/*" ? 1 : pair == "*/" ? -1 : 0;
+    depth += depth_change;
+    offset += depth_change != 0 ? 2 : 1;
+  }
+  return offset;
+}
+
+// A quote after the closing one continues the string, with the same escapes, also on a later line.
+std::size_t skip_string(std::string_view text, bool has_escapes) {
+  std::size_t offset = has_escapes ? 1 : 0;
+  std::size_t end = 0;
+  while (text.substr(offset).starts_with('\'')) {
+    for (++offset; offset < text.size() && text[offset] != '\'';) {
+      offset += has_escapes && text[offset] == '\\' ? 2 : 1;
+    }
+    offset = end = std::min(offset + 1, text.size());
+    while (offset < text.size() &&
+           (is_whitespace(text[offset]) || text.substr(offset).starts_with("--"))) {
+      offset += text[offset] == '-' ? skip_line_comment(text.substr(offset)) : 1;
+    }
+  }
+  return end;
+}
+
+// Returns the kind and size of the first token. The text may be truncated, and libpg_query's
+// normalizer would parse each statement a second time.
 std::pair<TokenKind, std::size_t> scan_token(std::string_view text) {
   const auto measure_run = [&](auto predicate) {
     return static_cast<std::size_t>(std::find_if_not(text.begin() + 1, text.end(), predicate) -
                                     text.begin());
   };
   if (text.starts_with("--") || text.starts_with("/*")) {
-    return {TokenKind::space, skip_past(text, text[0] == '-' ? "\n" : "*/", 2)};
+    return {TokenKind::space, text[0] == '-' ? skip_line_comment(text) : skip_block_comment(text)};
   }
   if (text[0] == '\'' || text.starts_with("E'") || text.starts_with("e'")) {
     return {TokenKind::constant, skip_string(text, text[0] != '\'')};
@@ -58,7 +82,10 @@ std::pair<TokenKind, std::size_t> scan_token(std::string_view text) {
   if (text[0] != '$' && !is_word_character(text[0])) {
     return {is_whitespace(text[0]) || text[0] == ';' ? TokenKind::space : TokenKind::other, 1};
   }
-  const std::size_t size = measure_run(is_word_character);
+  // An identifier may contain dollar signs, unlike the tag of a dollar quote.
+  const std::size_t size = measure_run([&](char character) {
+    return is_word_character(character) || (character == '$' && text[0] != '$');
+  });
   if (text[0] == '$' && text.substr(size).starts_with('$')) {
     return {TokenKind::constant, skip_past(text, text.substr(0, size + 1), size + 1)};
   }
