@@ -31,12 +31,27 @@ std::string read_recorded_file(std::string_view file_name) {
 // Parameter lists, as type OIDs in parentheses, by function name.
 using Signatures = std::map<std::string, std::set<std::string>>;
 
+std::string format_parameters(const FunctionDefinition& function) {
+  std::vector<Oid> oids;
+  std::ranges::transform(function.parameter_types, std::back_inserter(oids), &Type::oid);
+  return fmt::format("({})", absl::StrJoin(oids, ","));
+}
+
 Signatures list_signatures(const FunctionRegistry& registry) {
   Signatures signatures;
   for (const FunctionDefinition& function : registry.get_definitions()) {
-    std::vector<Oid> oids;
-    std::ranges::transform(function.parameter_types, std::back_inserter(oids), &Type::oid);
-    signatures[function.name].insert(fmt::format("({})", absl::StrJoin(oids, ",")));
+    signatures[function.name].insert(format_parameters(function));
+  }
+  return signatures;
+}
+
+// Those of the previous release.
+Signatures read_recorded_signatures() {
+  Signatures signatures;
+  for (const std::string& line : std::vector<std::string>(
+           absl::StrSplit(read_recorded_file("signatures.txt"), '\n', absl::SkipEmpty()))) {
+    const std::vector<std::string> words = absl::StrSplit(line, ' ');
+    signatures[words[0]].insert(words.begin() + 1, words.end());
   }
   return signatures;
 }
@@ -44,13 +59,11 @@ Signatures list_signatures(const FunctionRegistry& registry) {
 TEST(DefinitionFormatTest, RecordedSignaturesExist) {
   TestDatabase database;
   Signatures signatures = list_signatures(database.get_engine().get_state().functions);
-  const std::vector<std::string> lines =
-      absl::StrSplit(read_recorded_file("signatures.txt"), '\n', absl::SkipEmpty());
-  ASSERT_FALSE(lines.empty());
-  for (const std::string& line : lines) {
-    const std::vector<std::string> words = absl::StrSplit(line, ' ');
-    for (const std::string& parameters : std::span(words).subspan(1)) {
-      ASSERT_TRUE(signatures[words[0]].contains(parameters)) << words[0] << parameters;
+  const Signatures recorded = read_recorded_signatures();
+  ASSERT_FALSE(recorded.empty());
+  for (const auto& [name, parameter_lists] : recorded) {
+    for (const std::string& parameters : parameter_lists) {
+      ASSERT_TRUE(signatures[name].contains(parameters)) << name << parameters;
     }
   }
   if (std::getenv("QUORATE_RECORD_SIGNATURES") != nullptr) {
@@ -58,6 +71,18 @@ TEST(DefinitionFormatTest, RecordedSignaturesExist) {
     for (const auto& [name, parameter_lists] : signatures) {
       output << name << ' ' << absl::StrJoin(parameter_lists, " ") << '\n';
     }
+  }
+}
+
+TEST(DefinitionFormatTest, UnreleasedFunctionsNeedLatestClusterVersion) {
+  TestDatabase database;
+  Signatures recorded = read_recorded_signatures();
+  for (const FunctionDefinition& function :
+       database.get_engine().get_state().functions.get_definitions()) {
+    const std::string parameters = format_parameters(function);
+    EXPECT_TRUE(recorded[function.name].contains(parameters) ||
+                function.min_cluster_version == latest_cluster_version)
+        << "register " << function.name << parameters << " with add_definitions_since()";
   }
 }
 
