@@ -4,3 +4,6 @@ target_link_libraries(insert_stray_row PRIVATE quorate_storage)
 find_package(CLI11 REQUIRED)
 add_executable(add_filler_rows add_filler_rows.cc)
 target_link_libraries(add_filler_rows PRIVATE quorate_sql_table quorate_storage CLI11::CLI11)
+
+add_executable(decode_stored_log decode_stored_log.cc)
+target_link_libraries(decode_stored_log PRIVATE quorate_replication quorate_sql_table)

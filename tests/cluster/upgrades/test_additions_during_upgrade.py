@@ -94,10 +94,12 @@ def old(mixed_cluster):
 @pytest.fixture(scope="module")
 def upgraded(tmp_path_factory):
     """A connection to a cluster of the latest version."""
-    with Cluster(tmp_path_factory.mktemp("upgraded"), node_count=1) as cluster:
-        with cluster.initialize_cluster().nodes[0].open_connection() as connection:
-            connection.execute(SCHEMA)
-            yield connection
+    with (
+        Cluster(tmp_path_factory.mktemp("upgraded"), node_count=1) as cluster,
+        cluster.initialize_cluster().nodes[0].open_connection() as connection,
+    ):
+        connection.execute(SCHEMA)
+        yield connection
 
 
 def list_additions(new, old, query):

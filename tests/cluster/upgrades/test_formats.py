@@ -1,17 +1,15 @@
 """Every release must open the data directories and backups that earlier releases wrote.
 
-Run this file as a program to add the fixture of a new release.
+Each fixture has SCHEMA. Parcel 1 is in its checkpoint and flushed storage, and parcel 2 is only in
+its logs. test_released_formats.py has fixtures with every kind of object.
 """
 
 import decimal
-import sys
 import tarfile
-import tempfile
 from pathlib import Path
 
 import psycopg
 import pytest
-from cluster import Cluster, run_program
 
 FIXTURES_DIRECTORY = Path(__file__).parent / "fixtures"
 FIXTURE_PATHS = sorted(FIXTURES_DIRECTORY.glob("*.tar.xz"))
@@ -38,26 +36,6 @@ REJECTED_LITERALS_SCHEMA = """
     CREATE VIEW late AS SELECT id FROM delays WHERE delay > '1 ago';
     INSERT INTO delays VALUES (1);
 """
-
-
-def write_fixture(directory, archive_path):
-    """Parcel 1 is in the checkpoint and the flushed storage; parcel 2 is only in the logs."""
-    with Cluster(directory, node_count=1) as cluster:
-        node = cluster.initialize_cluster().nodes[0]
-        node.execute_sql(SCHEMA)
-        cluster.run_command("backup", "--directory", directory / "backup")
-        node.execute_sql("INSERT INTO parcels VALUES (2, 1, 40)")
-        cluster.run_command("archive", "--directory", directory / "backup", "--once")
-        node.kill_process()
-
-    def anonymize_entry(entry):
-        is_needed = not Path(entry.name).name.startswith(("LOG", "OPTIONS", "spare"))
-        entry.uid, entry.gid, entry.uname, entry.gname = 0, 0, "", ""
-        return entry if is_needed else None
-
-    with tarfile.open(archive_path, "w:xz") as archive:
-        for name in ("data", "backup"):
-            archive.add(directory / name, name, filter=anonymize_entry)
 
 
 @pytest.mark.parametrize("source", ["data_directory", "backup"])
@@ -108,11 +86,3 @@ def test_definitions_with_rejected_literals_can_be_dropped(create_cluster):
     node.execute_sql("INSERT INTO delays VALUES (2, '1 day')")
     assert node.execute_sql("SELECT count(*) FROM delays") == [(2,)]
     cluster.verify_data()
-
-
-if __name__ == "__main__":
-    version = run_program("quorate", "--version").stdout.split()[-1]
-    FIXTURES_DIRECTORY.mkdir(exist_ok=True)
-    with tempfile.TemporaryDirectory() as temporary_directory:
-        write_fixture(Path(temporary_directory), FIXTURES_DIRECTORY / f"{version}.tar.xz")
-    print(f"wrote the fixture of version {version}", file=sys.stderr)
