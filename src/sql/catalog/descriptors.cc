@@ -192,10 +192,15 @@ ElementAttributes ElementAttributes::from_table(const Relation& table) {
   }
   for (const Constraint& constraint : table.constraints) {
     if (constraint.parent_oid != 0) {
-      attributes.parent_constraint_oids.emplace(constraint.oid, constraint.parent_oid);
+      attributes.parent_oids.emplace(constraint.oid, constraint.parent_oid);
     }
     if (constraint.is_no_inherit) {
       attributes.no_inherit_oids.push_back(constraint.oid);
+    }
+  }
+  for (const Trigger& trigger : table.triggers) {
+    if (trigger.parent_oid != 0) {
+      attributes.parent_oids.emplace(trigger.oid, trigger.parent_oid);
     }
   }
   return attributes;
@@ -218,10 +223,16 @@ void ElementAttributes::assign_to_table(Relation& table) const {
       index.serialize_attributes(decoder);
     }
   }
+  const auto get_parent_oid = [this](Oid oid) {
+    const auto parent = parent_oids.find(oid);
+    return parent != parent_oids.end() ? parent->second : 0;
+  };
   for (Constraint& constraint : table.constraints) {
-    const auto parent = parent_constraint_oids.find(constraint.oid);
-    constraint.parent_oid = parent != parent_constraint_oids.end() ? parent->second : 0;
+    constraint.parent_oid = get_parent_oid(constraint.oid);
     constraint.is_no_inherit = std::ranges::count(no_inherit_oids, constraint.oid) != 0;
+  }
+  for (Trigger& trigger : table.triggers) {
+    trigger.parent_oid = get_parent_oid(trigger.oid);
   }
 }
 

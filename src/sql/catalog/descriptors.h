@@ -367,8 +367,7 @@ struct Trigger {
   bool is_deferrable = false;
   bool is_initially_deferred = false;
   std::string comment;
-
-  // The partitioned table's trigger that this one copies, or zero.
+  // The partitioned table's trigger that this one copies, or zero. Stored in ElementAttributes.
   Oid parent_oid = 0;
 
   [[nodiscard]] bool has_event(TriggerEvent event) const {
@@ -378,7 +377,7 @@ struct Trigger {
   void serialize(auto& archive) {
     archive(oid, name, function_oid, arguments, timing, events, is_for_each_row, columns, condition,
             old_table_name, new_table_name, mode, is_constraint, is_deferrable,
-            is_initially_deferred, comment, parent_oid);
+            is_initially_deferred, comment);
   }
 };
 
@@ -508,7 +507,8 @@ struct ElementAttributes {
   std::map<std::size_t, std::string> token_methods;
   // By OID, the result of Index::serialize_attributes(), unless it has no field.
   std::map<Oid, std::string> index_attributes;
-  std::map<Oid, Oid> parent_constraint_oids;
+  // By the OID of a constraint or a trigger.
+  std::map<Oid, Oid> parent_oids;
 
   [[nodiscard]] static ElementAttributes from_table(const Relation& table);
   void assign_to_table(Relation& table) const;
@@ -635,7 +635,7 @@ struct Relation {
           tag_field<51>(ignores_foreign_keys), tag_field<52>(is_unlogged),
           tag_field<53>(commit_action), tag_field<54>(enforced_foreign_key_oids),
           tag_field<140>(feed), tag_field<180>(attributes.index_attributes),
-          tag_field<181>(attributes.parent_constraint_oids), tag_field<182>(is_unpopulated),
+          tag_field<181>(attributes.parent_oids), tag_field<182>(is_unpopulated),
           tag_field<183>(partitioning), tag_field<184>(parent_oid), tag_field<185>(bound_values),
           tag_field<186>(policies), tag_field<187>(has_row_security),
           tag_field<188>(forces_row_security), tag_field<210>(attributes.key_collations),
