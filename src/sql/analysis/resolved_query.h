@@ -13,7 +13,6 @@
 
 #include "sql/analysis/clause_kinds.h"
 #include "sql/analysis/resolved_expression.h"
-#include "sql/types/sql_error.h"
 
 namespace quorate::sql {
 
@@ -41,15 +40,10 @@ struct NamedValue {
 
 struct RelationSource {
   Oid oid = 0;
-  // ONLY, before a partitioned table.
+  // ONLY, before a partitioned table. A stored tree cannot have it.
   bool excludes_partitions = false;
 
-  void serialize(auto& archive) {
-    archive.transfer_relation(oid);
-    if (excludes_partitions) {
-      throw_unsupported("ONLY before a partitioned table in a stored query");
-    }
-  }
+  void serialize(auto& archive) { archive.transfer_relation(oid); }
 };
 
 struct SubquerySource {

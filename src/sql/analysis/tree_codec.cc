@@ -71,10 +71,11 @@ class RangeRelations {
   absl::flat_hash_map<RangeId, Oid> oids_;
 };
 
-// Throws for a function, a type or a part of a system table that a node of the cluster lacks.
-class VersionCheck final : public TreeVisitor, private RangeRelations {
+// Throws for what the format cannot express, and for a function, a type or a part of a system
+// table that a node of the cluster lacks.
+class StorableTreeCheck final : public TreeVisitor, private RangeRelations {
  public:
-  explicit VersionCheck(const StatementContext& context)
+  explicit StorableTreeCheck(const StatementContext& context)
       : catalog_(*context.catalog), version_(context.transaction->get_cluster_version()) {}
 
   bool visit_expression(const ResolvedExpression& node, std::size_t /*depth*/) override {
@@ -95,8 +96,12 @@ class VersionCheck final : public TreeVisitor, private RangeRelations {
 
   void visit_item(const FromItem& item) override {
     record_item(item);
-    if (const Oid oid = get_relation_oid(item.range); is_system_relation(oid)) {
-      require_system_table_version(catalog_.get_relation(oid), {}, version_);
+    const auto* source = item.find_source<RelationSource>();
+    if (source != nullptr && source->excludes_partitions) {
+      throw_unsupported("ONLY before a partitioned table in a stored query");
+    }
+    if (source != nullptr && is_system_relation(source->oid)) {
+      require_system_table_version(catalog_.get_relation(source->oid), {}, version_);
     }
   }
 
@@ -207,6 +212,12 @@ class TreeWriter : public RangeRelations {
       encoder_(function.overload->name, function.overload->parameter_types);
     }
     write_field(function.argument_types);
+  }
+  void write_field(const RelationSource& source) {
+    if (is_canonical()) {
+      encoder_(source.excludes_partitions);
+    }
+    const_cast<RelationSource&>(source).serialize(*this);
   }
   void write_field(Type type) { encoder_(restrict_stored_type(type, version_)); }
   void write_field(const RecordField& field) { (*this)(field.name, field.type); }
@@ -377,19 +388,19 @@ class TreeReader : public RangeRelations {
 
 void append_encoded_tree(std::string& output, const ResolvedExpression& root,
                          const StatementContext& context) {
-  VersionCheck check(context);
+  StorableTreeCheck check(context);
   walk_tree(root, check);
   TreeWriter(output, context)(root);
 }
 
 void append_encoded_tree(std::string& output, const ResolvedQuery& root,
                          const StatementContext& context) {
-  require_statement_version(root, context);
+  require_storable_statement(root, context);
   TreeWriter(output, context)(root);
 }
 
-void require_statement_version(const ResolvedQuery& root, const StatementContext& context) {
-  VersionCheck check(context);
+void require_storable_statement(const ResolvedQuery& root, const StatementContext& context) {
+  StorableTreeCheck check(context);
   walk_tree(root, check);
   walk_actions(root, check);
 }

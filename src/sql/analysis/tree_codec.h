@@ -17,7 +17,7 @@ void append_encoded_tree(std::string& output, const ResolvedExpression& root,
 void append_encoded_tree(std::string& output, const ResolvedQuery& root,
                          const StatementContext& context);
 // The same check for a statement that is stored as text. It may have both.
-void require_statement_version(const ResolvedQuery& root, const StatementContext& context);
+void require_storable_statement(const ResolvedQuery& root, const StatementContext& context);
 
 // Changes a tree while it is decoded. It receives each part after the parts of that, and an item
 // before the expressions that read it.

@@ -320,7 +320,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
     return analyze_body(routine, context);
   }();
   for (const QueryPtr& statement : body.statements) {
-    require_statement_version(*statement, context);
+    require_storable_statement(*statement, context);
   }
   routine.body =
       edit_body(routine.body, body.names,
