@@ -64,6 +64,8 @@ FunctionDefinition& FunctionRegistry::add_definition(OverloadMap FunctionRegistr
     }
     add_overload(*version_3_subset_);
   }
+  stored.min_cluster_version =
+      std::max(stored.min_cluster_version, get_descriptor(stored.result_type).min_cluster_version);
   return stored;
 }
 
