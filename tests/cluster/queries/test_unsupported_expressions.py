@@ -59,3 +59,20 @@ def test_check_gets_no_stacked_array_of_domain(shared_cluster):
         outcome = try_execute(connection, "INSERT INTO trips VALUES ('{1}')")
         connection.execute("ROLLBACK")
     assert outcome.sqlstate in (SUCCESS, FEATURE_NOT_SUPPORTED), outcome
+
+
+@pytest.mark.parametrize(
+    ("prefix", "expected_sqlstate"),
+    [
+        ("", SUCCESS),
+        ("CREATE VIEW counts AS", FEATURE_NOT_SUPPORTED),
+        ("CREATE FUNCTION count_scans() RETURNS bigint RETURN", FEATURE_NOT_SUPPORTED),
+    ],
+    ids=["query", "view", "standard_body"],
+)
+def test_only_before_partitioned_table_cannot_be_stored(shared_cluster, prefix, expected_sqlstate):
+    with shared_cluster.nodes[0].open_connection() as connection:
+        connection.execute("BEGIN; CREATE TABLE scans (id int) PARTITION BY LIST (id)")
+        outcome = try_execute(connection, f"{prefix} (SELECT count(*) FROM ONLY scans)")
+        connection.execute("ROLLBACK")
+    assert outcome.sqlstate == expected_sqlstate, outcome
