@@ -292,7 +292,7 @@ def test_large_copy_is_one_transaction_in_input_order(source):
     assert [change.new_row for change in commit.changes] == rows
 
 
-@pytest.mark.parametrize("row_count", [30_000, 100_000])
+@pytest.mark.parametrize("row_count", [31_990, 33_000, 100_000])
 def test_every_change_has_its_own_position(shared_cluster, create_database, row_count):
     source = create_database(shared_cluster.nodes[0].get_connection_string())
     # Each insert into a table with a ttl takes two positions.
