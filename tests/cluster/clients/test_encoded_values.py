@@ -7,6 +7,7 @@ import psycopg
 import pytest
 from node_operations import delay_lagging_node
 from outcomes import SUCCESS, try_execute
+from release_upgrades import start_release, upgrade_nodes
 from sql_workloads import LAGGING_NODE, execute_all
 
 SCAN = (datetime.datetime(2026, 1, 2, 18, 30), 1234.56789)
@@ -136,11 +137,18 @@ def test_binary_copy_follows_rollback_of_own_change(shared_cluster):
     ("ending", "migrator_node", "expected_rows"),
     [("ROLLBACK", 0, [(1, 200)]), ("COMMIT", 0, [(1, 200)]), ("ROLLBACK", 1, [])],
 )
+@pytest.mark.parametrize("is_mixed", [False, True], ids=["upgraded", "during_upgrade"])
 def test_rolled_back_type_does_not_describe_later_type(
-    start_cluster, ending, migrator_node, expected_rows
+    start_cluster, ending, migrator_node, expected_rows, is_mixed
 ):
+    """From cluster version 6 on, nodes reserve their OIDs, so no other node reuses one."""
     asyncpg = pytest.importorskip("asyncpg")
-    cluster = start_cluster()
+    if is_mixed:
+        cluster = start_release(start_cluster, 5)
+        upgrade_nodes(cluster, [0, 1])
+    else:
+        cluster = start_cluster()
+        expected_rows = [(1, 200)]
     migrator = cluster.open_connection(migrator_node)
     migrator.execute("SET quorate.read_consistency = linearizable")
     migration = "CREATE TYPE size AS (height int, width int); CREATE TABLE boxes (size size)"
