@@ -354,6 +354,19 @@ def test_connection_string_must_name_its_hosts(quorate, hosts):
         quorate.execute(f"CREATE SUBSCRIPTION s CONNECTION $${address}$$ PUBLICATION feed")
 
 
+def test_log_omits_value_that_fails_the_subscription(quorate, create_database, shared_cluster):
+    source = create_database(quorate.address)
+    source.execute("CREATE TABLE items (n text); INSERT INTO items VALUES ('Harbour Street')")
+    source.execute("CREATE PUBLICATION feed FOR ALL TABLES")
+    quorate.execute("CREATE TABLE items (n int)")
+    name = subscribe_target(quorate, source)
+    status = f"FROM quorate.subscriptions WHERE name = '{name}'"
+    wait_for_rows(quorate, f"SELECT error_message ~ 'Harbour' {status}", [(True,)])
+    quorate.execute(f"DROP SUBSCRIPTION {name}")
+    logs = "".join(node.read_log() for node in shared_cluster.nodes)
+    assert "SQLSTATE 22P02" in logs and "Harbour" not in logs
+
+
 def test_conflict_stops_the_subscription_until_it_is_resolved(quorate, create_database):
     source = create_database(quorate.address)
     for connection in (source, quorate):
