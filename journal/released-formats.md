@@ -12,7 +12,7 @@ beside nodes that lack the type. No test noticed: the format fixtures had two ta
 | Option | Result |
 |---|---|
 | A second flag, `needs_version_6` | Rejected. The next release would repeat the mistake |
-| A check in each schema statement | Rejected. 13 statements store a tree and 11 store a type |
+| A check in each schema statement | Rejected. The test has 13 statements that store a tree and 11 that store a type |
 | One `min_cluster_version`, checked in the tree encoder and in `put_descriptor` | Chosen. Every tree and descriptor passes one of the two |
 
 Collations needed more than a refusal. `relname::text` derives the collation `C` from type `name`, which sets bit 49 of
@@ -44,3 +44,5 @@ With the positional `Trigger::parent_oid`, all six cases of releases 0.4.0 and 0
 
 A wrong guess: that every structure encodes to its recorded bytes. The node metadata of 0.2.0 does not, because later
 releases always write its trailing fields. The test compares the prefix for that structure alone.
+
+With the refusals and the removal of collations disabled, 12 of the 16 cases of `test_additions_during_upgrade.py` fail.
