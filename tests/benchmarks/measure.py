@@ -428,6 +428,36 @@ def measure_failures(options):
             record_result(options, label, report, synced_seconds=seconds and round(seconds, 2))
 
 
+def measure_upgrade(options):
+    """One run per node, which changes from --server-directory to this build after 3 s."""
+    with create_cluster(options) as cluster:
+        cluster.binary_directory = BINARY_DIRECTORY
+        for node in [None, *cluster.nodes]:
+            load = start_quorate_load(options, cluster)
+            if node:
+                time.sleep(3)
+                node.stop_process()
+                cluster.start_nodes([node])
+            report = collect_report(load)
+            sequencer = cluster.find_sequencer()
+            others = [
+                each for name, each in report["nodes"].items() if not node or name != node.name
+            ]
+            last_seconds = report["seconds"][options.duration // 2 :]
+            record_result(
+                options,
+                f"upgrade {node.name}" if node else "before the upgrade",
+                report,
+                sequencer=sequencer.name,
+                sequencer_release=sequencer.get_status()["version"],
+                other_nodes_failure_count=sum(each["writes"]["failure_count"] for each in others),
+                counter_p99_ms=report["types"]["depot_counter"]["p99_ms"],
+                settled_p99_ms=max(each["p99_ms"] or float("inf") for each in last_seconds),
+                load_average=round(os.getloadavg()[0]),
+            )
+        cluster.verify_data()
+
+
 def measure_flapping(options):
     """One run per target; the link changes its state every 3 to 10 s."""
     with create_cluster(options) as cluster:
@@ -469,6 +499,7 @@ SCENARIOS = {
     "postgres": measure_peer,
     "hot-row": measure_hot_row,
     "failures": measure_failures,
+    "upgrade": measure_upgrade,
     "flapping": measure_flapping,
 }
 

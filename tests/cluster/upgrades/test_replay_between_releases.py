@@ -1,50 +1,89 @@
-"""A sequencer does not replay the statements of a node that runs another release."""
+"""A sequencer replays for another release only the statements that mean the same in both."""
 
 import datetime
 import ipaddress
-import signal
 
 import pytest
-from outcomes import SUCCESS, fetch_value, poll_until, try_execute
-from release_upgrades import COMPATIBLE_RELEASES, start_release, upgrade_nodes
+from cluster import Cluster
+from mixed_releases import start_sequencer_and_learner
+from outcomes import SUCCESS, try_execute
 
-UPDATE = """UPDATE scanners SET scan_count = scan_count + 1, address = %s WHERE id = 1
-    RETURNING NULLIF(day, timestamp '2021-01-01')"""
+SCHEMA = """
+    CREATE TYPE stage AS ENUM ('open', 'closed');
+    CREATE TABLE depots (
+        id int PRIMARY KEY, total bigint CHECK (total >= 0), address text, day date, label name,
+        stage stage, changed_at timestamptz, doubled bigint GENERATED ALWAYS AS (2 * total) STORED
+    );
+    CREATE VIEW all_depots AS TABLE depots"""
+INCREMENT = "UPDATE depots SET total = total + 1"
+PORTABLE_STATEMENTS = [
+    (INCREMENT, None),
+    ("UPDATE depots SET total = total + %s, changed_at = now() WHERE id = %s", [1, 1]),
+    (f"{INCREMENT}, stage = 'closed' WHERE total < 100 AND id = ANY (%s) RETURNING day", [[1, 2]]),
+    (
+        "INSERT INTO depots AS d VALUES (1, 1) ON CONFLICT (id)"
+        " DO UPDATE SET total = coalesce(d.total, 0) + excluded.total",
+        None,
+    ),
+    (f"WITH changed AS ({INCREMENT} RETURNING id) SELECT count(*) FROM changed", None),
+]
+OTHER_STATEMENTS = [
+    (f"{INCREMENT}, address = %s", [ipaddress.ip_address("10.1.2.3")]),
+    (f"{INCREMENT} RETURNING NULLIF(day, timestamp '2021-01-01')", None),
+    (f"{INCREMENT} RETURNING label", None),
+    (f"{INCREMENT}, address = to_char(day, 'Day')", None),
+    (f"{INCREMENT} WHERE EXISTS (SELECT FROM generate_series(1, 2))", None),
+    ("UPDATE all_depots SET total = total + 1", None),
+    (f"WITH changed AS ({INCREMENT}, address = md5('a') RETURNING id) TABLE changed", None),
+    (
+        "INSERT INTO depots AS d VALUES (1, 1) ON CONFLICT (id)"
+        " DO UPDATE SET total = d.total + sign(1)",
+        None,
+    ),
+]
 
 
-def find_sequencer(cluster, nodes):
-    return next((node for node in nodes if cluster.get_status(node).get("is_sequencer")), None)
+@pytest.fixture(scope="module", params=[False, True], ids=["old_sequencer", "new_sequencer"])
+def nodes(request, tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), node_count=2) as cluster:
+        sequencer, learner = start_sequencer_and_learner(cluster, request.param)
+        sequencer.execute_sql(SCHEMA)
+        yield sequencer, learner
+        cluster.verify_data()
 
 
-@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
-def test_hot_row_keeps_parameter_and_result_types(start_cluster, release):
-    cluster = start_release(start_cluster, release)
-    cluster.execute_setup(
-        "CREATE TABLE scanners (id int PRIMARY KEY, scan_count int, address text, day date)",
-        "INSERT INTO scanners VALUES (1, 0, NULL, '2020-01-01')",
-    )
-    upgrade_nodes(cluster, [0])
-    if find_sequencer(cluster, [0]) is not None:
-        cluster.send_signal(0, signal.SIGSTOP)
-        assert poll_until(lambda: find_sequencer(cluster, [1, 2]) is not None, 30)
-        cluster.send_signal(0, signal.SIGCONT)
-        assert poll_until(
-            lambda: cluster.try_execute(0, "DELETE FROM scanners WHERE id = 0").sqlstate == SUCCESS,
-            30,
-        )
+def run_losing_block(origin, statement, parameters=None, setup="SELECT"):
+    """Adds 10 between `statement` and its COMMIT. Returns the SQLSTATE and the depot's total."""
+    origin.execute_sql("DELETE FROM depots; INSERT INTO depots VALUES (1, 0, NULL, '2020-01-01')")
+    with origin.open_connection() as connection:
+        connection.execute(f"SET quorate.replay_transactions = on; {setup}")
+        connection.execute("BEGIN ISOLATION LEVEL SERIALIZABLE")
+        connection.execute(statement, parameters)
+        origin.execute_sql("UPDATE depots SET total = total + 10")
+        sqlstate = try_execute(connection, "COMMIT").sqlstate
+    [(total,)] = origin.execute_sql("SELECT total FROM depots WHERE doubled = 2 * total")
+    return sqlstate, total
 
-    def update_scanner(connection):
-        return try_execute(connection, UPDATE, [ipaddress.ip_address("10.1.2.3")])
 
-    with cluster.run_loops(update_scanner, [0] * 5) as outcomes:
-        assert poll_until(lambda: len(outcomes) >= 200, 60)
+@pytest.mark.parametrize(("statement", "parameters"), PORTABLE_STATEMENTS)
+def test_portable_statement_is_replayed_for_either_release(nodes, statement, parameters):
+    for origin in nodes:
+        assert run_losing_block(origin, statement, parameters) == (SUCCESS, 11)
 
-    assert {(each.sqlstate, *each.rows) for each in outcomes} == {
-        (SUCCESS, (datetime.date(2020, 1, 1),))
-    }
-    connection = cluster.open_connection()
-    assert (
-        fetch_value(connection, "SELECT convert_to(address, 'UTF8') FROM scanners")
-        == b"10.1.2.3/32"
-    )
-    assert fetch_value(connection, "SELECT scan_count FROM scanners") == len(outcomes)
+
+@pytest.mark.parametrize(("statement", "parameters"), OTHER_STATEMENTS)
+def test_other_statement_is_replayed_only_for_the_same_release(nodes, statement, parameters):
+    sequencer, learner = nodes
+    assert run_losing_block(sequencer, statement, parameters) == (SUCCESS, 11)
+    assert run_losing_block(learner, statement, parameters) == ("40001", 10)
+
+
+def test_earlier_release_does_not_replay_under_a_setting_that_it_lacks(create_cluster):
+    cluster = create_cluster(node_count=2)
+    sequencer, learner = start_sequencer_and_learner(cluster, is_sequencer_upgraded=False)
+    sequencer.execute_sql(SCHEMA)
+    statement = f"{INCREMENT}, day = '01/02/2020'"
+
+    assert run_losing_block(learner, statement) == (SUCCESS, 11)
+    assert learner.execute_sql("SELECT day FROM depots") == [(datetime.date(2020, 1, 2),)]
+    assert run_losing_block(learner, statement, setup="SET DateStyle = DMY") == ("40001", 10)
