@@ -4,6 +4,7 @@ import re
 
 import psycopg
 import pytest
+from postgres_row_types import repeat_refused_change
 from psycopg import pq
 
 RETRY_SETTINGS = [
@@ -31,6 +32,7 @@ def run_script(connection_string, statements, setup="", is_extended=False):
             text = statement.encode()
             channel = connection.pgconn
             result = channel.exec_params(text, ()) if is_extended else channel.exec_(text)
+            result = repeat_refused_change(channel, text, result)
             columns = range(result.nfields)
             rows = [[result.get_value(r, c) for c in columns] for r in range(result.ntuples)]
             sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)

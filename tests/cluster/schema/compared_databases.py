@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import psycopg
 from cluster import DEFAULT_TIMEOUT
 from outcomes import SUCCESS
+from postgres_row_types import repeat_refused_change
 from psycopg import pq
 
 USER_SCHEMAS = "SELECT oid FROM pg_namespace WHERE nspname IN ('public', 's')"
@@ -47,8 +48,10 @@ class Database:
     def close(self) -> None:
         self.connection.close()
 
-    def execute_statement(self, statement: str) -> Result:
-        result = self.connection.pgconn.exec_(statement.encode())
+    def execute_statement(self, statement: str, begins_block: bool = False) -> Result:
+        channel = self.connection.pgconn
+        result = channel.exec_(f"{'BEGIN; ' * begins_block}{statement}".encode())
+        result = repeat_refused_change(channel, statement.encode(), result)
         if result.status == pq.ExecStatus.FATAL_ERROR:
             sqlstate = result.error_field(pq.DiagnosticField.SQLSTATE)
             assert sqlstate and not sqlstate.startswith(b"08"), (statement, result.error_message)

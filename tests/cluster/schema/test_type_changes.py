@@ -78,10 +78,9 @@ def test_random_case(shared_cluster: Cluster, databases: Databases, seed: int) -
     history: list[str] = []
     generated = (generate_statement(generator, history) for _ in range(STATEMENT_COUNT))
     for statement in itertools.chain(SETUP, generated):
-        expected = postgres.execute_statement("BEGIN; " + statement)
+        expected = postgres.execute_statement(statement, begins_block=True)
         # A statement outside a block may run online.
-        prefix = "" if expected.sqlstate == SUCCESS else "BEGIN; "
-        actual = quorate.execute_statement(prefix + statement)
+        actual = quorate.execute_statement(statement, begins_block=expected.sqlstate != SUCCESS)
         is_accepted = actual.sqlstate == expected.sqlstate == SUCCESS
         postgres.execute_statement("COMMIT" if is_accepted else "ROLLBACK")
         has_changed_catalog = (

@@ -257,7 +257,7 @@ CREATE TABLE t (a int, b int, c int)
 CREATE FUNCTION g(t) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT $1.c'
 ALTER TABLE t ADD CHECK (g(ROW(1, b, c)) > 0)
 INSERT INTO t VALUES (1,2,3)
-ALTER TABLE t DROP a, ADD d int, ALTER b TYPE bigint, ADD CHECK (g(ROW(b, c, d)) < 10)
+ALTER TABLE t DROP a, ADD d int, ALTER b TYPE bigint, ADD CHECK (g(ROW(b, c, d)) < 10) -- expect 00000
 INSERT INTO t VALUES (1,-1,3) -- expect 23514
 INSERT INTO t VALUES (-1,11,3) -- expect 23514
 INSERT INTO t VALUES (-1,1,30) -- expect 00000
@@ -341,7 +341,7 @@ CREATE VIEW w AS SELECT '(1,2)'::pair
 ALTER TABLE t ADD c required DEFAULT 1
 TABLE v -- expect 23502
 ALTER TYPE pair ALTER ATTRIBUTE a TYPE small
-TABLE w
+TABLE w -- expect (1,2)
 ALTER TYPE pair ALTER ATTRIBUTE b TYPE small
 TABLE w -- expect 23514
 CREATE VIEW nested AS SELECT '{"(1,1)"}'::pair[]
