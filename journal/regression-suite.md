@@ -57,7 +57,7 @@ Of the 107 statements that only PostgreSQL refuses, 21 are its internal errors o
 - Its own limits: a new enum label before its commit, a complex regular expression, `COPY FREEZE` after a savepoint, long headline
   markers, `CONCURRENTLY`, `NOT VALID` and identity columns with partitions, DDL with pending trigger events, `anyarray` statistics.
 - Options that have no effect here: of `VACUUM`, of operator classes and columns, and repeated ones.
-- `ONLY` changes that leave a partition stricter than its parent, and `LATERAL` references to the target of `UPDATE` or `DELETE`.
+- `LATERAL` references to the target of `UPDATE` or `DELETE`.
 - Comparisons of records with different fields, and results whose field types need a cast, which they get.
 - A write to a published partition without a replica identity, if it changes no row.
 - `DROP ROLE` of a role that has only default privileges, which go with it.

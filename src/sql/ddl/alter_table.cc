@@ -105,6 +105,54 @@ void alter_tree_column_types(DdlContext& ddl, const Relation& root,
   }
 }
 
+// The changes that PostgreSQL refuses for a partitioned table. propagate_to_partitions() finds the
+// others that would make a partition differ from it.
+void check_partitioned_table_command(const Relation& table, const Command& command, bool is_only) {
+  const auto reject_foreign_key = [&](const Node* node) {
+    if (node->constraint->contype == PG_QUERY__CONSTR_TYPE__CONSTR_FOREIGN &&
+        (is_only || node->constraint->skip_validation != 0)) {
+      throw_sql_error(SqlState::wrong_object_type,
+                      "a foreign key of the partitioned table \"{}\" cannot be added with {}",
+                      table.name, is_only ? "ONLY" : "NOT VALID");
+    }
+  };
+  const auto reject_only = [&](SqlState sqlstate) {
+    if (is_only && !table.partitioning->partitions.empty()) {
+      throw SqlError(sqlstate, fmt::format("the change must apply to the partitions of \"{}\" too",
+                                           table.name))
+          .with_hint("Omit ONLY.");
+    }
+  };
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddConstraint:
+      return reject_foreign_key(command.def);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AddColumn:
+      if (!table.find_column(command.def->column_def->colname)) {
+        reject_only(SqlState::invalid_table_definition);
+        std::ranges::for_each(QUORATE_NODES(*command.def->column_def, constraints),
+                              reject_foreign_key);
+      }
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint:
+      if (const Constraint* constraint = table.find_constraint(command.name);
+          constraint != nullptr && constraint->kind == ConstraintKind::check) {
+        reject_only(SqlState::invalid_table_definition);
+      }
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropColumn:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_AlterColumnType:
+      if (table.find_column(command.name)) {
+        reject_only(SqlState::invalid_table_definition);
+      }
+      return;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      return reject_only(SqlState::feature_not_supported);
+    default:
+      return;
+  }
+}
+
 [[noreturn]] void throw_unsupported_command(const Command& command, std::string_view object_name) {
   const std::string_view name =
       protobuf_c_enum_descriptor_get_value(&pg_query__alter_table_type__descriptor, command.subtype)
@@ -223,6 +271,11 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
   ddl.get_client().require_unused_relation(*named, "ALTER TABLE");
   for (const Relation* member : list_partition_tree(ddl.catalog, *named)) {
     SchemaSession::from_context(ddl.context).run_deferred_checks(member->oid);
+  }
+  if (named->partitioning) {
+    for (const auto& [phase, command] : commands) {
+      check_partitioned_table_command(*named, *command, statement.relation->inh == 0);
+    }
   }
   ddl.allows_online_change &=
       !named->partitioning ||

@@ -350,7 +350,15 @@ class PartitionUpdater {
   bool replaces_triggers_;
 };
 
-bool has_only_keyword(const Node& statement) {
+// False also for the changes of constraints that reach the partitions in spite of ONLY.
+bool excludes_partitions(const Node& statement) {
+  if (statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+      std::ranges::all_of(QUORATE_NODES(*statement.alter_table_stmt, cmds), [](const Node* node) {
+        return node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DropConstraint ||
+               node->alter_table_cmd->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_AlterConstraint;
+      })) {
+    return false;
+  }
   const PgQuery__RangeVar* range =
       statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT
           ? statement.alter_table_stmt->relation
@@ -508,7 +516,7 @@ void propagate_to_partitions(DdlContext& ddl, const Node& statement) {
     check_partitioned_table(*table);
     for (const PartitionScheme::Partition& partition : table->partitioning->partitions) {
       checked_oids.insert(partition.oid);
-      if (!has_only_keyword(statement)) {
+      if (!excludes_partitions(statement)) {
         PartitionUpdater(ddl, *old_table, *table, partition.oid, replaces_triggers)
             .update_partition();
       }

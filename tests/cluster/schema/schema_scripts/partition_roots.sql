@@ -1,0 +1,33 @@
+-- Changes of a partitioned table with ONLY, and its foreign keys.
+CREATE TABLE depots (id int PRIMARY KEY)
+CREATE TABLE scans (
+    week int NOT NULL, weight int NOT NULL DEFAULT 1, depot int CONSTRAINT known REFERENCES depots,
+    doubled int GENERATED ALWAYS AS (week * 2) STORED,
+    CONSTRAINT positive CHECK (weight > 0), CONSTRAINT once UNIQUE (week, depot))
+    PARTITION BY LIST (week)
+ALTER TABLE scans ADD FOREIGN KEY (weight) REFERENCES depots NOT VALID
+ALTER TABLE ONLY scans ADD FOREIGN KEY (weight) REFERENCES depots
+ALTER TABLE ONLY scans ADD target int REFERENCES depots
+ALTER TABLE ONLY scans ADD note text NOT NULL
+ALTER TABLE ONLY scans ALTER note DROP NOT NULL
+CREATE TABLE scans_1 PARTITION OF scans FOR VALUES IN (1)
+ALTER TABLE scans ADD FOREIGN KEY (weight) REFERENCES depots NOT VALID
+ALTER TABLE scans_1 ADD CONSTRAINT own FOREIGN KEY (weight) REFERENCES depots NOT VALID
+ALTER TABLE ONLY scans ALTER weight DROP NOT NULL
+ALTER TABLE ONLY scans ALTER depot SET NOT NULL
+ALTER TABLE ONLY scans ALTER doubled DROP EXPRESSION
+ALTER TABLE ONLY scans ALTER weight TYPE bigint
+ALTER TABLE ONLY scans DROP CONSTRAINT positive
+ALTER TABLE ONLY scans DROP note
+ALTER TABLE ONLY scans ADD code text
+ALTER TABLE ONLY scans ADD CHECK (weight < 9)
+ALTER TABLE ONLY scans ALTER weight DROP DEFAULT
+ALTER TABLE ONLY scans ALTER CONSTRAINT known DEFERRABLE
+SELECT conrelid::regclass, contype, condeferrable FROM pg_constraint
+    WHERE conrelid IN ('scans'::regclass, 'scans_1'::regclass)
+ALTER TABLE ONLY scans DROP CONSTRAINT known
+ALTER TABLE ONLY scans DROP CONSTRAINT once
+SELECT conrelid::regclass, conname FROM pg_constraint
+    WHERE conrelid IN ('scans'::regclass, 'scans_1'::regclass)
+SELECT attrelid::regclass, attname, attnotnull, atthasdef FROM pg_attribute
+    WHERE attrelid IN ('scans'::regclass, 'scans_1'::regclass) AND attnum > 0 AND NOT attisdropped
