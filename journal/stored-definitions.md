@@ -84,3 +84,17 @@ both releases of a mixed cluster and the conversion (`test_random_views.py`, wit
 PostgreSQL's subtotal rows after [inlining a function](bugs/grouping-sets-matched-casts.md) contradict its
 manual, and [how often it runs a volatile join input](bugs/volatile-input-of-exists-ran-once.md) changes with
 `ANALYZE`. The manual lists both.
+
+## One list of sites
+
+Four places listed the fields that hold definitions: the dependency graph, the search for a column's users, the adaptation to a
+changed row type, and `pg_depend`. Policies, row filters and partition keys were added to some of them, so `DROP COLUMN` would
+have passed a policy. `definition_site.cc` now has the only list, for relations, routines and domains. The consumers that treat
+kinds differently use a `switch` without a default, so a new kind does not compile until it has a form, a drop rule, a rule for
+changes of types, and an address in `pg_depend`.
+
+A new field that nobody adds to that list is not detected. A check through `serialize` would find a new structure with a
+definition, but not a second field in a known one, and C++20 cannot list the fields of a structure. It was not built.
+
+The test of the list found that a trigger's condition recorded the columns of `NEW` but not those of `OLD`. The stored lists of
+earlier releases have that gap, so the graph reads a condition's tree.

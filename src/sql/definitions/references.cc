@@ -18,7 +18,7 @@ class ReferenceCollector final : public TreeVisitor {
       : expanded_table_(expands_whole_row ? table : nullptr),
         expands_whole_row_(expands_whole_row) {
     if (table != nullptr) {
-      relation_oids_[table_range] = table->oid;
+      relation_oids_[table_range] = relation_oids_[old_row_range] = table->oid;
     }
   }
 

@@ -183,15 +183,13 @@ def test_block_passes_removal_of_listed_temporary_table(sessions, statement):
 
 
 @pytest.mark.parametrize("template", ["{}", "DO $$ BEGIN {}; END $$"], ids=["plain", "routine"])
-def test_writer_depends_on_temporary_table_of_other_session(sessions, template):
+def test_merging_block_cannot_write_temporary_table_of_other_session(sessions, template):
     first, second = sessions
     second.execute(TEMPORARY_TABLE)
     (schema_name,) = second.execute("SELECT pg_my_temp_schema()::regnamespace::text").fetchone()
     first.execute("BEGIN; CREATE TABLE a ()")
-    first.execute(template.format(f"INSERT INTO {schema_name}.own VALUES (7)"))
-    second.execute("ALTER TABLE own ADD note text")
-    with pytest.raises(psycopg.errors.SerializationFailure):
-        first.execute("COMMIT")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        first.execute(template.format(f"INSERT INTO {schema_name}.own VALUES (7)"))
 
 
 def test_grant_on_all_tables_misses_no_earlier_commit(sessions):
