@@ -74,8 +74,8 @@ def repeat_refused_change(
         result = channel.exec_(statement)
     if commands and channel.transaction_status == pq.TransactionStatus.INTRANS:
         # The statement fails if one of its indexes cannot be built.
-        if (rebuild := channel.exec_(_RESTORE_OBJECTS)).status != pq.ExecStatus.COMMAND_OK:
-            result = rebuild
+        rebuild = channel.exec_(_RESTORE_OBJECTS)
+        result = result if rebuild.status == pq.ExecStatus.COMMAND_OK else rebuild
     if commands and not is_in_block:
         _run_command(channel, b"COMMIT")
     return result

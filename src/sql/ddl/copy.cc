@@ -370,6 +370,7 @@ std::uint64_t execute_copy(const PgQuery__CopyStmt& statement, std::string_view 
     filter = bind_filter(*statement.where_clause, table, source_text, context);
   }
   context.transaction->require_certification();
+  protect_initial_load(context, table);
   SchemaSession::from_context(context).utility_relations.push_back({table.oid, true});
   return CopyLoader(table, columns, options, std::move(filter), context, client).load_rows();
 }

@@ -289,7 +289,8 @@ class OnlineChange {
       table_oids.push_back(constraint->referenced_table_oid);
     }
     try {
-      wait_for_table_writers(lock_holder, table_oids, WriterExclusionMode::online);
+      wait_for_table_writers(lock_holder, *get_committed_catalog(context_), table_oids,
+                             WriterExclusionMode::online);
     } catch (const std::exception& error) {
       spdlog::info("removing an online schema change beside writers table_oid={} error={:?}",
                    table_oid_, std::string_view(error.what()));
@@ -401,7 +402,8 @@ class OnlineChange {
       // Only a later step knows that the last rows have committed.
       state_ = indexes.empty() ? State::complete : State::pending;
     } else if (std::ranges::all_of(partitions, &ScanPartition::is_finished)) {
-      wait_for_table_writers(*context_.transaction, {&table_oid_, 1}, WriterExclusionMode::online);
+      wait_for_table_writers(*context_.transaction, *context_.catalog, {&table_oid_, 1},
+                             WriterExclusionMode::online);
       CatalogEditor editor(context_);
       store_completed_change(editor, table_oid_, pending_oid_);
       editor.finish();

@@ -50,7 +50,7 @@ void add_publication(Database& database, CatalogEditor& editor, const std::strin
       table_oids.push_back(oid);
     }
   }
-  wait_for_table_writers(*editor.get_context().transaction, table_oids,
+  wait_for_table_writers(*editor.get_context().transaction, catalog, table_oids,
                          WriterExclusionMode::queued);
 }
 

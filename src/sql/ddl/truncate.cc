@@ -13,22 +13,11 @@
 namespace quorate::sql {
 namespace {
 
-// A larger table has removed rows to reclaim, and they would slow the search for a live one.
-constexpr std::uint64_t max_empty_table_size = std::uint64_t{1} << 20U;
-
 void require_truncatable_table(const Relation& table, const StatementContext& context,
                                UtilityClient& client) {
   require_relation_kind(table, RelationKind::table);
   require_privilege(*context.catalog, context.role_oid, table, Privilege::truncate);
   client.require_unused_relation(table, "TRUNCATE");
-}
-
-bool is_empty_table(Transaction& transaction, const Relation& table, ReadIntent intent) {
-  const std::string prefix = make_storage_prefix(table.get_clustered_index().storage_id);
-  return transaction.estimate_range_size({prefix, get_prefix_end(prefix)}) <=
-             max_empty_table_size &&
-         !transaction.scan_prefix(prefix, ScanDirection::forward, {intent, Visibility::latest})
-              .next();
 }
 
 // TRUNCATE must not cascade only because of foreign keys that may yet be removed.
@@ -60,8 +49,14 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
       get_name(*statement.relations[0]->range_var), context.search_path);
   require_truncatable_table(table, context, client);
   Transaction& transaction = *context.transaction;
-  if (!table.referencing_table_oids.empty() || table.partitioning || table.parent_oid != 0 ||
-      !table.triggers.empty() || ChangeCapture::create(table, context) != nullptr ||
+  const auto is_referenced = [](const Relation* ancestor) {
+    return !ancestor->referencing_table_oids.empty();
+  };
+  const auto is_fired = [](const Trigger& trigger) {
+    return trigger.has_event(TriggerEvent::truncate);
+  };
+  if (table.partitioning || std::ranges::any_of(table.triggers, is_fired) ||
+      std::ranges::any_of(list_ancestors(*context.catalog, table), is_referenced) ||
       !is_empty_table(transaction, table, ReadIntent::uncertified)) {
     return false;
   }
@@ -70,8 +65,15 @@ bool try_truncate_empty_table(StatementContext& context, UtilityClient& client,
     transaction.certify_queries();
   }
   require_assumed_role(context);
+  protect_initial_load(context, table);
   lock_table(transaction, table, LockMode::share_row_exclusive);
-  return is_empty_table(transaction, table, ReadIntent::certified);
+  if (!is_empty_table(transaction, table, ReadIntent::certified)) {
+    return false;
+  }
+  SchemaSession::from_context(context).run_deferred_checks(table.oid);
+  // A consumer's copy of the table may have rows.
+  capture_truncation({{table.oid}, is_cascade(statement.behavior)}, context);
+  return true;
 }
 
 std::vector<Oid> list_truncated_tables(StatementContext& context, UtilityClient& client,

@@ -265,12 +265,30 @@ std::vector<Oid> list_changed_tables(DdlContext& ddl) {
   return oids;
 }
 
+// Whether the load of a partition, which a restore does not order before the table's indexes,
+// reads the table.
+bool is_read_by_partitions(const Catalog& catalog, const Relation& table) {
+  return table.partitioning || table.parent_oid != 0 ||
+         std::ranges::any_of(table.referencing_table_oids,
+                             [&](Oid oid) { return catalog.get_relation(oid).parent_oid != 0; });
+}
+
 // These wait for no writer in PostgreSQL, so a client may run them beside its own open block. But
-// a parallel restore comments on a domain's constraint beside its loads.
-bool waits_for_writers(const Node& statement) {
-  return statement.node_case == PG_QUERY__NODE__NODE_COMMENT_STMT
-             ? statement.comment_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT
-             : statement.node_case != PG_QUERY__NODE__NODE_GRANT_STMT;
+// a parallel restore comments on constraints, indexes, triggers and policies beside its loads.
+bool waits_for_writers(const DdlContext& ddl, const Node& statement) {
+  if (statement.node_case != PG_QUERY__NODE__NODE_COMMENT_STMT) {
+    return statement.node_case != PG_QUERY__NODE__NODE_GRANT_STMT;
+  }
+  const PgQuery__ObjectType type = statement.comment_stmt->objtype;
+  if (type == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE || type == PG_QUERY__OBJECT_TYPE__OBJECT_COLUMN) {
+    return false;
+  }
+  const Catalog& catalog = ddl.editor.get_old_catalog();
+  return type == PG_QUERY__OBJECT_TYPE__OBJECT_DOMCONSTRAINT ||
+         std::ranges::any_of(ddl.editor.get_changed_oids(), [&](Oid oid) {
+           const Relation* table = catalog.find_relation(oid);
+           return table != nullptr && is_read_by_partitions(catalog, *table);
+         });
 }
 
 bool is_constraint_validation(const Node* command) {
@@ -469,7 +487,7 @@ class StatementRunner {
     execute(ddl, syntax);
     propagate_to_partitions(ddl, *statement_.node);
     finish_catalog_edit(ddl,
-                        waits_for_writers(*statement_.node)
+                        waits_for_writers(ddl, *statement_.node)
                             ? std::optional(choose_exclusion_mode(ddl, *statement_.node))
                             : std::nullopt,
                         conflicts_with_row_locks(*statement_.node));
@@ -532,8 +550,8 @@ void finish_catalog_edit(DdlContext& ddl, std::optional<WriterExclusionMode> exc
   check_published_tables(ddl);
   preserve_text_definitions(ddl);
   if (exclusion_mode) {
-    wait_for_table_writers(*ddl.context.transaction, list_changed_tables(ddl), *exclusion_mode,
-                           conflicts_with_row_locks);
+    wait_for_table_writers(*ddl.context.transaction, ddl.editor.get_old_catalog(),
+                           list_changed_tables(ddl), *exclusion_mode, conflicts_with_row_locks);
   }
   ddl.editor.finish();
 }

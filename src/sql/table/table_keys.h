@@ -14,7 +14,8 @@ namespace quorate::sql {
   return "\xFF" + encode(table_oid, 0U, 0U);
 }
 
-// For the foreign-key checks that read the table, which LOCK TABLE does not exclude.
+// For the foreign-key checks that read the table and for its initial load, which LOCK TABLE does
+// not exclude.
 [[nodiscard]] inline std::string make_referenced_table_key(Oid table_oid) {
   return "\xFF" + encode(table_oid, 1U, 0U);
 }

@@ -23,18 +23,20 @@ inline void lock_table(Transaction& transaction, const Relation& table, LockMode
 }
 
 // Call before committing a change of these tables' definitions, which would abort the READ
-// COMMITTED blocks that have written or referenced their rows. See journal/write-locks.md.
-inline void wait_for_table_writers(Transaction& transaction, std::span<const Oid> table_oids,
-                                   WriterExclusionMode mode, bool includes_row_locks = false) {
-  std::vector<std::string> keys;
-  for (const Oid oid : table_oids) {
-    keys.insert(keys.end(), {make_table_key(oid), make_referenced_table_key(oid)});
-    if (includes_row_locks) {
-      keys.push_back(make_row_lock_table_key(oid));
-    }
-  }
-  transaction.get_locks().exclude_table_writers(std::move(keys), mode);
-}
+// COMMITTED blocks that have written or referenced their rows, and their initial loads. `catalog`
+// precedes the change. See journal/write-locks.md.
+void wait_for_table_writers(Transaction& transaction, const Catalog& catalog,
+                            std::span<const Oid> table_oids, WriterExclusionMode mode,
+                            bool includes_row_locks = false);
+
+// Whether the table has no row, and too few removed ones to slow that search.
+[[nodiscard]] bool is_empty_table(Transaction& transaction, const Relation& table,
+                                  ReadIntent intent);
+
+// Call before COPY reads its input, after which it cannot be retried. If the table is empty or
+// partitioned, as when a dump is restored, the changes that would abort the load wait for it. The
+// statement runs again if one has come first.
+void protect_initial_load(const StatementContext& context, const Relation& table);
 
 // The latest that this node has applied.
 [[nodiscard]] inline std::shared_ptr<const Catalog> get_committed_catalog(

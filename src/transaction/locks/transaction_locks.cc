@@ -716,6 +716,24 @@ bool TransactionLocks::announce_table_use(std::string key, LockWaitPolicy policy
                            transaction_.snapshot->get_catalog_version();
 }
 
+bool TransactionLocks::acquire_table_use(std::vector<std::string> keys) {
+  std::erase_if(keys, [this](const std::string& key) {
+    const auto entry = table_announcements_.find(key);
+    return (entry != table_announcements_.end() && entry->second.handle->is_granted()) ||
+           is_uncommitted_key(key);
+  });
+  if (keys.empty()) {
+    return true;
+  }
+  const std::shared_ptr<LockHandle> handle =
+      request_lock({{.mode = LockMode::row_exclusive, .intervals = make_intervals(keys)}});
+  for (std::string& key : keys) {
+    table_announcements_.try_emplace(std::move(key), make_table_key_lock(handle));
+  }
+  return transaction_.get_latest_snapshot()->get_catalog_version() ==
+         transaction_.snapshot->get_catalog_version();
+}
+
 void TransactionLocks::lock_range(KeyRange range, std::string_view identity_key, LockMode mode,
                                   LockWaitPolicy policy) {
   LockAcquisition acquisition{{.mode = mode,

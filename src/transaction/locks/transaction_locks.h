@@ -100,6 +100,8 @@ class TransactionLocks {
   // catalog has then changed, so that the statement must be retried.
   [[nodiscard]] bool announce_table_use(std::string key,
                                         LockWaitPolicy policy = LockWaitPolicy::wait);
+  // As announce_table_use(), but waits for the grant, so that no exclusion can pass unnoticed.
+  [[nodiscard]] bool acquire_table_use(std::vector<std::string> keys);
   // Returns false if the lock is unavailable under no_wait.
   bool lock_advisory_key(const std::string& key, LockMode mode, AdvisoryScope scope,
                          LockWaitPolicy policy);
