@@ -74,8 +74,8 @@ template <typename Owner>
 void visit_direct_references(const Owner& owner, ReferenceVisitor visitor);
 
 // The relation whose columns the expressions of the owner read.
-// NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the caller keeps the owner.
 [[nodiscard]] inline const Relation& get_definition_table(const Relation& owner) {
+  // NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the caller keeps the owner.
   return owner;
 }
 [[nodiscard]] inline Relation get_definition_table(const Routine& /*owner*/) {
