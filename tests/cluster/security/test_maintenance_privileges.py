@@ -11,6 +11,9 @@ MAINTENANCE_STATEMENTS = {
     "retype": "ALTER TABLE {owner}.item ALTER id TYPE bigint USING id + 0",
     "add_column": "ALTER TABLE {owner}.item ADD code serial",
     "drop_key": "ALTER TABLE {owner}.item DROP CONSTRAINT item_pkey",
+    "refresh": "REFRESH MATERIALIZED VIEW {owner}.item_key",
+    "attach": "ALTER TABLE {owner}.parcel ATTACH PARTITION {owner}.loose FOR VALUES IN (1)",
+    "exclude": "ALTER TABLE {owner}.loose ADD EXCLUDE (({owner}.get_key(id)) WITH =)",
 }
 
 
@@ -44,7 +47,10 @@ def create_indexed_table(node, action, row_count=3):
                   AS 'BEGIN PERFORM {owner}.run_action(); RETURN number; END';
                 CREATE INDEX ON item (get_key(size));
                 ALTER TABLE item ADD CONSTRAINT is_positive CHECK (get_key(size) > 0) NOT VALID;
-                ALTER TABLE item DROP unused"""
+                ALTER TABLE item DROP unused;
+                CREATE TABLE parcel (id int) PARTITION BY LIST (get_key(id));
+                CREATE TABLE loose AS SELECT 1 AS id;
+                CREATE MATERIALIZED VIEW item_key AS SELECT get_key(id) FROM loose"""
         )
     return owner
 

@@ -1,0 +1,35 @@
+CREATE TABLE orders (id int PRIMARY KEY, customer int);
+INSERT INTO orders SELECT n, n % 3 FROM generate_series(1, 9) n;
+CREATE FUNCTION list_orders(customer_id int) RETURNS SETOF int STABLE
+    BEGIN ATOMIC SELECT id FROM orders WHERE customer = customer_id; END;
+CREATE FUNCTION list_rows() RETURNS TABLE (a int, b int) STABLE BEGIN ATOMIC SELECT * FROM orders WHERE id = 4; END;
+ALTER TABLE orders ADD customer_id int;
+UPDATE orders SET customer_id = customer;
+SELECT * FROM list_orders(1) ORDER BY 1;
+SELECT * FROM list_rows();
+CREATE FUNCTION describe(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'generic' $$;
+CREATE FUNCTION describe_number(n int) RETURNS text RETURN describe(n) || length(n::varchar);
+CREATE FUNCTION describe(int) RETURNS text IMMUTABLE RETURN 'specific';
+CREATE FUNCTION length(varchar) RETURNS int RETURN -1;
+SELECT describe_number(id) FROM orders WHERE id = 1;
+CREATE SCHEMA other;
+CREATE TABLE other.orders AS SELECT 100 AS id, 1 AS customer;
+SET search_path = other, public;
+SELECT * FROM list_orders(1) ORDER BY 1;
+RESET search_path;
+CREATE FUNCTION get_day(moment timestamptz) RETURNS date STABLE SET TimeZone = 'Asia/Tokyo' RETURN moment::date;
+CREATE FUNCTION list_days(moment timestamptz) RETURNS SETOF date STABLE SET TimeZone = 'Asia/Tokyo'
+    BEGIN ATOMIC SELECT moment::date; END;
+CREATE FUNCTION get_path() RETURNS text STABLE SET search_path = other RETURN current_setting('search_path');
+SET TimeZone = 'UTC';
+SELECT get_day('2027-01-10 22:00Z'), get_path(), * FROM list_days('2027-01-10 22:00Z');
+CREATE DOMAIN positive AS int CHECK (VALUE > 0);
+CREATE FUNCTION pass_value(anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION list_value(anyelement) RETURNS SETOF anyelement STABLE LANGUAGE sql AS 'SELECT $1';
+CREATE FUNCTION decrement(n int) RETURNS positive RETURN n - 1;
+CREATE FUNCTION pass_positive(n positive) RETURNS positive RETURN n;
+SELECT pg_typeof(pass_value(id::positive)), pg_typeof(pass_value(id)) FROM orders WHERE id = 1;
+SELECT pg_typeof(value), value FROM list_value(2::positive) value;
+SELECT pg_typeof(decrement(id)), pg_typeof(pass_positive(id)) FROM orders WHERE id = 2;
+SELECT decrement(id) FROM orders WHERE id = 1;
+SELECT pass_positive(id - 1) FROM orders WHERE id = 1;
