@@ -6,6 +6,7 @@
 #include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/published_tables.h"
 #include "sql/ddl/definition_changes.h"
 #include "sql/ddl/drop.h"
@@ -15,6 +16,7 @@
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/table/check_condition.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/index_text_rules.h"
 #include "sql/types/storage_encoding.h"
@@ -107,11 +109,19 @@ void revalidate_checks(DdlContext& ddl, const Relation& old_table,
       continue;
     }
     const StoredDefinition& original = old_table.find_constraint(check.oid)->check_expression;
-    if (may_change_result(
+    if (!may_change_result(
             *load_expression(original, old_table, types::boolean, ddl.context),
             *load_expression(check.check_expression, table, types::boolean, ddl.context))) {
-      std::ignore = process_existing_rows(ddl.context, table, check.oid, {});
+      continue;
     }
+    if (!CheckCondition(table, check, ddl.context).depends_on_session()) {
+      std::ignore = process_existing_rows(ddl.context, table, check.oid, {});
+      continue;
+    }
+    const MaintenanceScope maintenance(ddl.context, table.access.owner);
+    const RetypedCheck retyped(old_table, table, check, ddl.context);
+    visit_existing_rows(ddl.context, table,
+                        [&](const Row& row) { retyped.require_valid_row(row, row, ddl.context); });
   }
 }
 

@@ -28,7 +28,7 @@ void visit_row_expressions(const WritePlan& plan, const CopyRowParser& parser,
     plan.generated_columns->visit_expressions(visit);
   }
   for (const WritePlan::Check& check : plan.checks) {
-    visit(check.expression);
+    visit(check.condition.get_expression());
   }
 }
 

@@ -29,9 +29,29 @@ struct TakeoverRecord {
   void serialize(auto& archive) { archive(count, progress, is_cancelled); }
 };
 
-// Both follow the keys of the partitions.
+// The ValueSettings of the statement that started a change.
+struct SettingsRecord {
+  std::string time_zone_name;
+  ValueSettings settings;
+
+  void serialize(auto& archive) {
+    archive(time_zone_name, settings.extra_float_digits, settings.prints_iso_intervals,
+            settings.date_order, settings.search_configuration_oid);
+    for (double& threshold : settings.similarity_thresholds) {
+      auto bits = std::bit_cast<std::uint64_t>(threshold);
+      archive(bits);
+      threshold = std::bit_cast<double>(bits);
+    }
+  }
+};
+
+// These follow the keys of the partitions.
 std::string make_heartbeat_key(Oid pending_oid) {
   return make_progress_key(pending_oid) + 'h';
+}
+
+std::string make_settings_key(Oid pending_oid) {
+  return make_progress_key(pending_oid) + 's';
 }
 
 std::string make_takeover_key(Oid pending_oid) {
@@ -52,6 +72,21 @@ TakeoverRecord read_takeover_record(Transaction& transaction, Oid pending_oid) {
                                                                 : TakeoverRecord{};
 }
 
+ValueSettings read_change_settings(Transaction transaction, Oid pending_oid) {
+  std::string value;
+  if (!transaction.get(make_settings_key(pending_oid), value)) {
+    return {};
+  }
+  auto record = decode<SettingsRecord>(value);
+  const std::optional<TimeZone> time_zone = TimeZone::find_by_setting(record.time_zone_name);
+  if (!time_zone) {
+    throw_sql_error(SqlState::invalid_parameter_value, "time zone \"{}\" not recognized",
+                    record.time_zone_name);
+  }
+  record.settings.time_zone = *time_zone;
+  return record.settings;
+}
+
 void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) {
   // The end of the change discards its rows, and none may follow.
   transaction.certify_key(make_descriptor_key(table_oid));
@@ -60,6 +95,12 @@ void commit_heartbeat(Transaction& transaction, Oid table_oid, Oid pending_oid) 
 }
 
 }  // namespace
+
+void store_change_settings(Transaction& transaction, Oid pending_oid,
+                           const ValueSettings& settings) {
+  transaction.put(make_settings_key(pending_oid),
+                  encode(SettingsRecord{settings.time_zone.get_name(), settings}));
+}
 
 ChangeSupervisor::ChangeSupervisor(SchemaService& service)
     : service_(service),
@@ -214,6 +255,8 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   if (is_cancelled) {
     remove_online_change(standalone.context, table_oid, pending_oid);
   } else {
+    standalone.evaluation.settings =
+        read_change_settings(service_.get_transaction_manager().begin(), pending_oid);
     run_online_change(standalone.context, table_oid, pending_oid, standalone.memory.get());
   }
 } catch (const std::exception& error) {

@@ -18,11 +18,17 @@
 
 namespace quorate {
 class Snapshot;
-}
+class Transaction;
+}  // namespace quorate
 
 namespace quorate::sql {
 
 class SchemaService;
+struct ValueSettings;
+
+// A node that takes the change over evaluates its CHECK constraints under `settings`.
+void store_change_settings(Transaction& transaction, Oid pending_oid,
+                           const ValueSettings& settings);
 
 // Continues the online changes whose node has failed. Every node runs one. It stores a heartbeat
 // for each slow change that runs on its own node, and takes over a change whose stored progress and

@@ -8,6 +8,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/stored_expression.h"
+#include "sql/table/check_condition.h"
 #include "sql/table/index_cursor.h"
 
 namespace quorate::sql {
@@ -117,11 +118,9 @@ void validate_stored_values(DdlContext& ddl, const Domain& domain, SqlState sqls
 
 void validate_check(DdlContext& ddl, const Domain& domain, Constraint& constraint) {
   const MaintenanceScope maintenance(ddl.context, domain.access.owner);
-  const StandaloneExpression condition = bind_table_expression(
-      constraint.check_expression, ddl.context, domain.make_value_relation(), types::boolean);
+  const CheckCondition condition(domain.make_value_relation(), constraint, ddl.context);
   validate_stored_values(ddl, domain, SqlState::check_violation, [&](const Value& value) {
-    const Value result = condition.evaluate({&value, 1}, *ddl.context.evaluation);
-    return result.is_null() || result.get_bool();
+    return condition.accepts_row({&value, 1}, ddl.context);
   });
   constraint.is_validated = true;
 }

@@ -8,6 +8,7 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/expression.h"
+#include "sql/table/check_condition.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/index_text_rules.h"
@@ -168,11 +169,13 @@ std::optional<std::string> validate_constraint(StatementContext& context, const 
     });
   }
   const MaintenanceScope maintenance(context, table.access.owner);
-  const StandaloneExpression check =
-      bind_table_expression(constraint.check_expression, context, table, types::boolean);
-  return scan_rows(context, table, check.column_positions, step, [&](Row& row, const Cursor&) {
-    require_existing_check(context, table, constraint, check.evaluate(row, *context.evaluation));
-  });
+  const CheckCondition check(table, constraint, context);
+  return scan_rows(context, table, check.get_expression().column_positions, step,
+                   [&](Row& row, const Cursor&) {
+                     if (!check.accepts_row(row, context)) {
+                       throw_existing_check_violation(context, table, constraint);
+                     }
+                   });
 }
 
 // Whether workers, which lack the session and its writes, give the same result, and may repeat it.
@@ -187,9 +190,7 @@ bool can_validate_on_workers(StatementContext& context, const Relation& table,
   if (constraint.kind == ConstraintKind::not_null) {
     return true;
   }
-  const StandaloneExpression check =
-      bind_table_expression(constraint.check_expression, context, table, types::boolean);
-  return check.volatility == Volatility::immutable && !check.root->calls_routine;
+  return !CheckCondition(table, constraint, context).depends_on_session();
 }
 
 // Whether other transactions check `foreign_key` against the parents that this one sees.
@@ -249,11 +250,16 @@ void validate_whole_table(StatementContext& context, const Relation& table,
 
 // Meanwhile, the queries of routines use `old_catalog`, in which the table has all its rows.
 void copy_rows(StatementContext& context, const Catalog& old_catalog, const Relation& old_table,
-               const Relation& new_table, const RowTransform& transform) {
+               const Relation& new_table, std::span<const Constraint> check_constraints,
+               const RowTransform& transform) {
   Progress progress(describe_change(context, old_table, old_table.oid));
   MaintenanceScope maintenance(context, new_table.access.owner);
   const std::shared_ptr<const WritePlan> plan =
       create_write_plan(new_table, ModificationCause::rewrite, context);
+  std::vector<RetypedCheck> checks;
+  for (const Constraint& constraint : check_constraints) {
+    checks.emplace_back(old_table, new_table, constraint, context);
+  }
   StatementModifications modifications;
   ModificationPipeline pipeline(*plan, modifications, context);
   Row new_row(new_table.columns.size());
@@ -267,6 +273,9 @@ void copy_rows(StatementContext& context, const Catalog& old_catalog, const Rela
               }
               if (transform) {
                 maintenance.run_outside([&] { transform(row, new_row); });
+              }
+              for (const RetypedCheck& check : checks) {
+                check.require_valid_row(row, new_row, context);
               }
               pipeline.insert_row(new_row);
             });
@@ -389,24 +398,22 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
     context.transaction->get_deadlines().defer_expiry();
   }
 
-  // A check that calls a routine may read the table, so it waits until that is complete.
+  std::vector<Constraint> row_checks;
   std::vector<Constraint> later_checks;
   std::erase_if(new_table.constraints, [&](const Constraint& constraint) {
     if (constraint.kind != ConstraintKind::check) {
       return false;
     }
-    if (!have_common_column(constraint.columns, changed_columns)) {
-      return true;
+    if (constraint.is_validated && have_common_column(constraint.columns, changed_columns)) {
+      // A check that calls a routine may read the table, so it waits until that is complete.
+      const CheckCondition condition(new_table, constraint, context);
+      (condition.get_expression().root->calls_routine ? later_checks : row_checks)
+          .push_back(constraint);
     }
-    if (constraint.is_validated &&
-        bind_table_expression(constraint.check_expression, context, new_table, types::boolean)
-            .root->calls_routine) {
-      later_checks.push_back(constraint);
-      return true;
-    }
-    return false;
+    return true;
   });
-  copy_rows(context, *old_catalog, old_table, new_table, transform);
+  std::ranges::sort(row_checks, {}, &Constraint::name);
+  copy_rows(context, *old_catalog, old_table, new_table, row_checks, transform);
   const Relation& table = context.catalog->get_relation(new_table.oid);
   const KeyInterval keys = get_index_keys(table.get_clustered_index());
   for (const Constraint& check : later_checks) {

@@ -566,7 +566,13 @@ bool can_change_online(DdlContext& ddl, const Relation& table) {
 }
 
 void schedule_online_change(DdlContext& ddl, Oid table_oid, Oid pending_oid) {
-  TransactionClient* const client = ddl.context.transaction->get_client();
+  Transaction& transaction = *ddl.context.transaction;
+  if (transaction.get_cluster_version() >= ClusterVersion::v6 &&
+      std::ranges::count(ddl.catalog.get_relation(table_oid).constraints, ConstraintKind::check,
+                         &Constraint::kind) > 0) {
+    store_change_settings(transaction, pending_oid, ddl.context.evaluation->settings);
+  }
+  TransactionClient* const client = transaction.get_client();
   SchemaSession::from_context(ddl.context).add_post_commit_task([=](StatementContext& context) {
     try {
       run_online_change(context, table_oid, pending_oid, nullptr, client);

@@ -38,7 +38,7 @@ struct StandaloneExpression {
                                                                const Relation* table,
                                                                StatementContext& context);
 
-// Binds an index key, an index predicate or a CHECK constraint to the columns of a row. Its value
+// Binds a key, an index predicate or a row filter to the columns of a row. Its value
 // depends on no setting of the session that evaluates it.
 [[nodiscard]] StandaloneExpression bind_table_expression(const StoredDefinition& definition,
                                                          StatementContext& context,

@@ -122,7 +122,7 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   if (caller_ == nullptr) {
     runtime_->host->begin_outermost_call();
   }
-  is_in_stored_expression_ = context.evaluation->uses_default_settings ||
+  is_in_stored_expression_ = context.evaluation->is_in_table_definition() ||
                              (caller_ != nullptr && caller_->is_in_stored_expression_);
   const ScopedAssignment innermost(runtime_->activation, this);
   const ScopedAssignment depth(context.routine_depth, context.routine_depth + 1);

@@ -37,6 +37,7 @@ class RoutineCache {
       for (const CompiledPointer& routine : entry->second) {
         if (std::ranges::equal(routine->argument_types, argument_types) &&
             routine->uses_default_settings == context.evaluation->uses_default_settings &&
+            routine->is_in_check == context.evaluation->is_in_check &&
             std::ranges::equal(routine->argument_types, argument_types, {}, &Type::domain_oid,
                                &Type::domain_oid) &&
             std::ranges::equal(routine->argument_types, argument_types, {}, &Type::collation,
@@ -137,6 +138,7 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
       stamp(context),
       argument_types(call_types.begin(), call_types.end()),
       uses_default_settings(context.evaluation->uses_default_settings),
+      is_in_check(context.evaluation->is_in_check),
       program(parse_routine(routine)),
       prepared_fragments_(program.fragments.size()) {
   const CatalogReadRecorder recorder(context, stamp.reads);

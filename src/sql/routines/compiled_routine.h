@@ -45,6 +45,7 @@ class CompiledRoutine {
   Oid trigger_oid = 0;
   // As in EvaluationContext. It decides the search path of the declarations.
   bool uses_default_settings;
+  bool is_in_check;
   Program program;
   std::vector<Type> variable_types;
   std::vector<VariableIndex> argument_variables;

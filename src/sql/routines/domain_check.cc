@@ -1,15 +1,15 @@
+// The constraints of domains, which are users' code too.
+
 #include <absl/container/flat_hash_map.h>
 #include <boost/smart_ptr/make_local_shared.hpp>
 
 #include "sql/analysis/statement_limits.h"
 #include "sql/catalog/domain.h"
-#include "sql/expression/stored_expression.h"
 #include "sql/routines/resolution_stamp.h"
 #include "sql/routines/routine_runtime.h"
-#include "sql/types/user_types.h"
-
-// The constraints of domains, which are users' code too.
+#include "sql/table/check_condition.h"
 #include "sql/types/scoped_assignment.h"
+#include "sql/types/user_types.h"
 
 namespace quorate::sql {
 namespace {
@@ -25,15 +25,14 @@ struct BoundDomain {
     }
     domain = *found;
     for (const Constraint& constraint : domain.constraints) {
-      checks.push_back(bind_table_expression(constraint.check_expression, context,
-                                             domain.make_value_relation(), types::boolean));
+      checks.emplace_back(domain.make_value_relation(), constraint, context);
     }
   }
 
   ResolutionStamp stamp;
   Domain domain;
   // One for each constraint.
-  std::vector<StandaloneExpression> checks;
+  std::vector<CheckCondition> checks;
 };
 
 boost::local_shared_ptr<BoundDomain> load_domain(Oid oid, StatementContext& context) {
@@ -72,8 +71,7 @@ void RoutineRuntime::check_domain_value(const Value& value, Oid domain_oid) {
   }
   check_domain_constraints(value, domain.base_type, *context.evaluation);
   for (std::size_t index = 0; index < bound->checks.size(); ++index) {
-    const Value result = bound->checks[index].evaluate({&value, 1}, *context.evaluation);
-    if (!result.is_null() && !result.get_bool()) {
+    if (!bound->checks[index].accepts_row({&value, 1}, context)) {
       const std::string& name = domain.constraints[index].name;
       throw_violation(
           {SqlState::check_violation,

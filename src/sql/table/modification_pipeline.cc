@@ -309,8 +309,7 @@ void prepare_row(const WritePlan& plan, std::span<Value> row, StatementContext& 
     }
   }
   for (const WritePlan::Check& check : plan.checks) {
-    const Value result = check.expression.evaluate(row, *context.evaluation);
-    if (!result.is_null() && !result.get_bool()) [[unlikely]] {
+    if (!check.condition.accepts_row(row, context)) [[unlikely]] {
       throw_violation(
           context, table,
           {.sqlstate = SqlState::check_violation,

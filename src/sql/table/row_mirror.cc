@@ -101,9 +101,7 @@ RowMirror::RowMirror(const Relation& table, StatementContext& context)
   for (const Constraint& constraint : table_.constraints) {
     if (constraint.kind == ConstraintKind::check && constraint.is_validated &&
         std::ranges::count(constraint.columns, rewrite->position) != 0) {
-      conversion.checks.emplace_back(
-          &constraint,
-          bind_table_expression(constraint.check_expression, context, table_, types::boolean));
+      conversion.checks.emplace_back(table, table_, constraint, context);
     }
   }
 }
@@ -220,9 +218,8 @@ Row RowMirror::convert_row(std::span<const Value> row, StatementContext& context
   if (table_.columns[column].is_not_null) {
     require_existing_values(context, table_, std::span(&column, 1), new_row);
   }
-  for (const auto& [constraint, check] : conversion_->checks) {
-    require_existing_check(context, table_, *constraint,
-                           check.evaluate(new_row, *context.evaluation));
+  for (const RetypedCheck& check : conversion_->checks) {
+    check.require_valid_row(row, new_row, context);
   }
   return new_row;
 }

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "sql/table/check_condition.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/row_codec.h"
 
@@ -53,7 +54,7 @@ class RowMirror {
     StandaloneExpression expression;
     // That of the statement which started the rewrite.
     EvaluationContext evaluation;
-    std::vector<std::pair<const Constraint*, StandaloneExpression>> checks;
+    std::vector<RetypedCheck> checks;
   };
 
   [[nodiscard]] KeyState read_key_state(std::span<const Value> row, Transaction& transaction) const;

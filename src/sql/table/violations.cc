@@ -41,16 +41,14 @@ void require_existing_values(StatementContext& context, const Relation& table,
   }
 }
 
-void require_existing_check(StatementContext& context, const Relation& table,
-                            const Constraint& constraint, const Value& result) {
-  if (!result.is_null() && !result.get_bool()) {
-    throw_violation(
-        context, table,
-        {.sqlstate = SqlState::check_violation,
-         .message = fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
-                                constraint.name, table.name),
-         .constraint_name = constraint.name});
-  }
+void throw_existing_check_violation(StatementContext& context, const Relation& table,
+                                    const Constraint& constraint) {
+  throw_violation(
+      context, table,
+      {.sqlstate = SqlState::check_violation,
+       .message = fmt::format(R"(check constraint "{}" of relation "{}" is violated by some row)",
+                              constraint.name, table.name),
+       .constraint_name = constraint.name});
 }
 
 std::string describe_columns(const Relation& table, std::span<const ColumnIndex> columns,

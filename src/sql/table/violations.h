@@ -26,11 +26,11 @@ struct Violation {
                                   Violation violation);
 
 // Both report the violations of a row that a schema change finds. The first requires that
-// `columns` are not NULL, the second that the `result` of a CHECK is not false.
+// `columns` are not NULL.
 void require_existing_values(StatementContext& context, const Relation& table,
                              std::span<const ColumnIndex> columns, std::span<const Value> row);
-void require_existing_check(StatementContext& context, const Relation& table,
-                            const Constraint& constraint, const Value& result);
+[[noreturn]] void throw_existing_check_violation(StatementContext& context, const Relation& table,
+                                                 const Constraint& constraint);
 
 // "(a, b)=(1, 2)". `values` has one element per element of `columns`.
 [[nodiscard]] std::string describe_columns(const Relation& table,

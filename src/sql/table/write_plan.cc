@@ -46,9 +46,8 @@ std::shared_ptr<const WritePlan> create_write_plan(const Relation& table, Modifi
     plan.generated_columns.emplace(table, generated_columns, context);
   }
   for (const Constraint& constraint : table.constraints) {
-    if (constraint.kind == ConstraintKind::check && (changes_rows || constraint.is_validated)) {
-      plan.checks.push_back({&constraint, bind_table_expression(constraint.check_expression,
-                                                                context, table, types::boolean)});
+    if (constraint.kind == ConstraintKind::check && changes_rows) {
+      plan.checks.push_back({&constraint, CheckCondition(table, constraint, context)});
     }
   }
   // PostgreSQL tests them in name order.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "sql/table/check_condition.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/exclusion_check.h"
 #include "sql/table/foreign_keys.h"
@@ -33,7 +34,7 @@ enum class ModificationCause : std::uint8_t {
 struct WritePlan {
   struct Check {
     const Constraint* constraint;
-    StandaloneExpression expression;
+    CheckCondition condition;
   };
 
   // Keeps `table` alive.

@@ -107,6 +107,8 @@ class EvaluationContext {
   // Read them through get_settings().
   ValueSettings settings;
   bool uses_default_settings = false;
+  // Set while a CHECK constraint is evaluated, which keeps `settings`.
+  bool is_in_check = false;
   // Differs whenever any setting of the session may differ.
   std::uint64_t settings_version = 0;
   WallTime transaction_time;
@@ -130,6 +132,9 @@ class EvaluationContext {
     static const ValueSettings default_settings;
     return uses_default_settings ? default_settings : settings;
   }
+
+  // Whether an index expression, a generated column or a CHECK constraint is evaluated.
+  [[nodiscard]] bool is_in_table_definition() const { return uses_default_settings || is_in_check; }
 
   // Makes `service`, which must outlive its use, available to the functions that another module
   // registers. Null removes it.

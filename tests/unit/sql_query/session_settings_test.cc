@@ -1,4 +1,4 @@
-// Whatever a table stores or enforces is the same for all sessions, whatever their settings.
+// Whatever a table stores is the same for all sessions. A CHECK follows their settings.
 
 #include <gmock/gmock.h>
 
@@ -66,11 +66,13 @@ TEST_P(SessionSettingsTest, IndexPredicateIsTheSameForAllSessions) {
   EXPECT_THAT(run_sql("EXECUTE find"), ElementsAre("1"));
 }
 
-TEST_P(SessionSettingsTest, CheckIsTheSameForAllSessions) {
+TEST_P(SessionSettingsTest, CheckFollowsTheSettings) {
   run_sql("INSERT INTO t VALUES (1)");
-  EXPECT_EQ(try_sql("ALTER TABLE t ADD CHECK ({0} = '{2}')").status, "ERROR 23514");
-  run_sql("ALTER TABLE t ADD CHECK ({0} = '{1}')");
+  EXPECT_EQ(try_sql("ALTER TABLE t ADD CHECK ({0} = '{1}')").status, "ERROR 23514");
+  run_sql("ALTER TABLE t ADD CHECK ({0} = '{2}')");
   run_sql("INSERT INTO t VALUES (2)");
+  run_sql("RESET ALL");
+  EXPECT_EQ(try_sql("INSERT INTO t VALUES (3)").status, "ERROR 23514");
 }
 
 TEST_P(SessionSettingsTest, GeneratedValueIsTheSameForAllSessions) {

@@ -53,6 +53,7 @@ class SessionHost final : public SettingsHost {
     settings.change_settings(/*is_local=*/true,
                              [&](Settings& changed) { apply_routine_settings(changed, routine); });
     const ScopedAssignment override_defaults(context_.evaluation->uses_default_settings, false);
+    const ScopedAssignment leave_check(context_.evaluation->is_in_check, false);
     const TransactionSettings::Checkpoint applied = settings.create_checkpoint();
     const ScopedAssignment is_read_only(
         context_.is_read_only, context_.is_read_only || session_.transaction.is_read_only());

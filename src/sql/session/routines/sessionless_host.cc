@@ -34,15 +34,18 @@ void SessionlessHost::run_with_settings(const Routine& routine,
                                         absl::FunctionRef<void()> run_body) {
   EvaluationContext& evaluation = *context_.evaluation;
   Settings settings = get_settings();
+  // A takeover has these settings of its statement, but no others.
+  settings.value_settings = evaluation.settings;
   apply_routine_settings(settings, routine);
   const std::vector<std::string> schema_names = expand_search_path(settings, routine);
   const ScopedAssignment search_path(context_.search_path, schema_names);
   const ScopedAssignment call_settings(call_settings_, &std::as_const(settings));
   const ScopedAssignment value_settings(evaluation.settings, settings.value_settings);
+  const bool keeps_settings = routine.settings.empty() && !has_fixed_search_path(routine);
   const ScopedAssignment override_defaults(evaluation.uses_default_settings,
-                                           evaluation.uses_default_settings &&
-                                               routine.settings.empty() &&
-                                               !has_fixed_search_path(routine));
+                                           evaluation.uses_default_settings && keeps_settings);
+  const ScopedAssignment leave_check(evaluation.is_in_check,
+                                     evaluation.is_in_check && keeps_settings);
   run_body();
 }
 

@@ -20,11 +20,12 @@ bool SettingsHost::is_setting_off(std::string_view name) const {
 }
 
 bool SettingsHost::has_fixed_search_path(const Routine& routine) const {
-  return context_.evaluation->uses_default_settings && routine.volatility == Volatility::immutable;
+  return context_.evaluation->is_in_table_definition() &&
+         routine.volatility == Volatility::immutable;
 }
 
 void SettingsHost::apply_routine_settings(Settings& settings, const Routine& routine) const {
-  // In an index or a constraint, the clauses override the defaults rather than the session.
+  // In an index or a generated column, the clauses override the defaults rather than the session.
   if (context_.evaluation->uses_default_settings) {
     settings.value_settings = {};
   }

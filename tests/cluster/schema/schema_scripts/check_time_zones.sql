@@ -1,0 +1,23 @@
+-- A CHECK follows the settings of its writer. 22:00 in Chicago is the next day in UTC.
+SET TimeZone = 'America/Chicago';
+CREATE TABLE scans (id int PRIMARY KEY, scanned_at timestamptz, day date CHECK (day = scanned_at::date));
+INSERT INTO scans VALUES (1, '2027-01-10 22:00', '2027-01-10');
+INSERT INTO scans VALUES (2, '2027-01-10 22:00', '2027-01-11');
+UPDATE scans SET scanned_at = '2027-01-10 23:00';
+INSERT INTO scans VALUES (1) ON CONFLICT (id) DO UPDATE SET day = '2027-01-11';
+ALTER TABLE scans ADD CHECK (extract(hour FROM scanned_at) = 23);
+ALTER TABLE scans ADD CHECK (extract(hour FROM scanned_at) = 5);
+CREATE DOMAIN evening AS timestamptz CHECK (extract(hour FROM VALUE) >= 18);
+CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+CREATE TABLE shifts (start evening, day date CHECK (day = get_day(start)));
+INSERT INTO shifts VALUES ('2027-01-10 22:00', '2027-01-10');
+INSERT INTO shifts VALUES ('2027-01-10 22:00', '2027-01-11');
+INSERT INTO shifts VALUES ('2027-01-10 13:00', '2027-01-10');
+ALTER DOMAIN evening ADD CHECK (extract(hour FROM VALUE) = 22);
+ALTER TABLE shifts ADD CHECK (get_day(start) = '2027-01-10');
+SET TimeZone = 'UTC';
+INSERT INTO scans VALUES (3, '2027-01-10 23:00', '2027-01-10');
+UPDATE scans SET id = 4 WHERE id = 1;
+INSERT INTO shifts VALUES ('2027-01-10 22:00', '2027-01-10');
+SELECT id, day FROM scans ORDER BY id;
+SELECT start FROM shifts ORDER BY start;
