@@ -49,6 +49,12 @@ class EffectSet {
     }
   }
 
+  [[nodiscard]] static constexpr EffectSet make_full() {
+    EffectSet effects;
+    effects.bits_ = UINT32_MAX;
+    return effects;
+  }
+
   [[nodiscard]] constexpr bool contains(Effect effect) const {
     return EffectSet{effect}.is_subset_of(*this);
   }
@@ -57,6 +63,10 @@ class EffectSet {
   }
   constexpr EffectSet& operator|=(EffectSet other) {
     bits_ |= other.bits_;
+    return *this;
+  }
+  constexpr EffectSet& operator&=(EffectSet other) {
+    bits_ &= other.bits_;
     return *this;
   }
   friend constexpr EffectSet operator|(EffectSet left, EffectSet right) { return left |= right; }

@@ -2,6 +2,7 @@
 
 #include "sql/analysis/bound_names.h"
 #include "sql/analysis/query_analyzer.h"
+#include "sql/context/identity_scope.h"
 
 namespace quorate::sql {
 namespace {
@@ -50,7 +51,7 @@ auto run_with_bound_names(StatementContext& context, const AnalysisOptions& opti
   }
   const std::vector<std::string> schema_names =
       options.bound_names->expand_search_path(*context.catalog);
-  const ScopedAssignment search_path(context.search_path, schema_names);
+  const IdentityScope search_path(context, {.search_path = schema_names});
   return analyze();
 }
 

@@ -179,8 +179,8 @@ std::string get_last_identifier(std::string_view text) try {
 BoundNameScope::BoundNameScope(StatementContext& context, const BoundNames* bound_names,
                                std::string_view name)
     : schema_names_(prefer_bound_schemas(context, bound_names, name)),
-      search_path_(context.search_path,
-                   bound_names != nullptr ? SearchPath(schema_names_) : context.search_path) {}
+      search_path_(context, bound_names != nullptr ? IdentityChange{.search_path = schema_names_}
+                                                   : IdentityChange{}) {}
 
 std::vector<const Routine*> list_bound_routines(QualifiedName name, const BoundNames* bound_names,
                                                 const StatementContext& context) {

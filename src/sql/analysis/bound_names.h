@@ -10,9 +10,9 @@
 
 #include "sql/analysis/resolved_query.h"
 #include "sql/catalog/catalog.h"
+#include "sql/context/identity_scope.h"
 #include "sql/context/statement_context.h"
 #include "sql/parser/nodes.h"
-#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 
@@ -75,7 +75,7 @@ class BoundNameScope {
 
  private:
   std::vector<std::string> schema_names_;
-  ScopedAssignment<SearchPath> search_path_;
+  IdentityScope search_path_;
 };
 
 // `widened` is the statement `bound`, analyzed with copied_column_prefixes. True if it stores or

@@ -11,11 +11,11 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/comparison.h"
 #include "sql/types/field_similarity.h"
-#include "sql/types/scoped_assignment.h"
 #include "sql/types/user_types.h"
 #include "sql/types/value_io.h"
 
@@ -289,10 +289,10 @@ ResolvedPtr Coercer::coerce_exactly(const ResolvedPtr& expression, Type type) {
 }
 
 Value Coercer::parse_literal(const ResolvedExpression& literal, const Cast& cast) {
-  const ScopedAssignment role(context_.role_oid,
-                              options_.is_stored() && is_object_name_type(cast.target_type)
-                                  ? administrator_role_oid
-                                  : context_.role_oid);
+  const IdentityScope role(
+      context_, {.role_oid = options_.is_stored() && is_object_name_type(cast.target_type)
+                                 ? administrator_role_oid
+                                 : context_.role_oid});
   try {
     const bool is_bound = options_.bound_names != nullptr && is_object_name_type(cast.target_type);
     const BoundNameScope bound_name(
@@ -326,9 +326,8 @@ ResolvedPtr Coercer::read_literal(const ResolvedPtr& literal, const Cast& cast) 
   const bool has_fields = is_composite_or_its_array(type);
   if (has_fields && options_.literal_context == nullptr) {
     // A malformed literal is an error even if no row evaluates it.
-    if (auto* session = context_.evaluation->find_service<SchemaSession>();
-        session != nullptr && !options_.is_stored()) {
-      const ScopedAssignment unchecked(session->checks_domains, false);
+    if (context_.evaluation->find_service<SchemaSession>() != nullptr && !options_.is_stored()) {
+      const IdentityScope unchecked(context_, {.checks_domains = false});
       std::ignore = parse_literal(*literal, cast);
     }
     return make_resolved(ResolvedKind::cast, type, {literal});

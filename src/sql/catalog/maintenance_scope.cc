@@ -10,6 +10,10 @@
 namespace quorate::sql {
 namespace {
 
+// The cursors of a routine end with its call.
+constexpr EffectLimit maintenance_limit{{Effect::routine_call, Effect::session_object},
+                                        "maintenance"};
+
 // Nobody can cancel work without a client. Its routines may take this long per call on average,
 constexpr std::chrono::milliseconds max_mean_call_duration{100};
 // and exceed that by this much in total.
@@ -29,9 +33,10 @@ MaintenanceScope::MaintenanceScope(StatementContext& context, Oid owner_oid)
                  ? outer_runner_.capture_session()
                  : SessionImage()),
       outer_routine_depth_(context.routine_depth),
-      role_oid_(owner_oid),
-      defining_role_oid_(owner_oid),
-      search_path_(image_.search_path) {
+      identity_(context, {.role_oid = owner_oid,
+                          .defining_role_oid = owner_oid,
+                          .search_path = image_.search_path,
+                          .effect_limit = maintenance_limit}) {
   const EvaluationContext& outer = *context.evaluation;
   EvaluationContext& evaluation = restricted_evaluation_;
   evaluation.settings = outer.settings;
@@ -52,22 +57,22 @@ MaintenanceScope::MaintenanceScope(StatementContext& context, Oid owner_oid)
   };
   evaluation.set_service(&session_);
   evaluation.set_service(this);
-  exchange_state();
+  exchange_services();
 }
 
 void MaintenanceScope::run_outside(absl::FunctionRef<void()> body) {
+  const auto exchange_state = [this] {
+    exchange_services();
+    identity_.exchange_identity();
+  };
   exchange_state();
-  const absl::Cleanup restrict_again = [this] { exchange_state(); };
+  const absl::Cleanup restrict_again = exchange_state;
   body();
 }
 
-void MaintenanceScope::exchange_state() {
+void MaintenanceScope::exchange_services() {
   std::swap(context_.evaluation, evaluation_);
-  std::swap(context_.role_oid, role_oid_);
-  std::swap(context_.defining_role_oid, defining_role_oid_);
-  std::swap(context_.search_path, search_path_);
   session_.exchange_routine_runner(runner_);
-  context_.resolution_epoch = 0;
 }
 
 void MaintenanceScope::begin_routine_call() {
@@ -89,12 +94,6 @@ void MaintenanceScope::charge_routine_time() {
     throw_sql_error(SqlState::query_canceled,
                     "a function in work without a client took {} s more than {} ms per call",
                     max_excess_duration.count(), max_mean_call_duration.count());
-  }
-}
-
-void reject_in_maintenance(const StatementContext& context, std::string_view action) {
-  if (context.evaluation->find_service<MaintenanceScope>() != nullptr) {
-    throw_unsupported_in_context(fmt::format("{} in a function that maintenance calls", action));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 
 namespace quorate::sql {
 
@@ -17,7 +18,7 @@ class MaintenanceScope {
   MaintenanceScope(StatementContext& context, Oid owner_oid);
   MaintenanceScope(const MaintenanceScope&) = delete;
   MaintenanceScope& operator=(const MaintenanceScope&) = delete;
-  ~MaintenanceScope() { exchange_state(); }
+  ~MaintenanceScope() { exchange_services(); }
 
   // Runs `body`, which evaluates an expression of the statement itself, in the statement's state.
   void run_outside(absl::FunctionRef<void()> body);
@@ -33,7 +34,7 @@ class MaintenanceScope {
   bool requires_whole_search_path = false;
 
  private:
-  void exchange_state();
+  void exchange_services();
   // Throws 57014 once the routines have exceeded their time.
   void charge_routine_time();
 
@@ -48,12 +49,7 @@ class MaintenanceScope {
   // The state that is not in effect.
   EvaluationContext* evaluation_ = &restricted_evaluation_;
   std::unique_ptr<RoutineRunner> runner_;
-  Oid role_oid_;
-  Oid defining_role_oid_;
-  std::span<const std::string> search_path_;
+  IdentityScope identity_;
 };
-
-// Throws 0A000, which no handler catches, if `context` is in a MaintenanceScope.
-void reject_in_maintenance(const StatementContext& context, std::string_view action);
 
 }  // namespace quorate::sql

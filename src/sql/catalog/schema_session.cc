@@ -184,7 +184,7 @@ void SchemaSession::run_selected_checks(absl::FunctionRef<bool(const DeferredChe
       check.run_check(context_);
       continue;
     }
-    check.firing_number = ++fired_trigger_count;
+    check.firing_number = ++savepoint_state.fired_trigger_count;
     const auto fire_trigger = check.run_check;
     fire_trigger(context_);
   }
@@ -195,7 +195,7 @@ bool SchemaSession::has_deferred_triggers() const {
 }
 
 RoutineRunner& SchemaSession::get_routine_runner() const {
-  if (!allows_user_code) [[unlikely]] {
+  if (!context_.permits_effect(Effect::routine_call)) [[unlikely]] {
     throw_unsupported_in_context("calling a routine in this context");
   }
   if (routine_runner_ == nullptr) [[unlikely]] {
@@ -233,7 +233,7 @@ RecordShape SchemaSession::find_record_shape(Oid type_oid) const {
 }
 
 void SchemaSession::check_domain_value(const Value& value, Oid domain_oid) const {
-  if (checks_domains) {
+  if (context_.checks_domains) {
     get_routine_runner().check_domain_value(value, domain_oid);
   }
 }
@@ -268,9 +268,9 @@ void SchemaSession::finish_rollback() {
   }
   sequence_reset_counts.clear();
   has_put_type_or_role = false;
-  type_change_count = 0;
-  constraint_timing.defers_all.reset();
-  constraint_timing.defers_named.clear();
+  savepoint_state.type_change_count = 0;
+  savepoint_state.constraint_timing.defers_all.reset();
+  savepoint_state.constraint_timing.defers_named.clear();
   first_freed_oid = std::exchange(first_uncommitted_oid_, {});
   if (first_freed_oid) {
     forget_uncommitted_enums(nullptr);
@@ -287,7 +287,8 @@ void SchemaSession::finish_rollback_to(WritePosition savepoint) {
     return check.write_position.write_count > savepoint.write_count;
   });
   for (DeferredCheck& check : deferred_checks_) {
-    check.firing_number = check.firing_number > fired_trigger_count ? 0 : check.firing_number;
+    check.firing_number =
+        check.firing_number > savepoint_state.fired_trigger_count ? 0 : check.firing_number;
     if (check.completion_position.value_or(savepoint).write_count > savepoint.write_count) {
       check.completion_position.reset();
     }

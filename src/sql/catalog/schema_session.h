@@ -34,6 +34,15 @@ struct ConstraintTiming {
   }
 };
 
+// What a savepoint copies from a SchemaSession, and a rollback to it assigns again.
+struct SavepointState {
+  ConstraintTiming constraint_timing;
+  std::uint64_t fired_trigger_count = 0;
+  // The new labels of enums, and the fields of a user-defined type that existing row types have
+  // gained.
+  std::uint32_t type_change_count = 0;
+};
+
 // A check of a foreign key, or the firing of a constraint trigger.
 struct DeferredCheck {
   Oid constraint_oid = 0;
@@ -45,7 +54,7 @@ struct DeferredCheck {
   // Where it passed before a schema change, after which its keys may no longer fit the table.
   std::optional<WritePosition> completion_position;
   bool is_trigger = false;
-  // SchemaSession::fired_trigger_count as of the trigger's firing, or zero before that.
+  // SavepointState::fired_trigger_count as of the trigger's firing, or zero before that.
   std::uint64_t firing_number = 0;
   // The nesting depth of the call of run_selected_checks() that has selected it, or zero.
   int selection_depth = 0;
@@ -116,7 +125,7 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   }
   [[nodiscard]] SchemaService& get_service() const { return service_; }
   [[nodiscard]] StatementContext& get_context() const { return context_; }
-  // Throws 0A000 unless allows_user_code.
+  // Throws 0A000 unless the context permits Effect::routine_call.
   [[nodiscard]] RoutineRunner& get_routine_runner() const;
   // For MaintenanceScope. A null runner is created when it is needed.
   void exchange_routine_runner(std::unique_ptr<RoutineRunner>& runner) {
@@ -149,18 +158,11 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   std::set<std::uint64_t> rolled_back_enum_ids;
   // The lowest OID that the previous transaction's rollback freed. Others may have taken it since.
   std::optional<Oid> first_freed_oid;
-  // The session restores these three before finish_rollback_to(). The first counts the new labels
-  // of enums, and the fields of a user-defined type that existing row types have gained.
-  std::uint32_t type_change_count = 0;
-  ConstraintTiming constraint_timing;
-  std::uint64_t fired_trigger_count = 0;
+  // Restore it before finish_rollback_to().
+  SavepointState savepoint_state;
   // Whether the transaction has put a descriptor other than a routine's or a schema's, even before
   // a rollback to a savepoint.
   bool has_put_type_or_role = false;
-  // Whether routines and the constraints of domains may run.
-  bool allows_user_code = true;
-  // False while the index entry of a stored row is computed again.
-  bool checks_domains = true;
   // Those of the running utility statements. The routines that they call must not change them.
   std::vector<RelationUse> utility_relations;
   // For a context without a session: that of the statement for which it works.

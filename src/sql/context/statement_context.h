@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "runtime/fiber.h"
+#include "sql/context/execution_identity.h"
 #include "sql/types/evaluation_context.h"
 
 namespace quorate {
@@ -32,27 +33,13 @@ struct QueryMemoryPool {
 
 // What planning and running a statement use. The session owns everything that it points to, keeps
 // one context per connection, and updates it before each statement. Not thread-safe.
-struct StatementContext {
+struct StatementContext : ExecutionIdentity {
   Transaction* transaction = nullptr;
   // The schema as of `transaction`, including its own DDL.
   const Catalog* catalog = nullptr;
   const FunctionRegistry* functions = nullptr;
   // Its check_interrupts callback yields the fiber, and throws on cancellation or timeout.
   EvaluationContext* evaluation = nullptr;
-  Oid role_oid = 0;
-  // Zero for work that has no session, whose catalog has the objects of all databases.
-  Oid database_oid = 0;
-  // The role that became role_oid through SET ROLE, or zero.
-  Oid assuming_role_oid = 0;
-  // The argument of that SET ROLE, which role_oid may no longer be.
-  Oid assumed_role_oid = 0;
-  // Nonzero while a referential action has replaced role_oid with a table's owner: the role that
-  // runs the statement.
-  Oid calling_role_oid = 0;
-  // Nonzero within a SECURITY DEFINER routine: its owner, who replaces the session's current role.
-  Oid defining_role_oid = 0;
-  // Nonzero in the worker of a subscription.
-  Oid subscription_oid = 0;
   // The routines that are running.
   std::uint32_t routine_depth = 0;
   // Only a statement at this routine_depth is confirmed.
@@ -62,8 +49,6 @@ struct StatementContext {
   std::uint64_t resolution_epoch = 0;
   // Nonzero while a CatalogEditor exists, and different after each of its changes.
   std::uint64_t catalog_edit_id = 0;
-  // Schema names, with "$user" already replaced. pg_catalog is implicit.
-  std::span<const std::string> search_path;
   // A writing plan then fails with 25006.
   bool is_read_only = false;
   // The client sees the results before the commit.

@@ -276,7 +276,7 @@ void CatalogEditor::put_descriptor(StoredDescriptor descriptor) {
             .with_detail(fmt::format("Its column \"{}\" is being rewritten.",
                                      old_relation->column_rewrite->column.name));
       }
-      SchemaSession::from_context(context_).type_change_count +=
+      SchemaSession::from_context(context_).savepoint_state.type_change_count +=
           has_new_user_typed_field(*old_relation, *relation) ? 1 : 0;
       renew_text_rules(context_, *old_relation, *relation);
       cancel_invalid_reclustering(*old_relation, *relation);

@@ -250,8 +250,7 @@ void ChangeSupervisor::run_takeover(Oid table_oid, Oid pending_oid, Oid role_oid
   set_thread_name("schema-change");
   spdlog::info("{} online schema change table_oid={} oid={}",
                is_cancelled ? "removing" : "resuming", table_oid, pending_oid);
-  StandaloneContext standalone(service_, [&] { throw_if_stopping(); });
-  standalone.context.role_oid = role_oid;
+  StandaloneContext standalone(service_, [&] { throw_if_stopping(); }, {.role_oid = role_oid});
   if (is_cancelled) {
     remove_online_change(standalone.context, table_oid, pending_oid);
   } else {

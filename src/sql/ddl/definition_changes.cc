@@ -5,6 +5,7 @@
 #include "sql/analysis/bound_names.h"
 #include "sql/analysis/tree_codec.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/expression/stored_expression.h"
 #include "sql/parser/parser.h"
@@ -135,7 +136,7 @@ ResolvedPtr reanalyze_expression(const ResolvedExpression& expression, const Rel
   AnalysisOptions options = make_definition_options(context, {});
   options.bound_names = &bound_names;
   // The constants were checked when they were stored, and a check may run another role's code.
-  const ScopedAssignment unchecked(SchemaSession::from_context(context).checks_domains, false);
+  const IdentityScope unchecked(context, {.checks_domains = false});
   return analyze_standalone_expression(*parse_expression(text).node, site, context, options);
 }
 

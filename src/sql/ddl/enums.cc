@@ -142,7 +142,7 @@ void alter_enum(DdlContext& ddl, const PgQuery__AlterEnumStmt& statement,
   if (keyword == PG_QUERY__TOKEN__TO) {
     preserve_body_literals(ddl.editor);
   } else {
-    ++SchemaSession::from_context(ddl.context).type_change_count;
+    ++SchemaSession::from_context(ddl.context).savepoint_state.type_change_count;
   }
 }
 

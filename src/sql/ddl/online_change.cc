@@ -488,13 +488,10 @@ class OnlineChange {
   void run_workers(std::span<const std::size_t> indexes) {
     SchemaService& service = session_.get_service();
     const EvaluationContext evaluation = *context_.evaluation;
-    const SessionImage session_image = session_.get_routine_runner().capture_session();
+    const WorkerOrigin origin(context_);
     const auto run_worker = [&](std::size_t task_index, const BackgroundTasks& tasks) {
       WorkerClient client(tasks);
-      StandaloneContext worker(service, [&] { tasks.check_cancellation(); });
-      worker.context.role_oid = context_.role_oid;
-      worker.session.inherited_session = session_image;
-      worker.evaluation.settings = evaluation.settings;
+      StandaloneContext worker(service, [&] { tasks.check_cancellation(); }, origin);
       OnlineChange change(worker.context, table_oid_, pending_oid_, worker.memory.get(), &client);
       change.lock_timeout_ = lock_timeout_;
       change.progress_ = progress_;

@@ -121,9 +121,8 @@ bool try_build_provisional_index(DdlContext& ddl, const Relation& table, const I
   ddl.context.transaction->record_effect(Effect::separate_commit);
   // The build reads later snapshots than that entry, so its errors need no confirmation.
   ddl.context.is_snapshot_current = true;
-  StandaloneContext builder(service, ddl.context.evaluation->check_interrupts);
-  builder.context.role_oid = ddl.context.role_oid;
-  builder.session.inherited_session = session.get_routine_runner().capture_session();
+  StandaloneContext builder(service, ddl.context.evaluation->check_interrupts,
+                            WorkerOrigin(ddl.context));
   run_online_change(builder.context, table.oid, index.oid, builder.memory.get(),
                     ddl.context.transaction->get_client(),
                     &ddl.context.transaction->get_locks().get_session());

@@ -47,7 +47,7 @@ void drop_with_dependents(StatementContext& context, std::span<const Oid> schema
   finish_catalog_edit(ddl, WriterExclusionMode::queued, /*conflicts_with_row_locks=*/true);
 }
 
-void commit_schema_removal(SchemaService& service, std::vector<Oid> oids, bool allows_user_code,
+void commit_schema_removal(SchemaService& service, std::vector<Oid> oids, EffectLimit effect_limit,
                            const std::function<void()>& check_interrupts) {
   // Other nodes' schema changes could win every attempt that takes no lock.
   for (bool takes_lock = false;; takes_lock = true) {
@@ -61,10 +61,10 @@ void commit_schema_removal(SchemaService& service, std::vector<Oid> oids, bool a
                                            LockWaitPolicy::wait);
         std::ignore = transaction.refresh_snapshot();
       }
-      StandaloneContext standalone(service, check_interrupts);
+      StandaloneContext standalone(
+          service, check_interrupts,
+          {.role_oid = administrator_role_oid, .effect_limit = effect_limit});
       standalone.context.transaction = &transaction;
-      standalone.context.role_oid = administrator_role_oid;
-      standalone.session.allows_user_code = allows_user_code;
       standalone.session.refresh_catalog();
       std::erase_if(
           oids, [&](Oid oid) { return standalone.context.catalog->find_schema(oid) == nullptr; });
@@ -90,7 +90,8 @@ std::optional<std::string> try_drop_schemas(SchemaService& service, const std::v
   std::ranges::transform(oids, std::back_inserter(job_names), make_job_name);
   try {
     service.get_job_attempts().run_attempt(job_names, [&] {
-      commit_schema_removal(service, oids, /*allows_user_code=*/oids.size() == 1, check_interrupts);
+      commit_schema_removal(service, oids, oids.size() == 1 ? EffectLimit() : no_user_code,
+                            check_interrupts);
     });
     return std::nullopt;
   } catch (const LockError& error) {
@@ -262,7 +263,7 @@ void try_drop_temporary_schema(StatementContext& context) try {
   SchemaService& service = SchemaSession::from_context(context).get_service();
   const std::shared_ptr<const Catalog> catalog = get_committed_catalog(context);
   if (const Schema* schema = find_own_schema(*catalog, context)) {
-    commit_schema_removal(service, {schema->oid}, /*allows_user_code=*/false,
+    commit_schema_removal(service, {schema->oid}, no_user_code,
                           [&] { context.check_interrupts(); });
   }
 } catch (const SqlError& error) {

@@ -157,7 +157,7 @@ void set_constraint_timing(const PgQuery__ConstraintsSetStmt& statement,
                            StatementContext& context) {
   SchemaSession& session = SchemaSession::from_context(context);
   const bool is_deferred = statement.deferred != 0;
-  ConstraintTiming& timing = session.constraint_timing;
+  ConstraintTiming& timing = session.savepoint_state.constraint_timing;
   if (statement.n_constraints == 0) {
     timing = {.defers_all = is_deferred};
   }

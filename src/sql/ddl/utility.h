@@ -61,9 +61,6 @@ class UtilityClient {
     return 0;
   }
 
-  // Calls `run`, then discards its changes of the session's settings.
-  virtual void preserve_settings(absl::FunctionRef<void()> run) { run(); }
-
   // Validates `command` and applies it to a Role::settings.
   virtual void edit_role_settings(std::map<std::string, std::string>& /*settings*/,
                                   const PgQuery__VariableSetStmt& /*command*/) {

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "sql/catalog/temporary_schema.h"
+#include "sql/context/identity_scope.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/stored_definition.h"
@@ -57,7 +58,7 @@ QueryPtr analyze_view_query(DdlContext& ddl, const Node& select, const Relation*
 // has reached the view `view_oid`.
 bool expands_to_view(const ResolvedQuery& query, Oid view_oid, DdlContext& ddl) {
   // The policies of whichever role reads the view are no part of it.
-  const ScopedAssignment role(ddl.context.role_oid, administrator_role_oid);
+  const IdentityScope role(ddl.context, {.role_oid = administrator_role_oid});
   PlanBody body;
   QueryLowering lowering(ddl.context, body, ddl.source_text);
   lowering.lower_query(query);

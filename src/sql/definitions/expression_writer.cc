@@ -99,8 +99,9 @@ bool is_printed_as_call(const ResolvedExpression& expression) {
 ExpressionWriter::ExpressionWriter(StatementContext& context, SqlStyle style)
     : context_(context),
       style_(style),
-      search_path_(context.search_path,
-                   style >= SqlStyle::portable ? SearchPath() : context.search_path),
+      search_path_(context, style >= SqlStyle::portable
+                                ? IdentityChange{.search_path = SearchPath()}
+                                : IdentityChange{}),
       default_settings_(context.evaluation->uses_default_settings,
                         style >= SqlStyle::portable || context.evaluation->uses_default_settings) {}
 

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/types/scoped_assignment.h"
 
@@ -74,7 +75,7 @@ class ExpressionWriter {
   bool try_write_keyword_call(const ResolvedExpression& call);
   void write_value_function(const ResolvedExpression& function);
 
-  ScopedAssignment<std::span<const std::string>> search_path_;
+  IdentityScope search_path_;
   ScopedAssignment<bool> default_settings_;
 };
 

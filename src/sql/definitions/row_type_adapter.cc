@@ -5,9 +5,9 @@
 
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/types/row_conformer.h"
-#include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -176,7 +176,8 @@ void RowTypeAdapter::adapt_cast(ResolvedExpression& cast) {
     // Release 0.4.0 stored the text of a literal.
     try {
       // The checks may call functions of another role.
-      const ScopedAssignment unchecked(SchemaSession::from_context(context_).checks_domains, false);
+      const IdentityScope unchecked(SchemaSession::from_context(context_).get_context(),
+                                    {.checks_domains = false});
       cast = *make_resolved_constant(
           parse_text_value(operand.value.get_string(), cast.type, *context_.evaluation), cast.type);
     } catch (const SqlError& error) {

@@ -13,12 +13,14 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/catalog/version_3_system_tables.h"
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/join_alias_repair.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/catalog_types.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 #include "transaction/transaction.h"
@@ -70,7 +72,7 @@ class Version3Rules final : public StoredTextRules {
     const Value names = is_array_type(type)
                             ? parse_text_value(text, get_array_type(types::text), evaluation_)
                             : Value::from_string(text);
-    const ScopedAssignment role(context_.role_oid, administrator_role_oid);
+    const IdentityScope role(context_, {.role_oid = administrator_role_oid});
     std::vector<Value> objects;
     for (const Value& name : is_array_type(type) ? names.get_elements() : std::span(&names, 1)) {
       const std::vector<Oid> oids =
@@ -113,7 +115,7 @@ class Version3Rules final : public StoredTextRules {
 
   void collect_relations(std::set<Oid>& oids, std::string_view name) const {
     for (const auto& [schema_oid, schema] : catalog_.get_schemas()) {
-      const ScopedAssignment search_path(context_.search_path, SearchPath(&schema->name, 1));
+      const IdentityScope search_path(context_, {.search_path = SearchPath(&schema->name, 1)});
       if (const std::optional<Oid> oid = find_referenced_oid(name, types::regclass, evaluation_)) {
         oids.insert(*oid);
       }

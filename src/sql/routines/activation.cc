@@ -7,6 +7,7 @@
 #include "sql/analysis/statement_limits.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/context/value_log.h"
 #include "sql/routines/condition_names.h"
 #include "sql/types/scoped_assignment.h"
@@ -166,15 +167,11 @@ void run_as_routine(RoutineRuntime& runtime, const Routine& routine,
       runtime.host->update_search_path();
     }
   };
-  const absl::Cleanup restore_role = [&, role_oid = context.role_oid,
-                                      defining_role_oid = context.defining_role_oid] {
-    context.defining_role_oid = defining_role_oid;
-    context.role_oid = is_definer ? role_oid : context.role_oid;
-    update_search_path();
-  };
-  if (is_definer) {
-    context.role_oid = context.defining_role_oid = routine.access.owner;
-  }
+  const absl::Cleanup restore_search_path = update_search_path;
+  const Oid owner_oid = routine.access.owner;
+  const IdentityScope definer(
+      context, is_definer ? IdentityChange{.role_oid = owner_oid, .defining_role_oid = owner_oid}
+                          : IdentityChange{});
   update_search_path();
   runtime.host->run_with_settings(routine, action);
 }

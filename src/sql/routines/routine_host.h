@@ -32,7 +32,7 @@ struct WaitBehavior {
   }
 };
 
-// What routines need from a client's session, or from its substitute in a MaintenanceScope.
+// What routines need from a client's session, or from its substitute in work without one.
 class RoutineHost {
  public:
   struct Command {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/context/value_log.h"
 #include "sql/planner/plan_body.h"
@@ -112,10 +111,7 @@ void RoutineRuntime::require_write_access(bool is_volatile) const {
   if (context.catalog_edit_id != 0) {
     throw_unsupported_in_context("writing in a function that a schema change calls");
   }
-  reject_in_maintenance(context, "writing");
-  if (context.transaction->is_replay()) {
-    throw_unsupported_in_context("writing in a function that a replay calls");
-  }
+  context.require_effect(Effect::write, "writing");
   if (needs_savepoint_ != nullptr) {
     *needs_savepoint_ = true;
     throw_unsupported_in_context("writing without a savepoint");

@@ -12,12 +12,14 @@
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/parser/tokens.h"
 #include "sql/routines/compiled_routine.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/types/row_conformer.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
 #include "sql/types/value_io.h"
 
@@ -80,7 +82,7 @@ std::optional<AnalyzedBody> try_analyze_body(const Routine& routine, StatementCo
 // The text of each literal that means its value in every session. A literal that is read as
 // several types, with different texts, is omitted.
 std::map<int, std::string> format_literals(const NameRecord& names, StatementContext& context) {
-  const ScopedAssignment search_path(context.search_path, SearchPath());
+  const IdentityScope search_path(context, {.search_path = SearchPath()});
   const ScopedAssignment default_settings(context.evaluation->uses_default_settings, true);
   std::map<int, std::set<std::string>> variants;
   std::set<int> plain_locations;
@@ -222,7 +224,7 @@ std::vector<Type> list_row_types(const Node& node, const BoundNames& names,
 // the body has used since then has all its columns.
 void add_redirected_relations(BoundNames& names, const Node& statement, StatementContext& context) {
   const std::vector<std::string> schema_names = names.expand_search_path(*context.catalog);
-  const ScopedAssignment search_path(context.search_path, schema_names);
+  const IdentityScope search_path(context, {.search_path = schema_names});
   const auto add_relations = [&](const Node& node) {
     for (const Type type : list_row_types(node, names, context)) {
       const Relation* relation = context.catalog->find_relation(get_scalar_type(type).oid);
@@ -316,7 +318,7 @@ RecordShape bind_standard_body(Routine& routine, StatementContext& context) {
     }
   }
   AnalyzedBody body = [&] {
-    const ScopedAssignment search_path(context.search_path, schema_names);
+    const IdentityScope search_path(context, {.search_path = schema_names});
     return analyze_body(routine, context);
   }();
   for (const QueryPtr& statement : body.statements) {

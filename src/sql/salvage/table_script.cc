@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/catalog/database.h"
+#include "sql/context/identity_scope.h"
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
 #include "sql/salvage/offline_database.h"
@@ -64,9 +65,9 @@ absl::StatusOr<std::uint64_t> write_table_script(Storage& storage,
   SchemaSession& session = SchemaSession::from_context(context);
   session.select_database(context.catalog->resolve_database(options.database_name).oid);
   session.refresh_catalog();
-  context.role_oid = administrator_role_oid;
-  // Types are then printed with their schemas.
-  context.search_path = {};
+  // Without a search path, types are printed with their schemas.
+  const IdentityScope administrator(
+      context, {.role_oid = administrator_role_oid, .search_path = SearchPath()});
   TableName source(options.table_name);
   source.schema = source.schema.empty() ? "public" : source.schema;
   std::vector<std::string> columns;

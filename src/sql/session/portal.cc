@@ -92,7 +92,8 @@ void Portal::record_visible_types(const StatementContext& statement_context) {
       !statement->plan->body) {
     return;
   }
-  type_change_count = SchemaSession::from_context(statement_context).type_change_count;
+  type_change_count =
+      SchemaSession::from_context(statement_context).savepoint_state.type_change_count;
   if (statement->plan->body->has_record_from_routine) {
     next_oid = statement_context.catalog->get_header().next_oid;
   }

@@ -90,7 +90,7 @@ struct Portal {
   std::uint64_t lock_position = 0;
   // The values that its routines have returned may have any type with a lower OID.
   Oid next_oid = 0;
-  // Its values may reflect that many of the changes in SchemaSession::type_change_count.
+  // Its values may reflect that many of the changes in SavepointState::type_change_count.
   std::uint32_t type_change_count = 0;
   // See PreparedStatement.
   bool has_unconfirmed_types = false;

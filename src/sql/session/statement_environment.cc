@@ -77,7 +77,7 @@ void StatementEnvironment::use_settings(std::shared_ptr<const Settings> settings
   }
   context_.is_replica = settings_->is_replica;
   context_.allows_row_security = settings_->allows_row_security;
-  if (context_.calling_role_oid == 0 && context_.defining_role_oid == 0) {
+  if (!context_.has_replaced_role()) {
     context_.role_oid = settings_->get_current_role_oid();
   }
   context_.assuming_role_oid = settings_->role_oid != 0 ? settings_->session_role_oid : 0;

@@ -65,12 +65,6 @@ class SessionUtilityClient final : public UtilityClient {
   std::size_t count_database_sessions(Oid database_oid, bool terminates_sessions) override {
     return sql::count_database_sessions(session_, database_oid, terminates_sessions);
   }
-  void preserve_settings(absl::FunctionRef<void()> run) override {
-    TransactionSettings& settings = session_.transaction.get_settings();
-    const TransactionSettings::Checkpoint checkpoint = settings.create_checkpoint();
-    run();
-    settings.roll_back_to(checkpoint);
-  }
   void edit_role_settings(std::map<std::string, std::string>& settings,
                           const PgQuery__VariableSetStmt& command) override {
     apply_to_role_settings(session_, command, settings);

@@ -9,9 +9,7 @@ namespace quorate::sql {
 
 Subtransaction::Subtransaction(SessionState& session)
     : settings_(session.transaction.get_settings().create_checkpoint()),
-      constraint_timing_(session.environment.get_schema().constraint_timing),
-      fired_trigger_count_(session.environment.get_schema().fired_trigger_count),
-      type_change_count_(session.environment.get_schema().type_change_count),
+      schema_state_(session.environment.get_schema().savepoint_state),
       portal_count_(session.portals.get_created_count()),
       listen_command_count_(session.listener ? session.listener->get_command_count() : 0) {
   if (Transaction* attempt = session.transaction.find_attempt()) {
@@ -54,9 +52,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
     session.listener->roll_back_to(listen_command_count_);
   }
   SchemaSession& schema = session.environment.get_schema();
-  schema.constraint_timing = constraint_timing_;
-  schema.fired_trigger_count = fired_trigger_count_;
-  schema.type_change_count = type_change_count_;
+  schema.savepoint_state = schema_state_;
   if (Transaction* attempt = session.transaction.find_attempt()) {
     Savepoint savepoint = savepoint_;
     savepoint.lock_position = std::max(find_kept_lock_position(session), min_lock_position);
@@ -67,7 +63,7 @@ void Subtransaction::restore_state(SessionState& session, UndoMethod undo_writes
     // values another meaning. No command can continue a portal that has failed.
     session.portals.close_portals_if([&](const Portal& portal) {
       return !portal.has_failed && !portal.is_held &&
-             (portal.type_change_count > type_change_count_ ||
+             (portal.type_change_count > schema_state_.type_change_count ||
               (portal.next_oid != 0 &&
                portal.next_oid > session.environment.get_catalog().get_header().next_oid));
     });

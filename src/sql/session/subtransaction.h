@@ -44,9 +44,7 @@ class Subtransaction {
 
   Savepoint savepoint_;
   TransactionSettings::Checkpoint settings_;
-  ConstraintTiming constraint_timing_;
-  std::uint64_t fired_trigger_count_;
-  std::uint32_t type_change_count_;
+  SavepointState schema_state_;
   // The portals that the session had ever created.
   std::uint64_t portal_count_;
   std::uint32_t listen_command_count_;

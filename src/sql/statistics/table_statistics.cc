@@ -4,9 +4,9 @@
 #include <random>
 
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/expression/expression.h"
 #include "sql/expression/stored_expression.h"
-#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -85,7 +85,7 @@ Value evaluate_or_null(const StandaloneExpression& expression, std::span<const V
 TableStatistics collect_statistics(const Relation& table, const SamplingEffort& effort,
                                    StatementContext& context) {
   // Any reader samples, with its own role and in its own session.
-  const ScopedAssignment no_user_code(SchemaSession::from_context(context).allows_user_code, false);
+  const IdentityScope restricted(context, {.effect_limit = no_user_code});
   const auto expressions = bind_index_expressions(table, context);
   const std::size_t column_count = table.columns.size();
   const RowDecoder decoder(table, list_all_columns(table));

@@ -3,13 +3,21 @@
 #include "transaction/transaction_manager.h"
 
 namespace quorate::sql {
+namespace {
+
+constexpr EffectLimit subscription_limit{
+    {Effect::routine_call, Effect::write, Effect::sequence_assignment}, "a subscription"};
+
+}  // namespace
 
 WorkerSession::WorkerSession(const WorkerSetup& setup)
-    : setup_(setup), standalone_(setup.service, setup.check_interrupts) {
+    : setup_(setup),
+      standalone_(setup.service, setup.check_interrupts,
+                  {.role_oid = setup.subscription.access.owner,
+                   .subscription_oid = setup.subscription.oid,
+                   .effect_limit = subscription_limit}) {
   standalone_.session.select_database(setup.database_oid);
-  standalone_.context.role_oid = setup.subscription.access.owner;
   standalone_.context.is_replica = true;
-  standalone_.context.subscription_oid = setup.subscription.oid;
 }
 
 void WorkerSession::begin_transaction(const std::shared_ptr<const Snapshot>* snapshot) {

@@ -7,6 +7,7 @@
 
 #include "sql/catalog/catalog_store.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/expression/plan_node.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/index_cursor.h"
@@ -17,7 +18,6 @@
 #include "sql/table/violations.h"
 #include "sql/table/write_plan.h"
 #include "sql/types/comparison.h"
-#include "sql/types/scoped_assignment.h"
 #include "transaction/locks/transaction_locks.h"
 
 namespace quorate::sql {
@@ -340,7 +340,7 @@ EventQueue defer_events(EventQueue events, StatementModifications& statement,
       event->kind = EventKind::deferred_trigger;
     }
     if (!is_deferrable(event->foreign_key) || get_action(*event) != ReferentialAction::no_action ||
-        !session.constraint_timing.is_deferred(*event->foreign_key->constraint)) {
+        !session.savepoint_state.constraint_timing.is_deferred(*event->foreign_key->constraint)) {
       due_events.push_event(*event, context);
     } else if (find_orphan(*event, context)) {
       defer_check(std::move(*event), session);
@@ -387,8 +387,8 @@ class ActionRunner {
 
   void run_action(const ForeignKeyEvent& event) {
     // The defaults and checks are the owner's code, which must not get the caller's privileges.
-    const ScopedAssignment caller(context_.calling_role_oid, context_.role_oid);
-    const ScopedAssignment owner(context_.role_oid, event.foreign_key->child->access.owner);
+    const IdentityScope owner(context_, {.role_oid = event.foreign_key->child->access.owner,
+                                         .calling_role_oid = context_.role_oid});
     const Constraint& constraint = *event.foreign_key->constraint;
     const bool deletes =
         action_ == ReferentialAction::cascade && event.kind == EventKind::parent_deleted;
@@ -471,7 +471,7 @@ class ActionRunner {
                     .apply(event.new_key[index], *context_.evaluation);
     }
     if (action_ == ReferentialAction::set_default) {
-      const ScopedAssignment owner(context_.role_oid, root_.table->access.owner);
+      const IdentityScope owner(context_, {.role_oid = root_.table->access.owner});
       Row root_row(root_.table->columns.size());
       defaults_.complete_row(root_row, *context_.evaluation);
       for (std::size_t index = 0; index < constraint.columns.size(); ++index) {

@@ -8,6 +8,7 @@
 #include "sql/catalog/database_locale.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/schema_session.h"
+#include "sql/context/identity_scope.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/expression/expression.h"
 #include "sql/functions/collated_functions.h"
@@ -16,7 +17,6 @@
 #include "sql/table/row_codec.h"
 #include "sql/table/token_index.h"
 #include "sql/types/comparison.h"
-#include "sql/types/scoped_assignment.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {
@@ -32,11 +32,10 @@ auto encode_existing_row(EvaluationContext& context, const auto& encode) {
       throw;
     }
   }
-  SchemaSession& session = context.get_service<SchemaSession>();
-  StatementContext& statement = session.get_context();
+  StatementContext& statement = context.get_service<SchemaSession>().get_context();
   // No function may store a value while the constraints are off.
   const MaintenanceScope maintenance(statement, statement.role_oid);
-  const ScopedAssignment unchecked(session.checks_domains, false);
+  const IdentityScope unchecked(statement, {.checks_domains = false});
   return encode(*statement.evaluation);
 }
 

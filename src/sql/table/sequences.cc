@@ -9,7 +9,6 @@
 #include "common/random.h"
 #include "runtime/fiber.h"
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/catalog/temporary_schema.h"
@@ -187,7 +186,7 @@ const Relation& resolve_sequence(const StatementContext& context, std::int64_t o
 }
 
 void require_writable(const StatementContext& context, std::string_view function_name) {
-  reject_in_maintenance(context, function_name);
+  context.require_effect(Effect::sequence_assignment, function_name);
   if (context.is_read_only) {
     throw_sql_error(SqlState::read_only_sql_transaction,
                     "cannot execute {}() in a read-only transaction", function_name);

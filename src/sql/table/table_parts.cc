@@ -48,7 +48,7 @@ void process_table_parts(
   const Transaction reader = transaction.fork_reader(nullptr);
   const std::shared_ptr<const Catalog> catalog = context.catalog->make_shared_copy();
   const EvaluationContext evaluation = *context.evaluation;
-  const Oid role_oid = context.role_oid;
+  const WorkerOrigin origin(context);
   const auto process_part = [&](const RangeSplitter::Part& part,
                                 WorkerClient* client) -> PartCompletion {
     if (client == nullptr) {
@@ -58,11 +58,9 @@ void process_table_parts(
       throw WorkerRefusalError();
     }
     Transaction worker_reader = reader.fork_reader(client);
-    StandaloneContext worker(service, [client] { client->check_cancellation(); });
+    StandaloneContext worker(service, [client] { client->check_cancellation(); }, origin);
     worker.context.transaction = &worker_reader;
     worker.context.catalog = catalog.get();
-    worker.context.role_oid = role_oid;
-    worker.evaluation.settings = evaluation.settings;
     worker.evaluation.transaction_time = evaluation.transaction_time;
     worker.evaluation.statement_time = evaluation.statement_time;
     const EvaluationScope scope(worker.evaluation);

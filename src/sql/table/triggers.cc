@@ -244,7 +244,7 @@ bool StatementTriggers::try_defer_queued_trigger() {
   const auto [operation, trigger, old_row, new_row] = read_event(deferral_position_);
   SchemaSession& session = SchemaSession::from_context(context_);
   if (trigger == nullptr || !trigger->is_deferrable ||
-      !session.constraint_timing.is_deferred(*trigger)) {
+      !session.savepoint_state.constraint_timing.is_deferred(*trigger)) {
     return false;
   }
   defer_trigger(operation->plan->relation->oid, trigger->oid, operation->event, old_row, new_row,

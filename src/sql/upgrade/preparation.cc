@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/context/identity_scope.h"
 #include "sql/upgrade/deadline_verification.h"
 #include "sql/upgrade/index_verification.h"
 
@@ -90,7 +91,7 @@ void commit_preparation_step(StatementContext& context) {
   }
   CatalogEditor editor(context);
   for (const auto& [oid, table] : tables) {
-    context.role_oid = table->access.owner;
+    const IdentityScope owner(context, {.role_oid = table->access.owner});
     request_index_verification(context, *table);
     if (table->expiry) {
       suspend_expiry(context, editor, *table);

@@ -4,6 +4,7 @@
 
 #include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/context/identity_scope.h"
 #include "sql/ddl/catalog_editor.h"
 #include "sql/definitions/indexed_routines.h"
 #include "sql/definitions/name_mentions.h"
@@ -51,7 +52,7 @@ ConversionProgress activate_rules(StatementContext& context) {
     if (std::ranges::none_of(table->indexes, &Index::has_expressions)) {
       continue;
     }
-    context.role_oid = table->access.owner;
+    const IdentityScope owner(context, {.role_oid = table->access.owner});
     for (const IndexEntryEncoder& encoder : bind_valid_indexes(context, *table)) {
       if (calls_size_formatter(context, *table, encoder.get_index())) {
         outdated_index_oids.push_back(encoder.get_index().oid);

@@ -13,6 +13,7 @@
 #include "sql/catalog/job_attempts.h"
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/upgrade_keys.h"
+#include "sql/context/identity_scope.h"
 #include "sql/upgrade/deadline_verification.h"
 #include "sql/upgrade/definition_conversion.h"
 #include "sql/upgrade/index_verification.h"
@@ -185,7 +186,7 @@ bool UpgradeService::commit_verification_step(CommitHistory& history, std::size_
   if (key.starts_with(unverified_index_prefix) &&
       schema_service_.get_job_attempts().is_suspended(job_name)) {
     // This ends the verification of a function's index without reading a row.
-    standalone.session.allows_user_code = false;
+    const IdentityScope restricted(standalone.context, {.effect_limit = no_user_code});
     commit_index_step(standalone.context, key);
     return true;
   }

@@ -55,10 +55,11 @@ struct Environment {
   FunctionRegistry functions = make_builtin_registry();
   EvaluationContext evaluation;
   std::vector<std::string> search_path = {"public"};
-  StatementContext context{.functions = &functions,
-                           .evaluation = &evaluation,
-                           .role_oid = administrator_role_oid,
-                           .search_path = search_path};
+  StatementContext context{{.role_oid = administrator_role_oid, .search_path = search_path},
+                           /*transaction=*/nullptr,
+                           /*catalog=*/nullptr,
+                           &functions,
+                           &evaluation};
   NodeSchemaService schema_service{database.get_transaction_manager(), make_session_features()};
   SchemaSession schema_session{schema_service, context};
 };

@@ -103,7 +103,7 @@ std::optional<std::string> StatementReplayer::execute_commands(
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
     if (statement.text == immediate_constraints_text) {
-      environment->get_schema().constraint_timing = {.defers_all = false};
+      environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
       continue;
     }
     if (!statement.settings.empty()) {

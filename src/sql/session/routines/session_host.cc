@@ -7,7 +7,6 @@
 #include <spdlog/spdlog.h>
 
 #include "sql/catalog/catalog_store.h"
-#include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
@@ -15,9 +14,8 @@
 #include "sql/routines/write_classification.h"
 #include "sql/session/cursor_commands.h"
 #include "sql/session/notifications/notification_commands.h"
-#include "sql/session/routines/maintenance_host.h"
+#include "sql/session/routines/sessionless_host.h"
 #include "sql/session/routines/settings_host.h"
-#include "sql/session/routines/subscription_host.h"
 #include "sql/session/session_state.h"
 #include "sql/session/settings/setting_commands.h"
 #include "sql/session/statement_runner.h"
@@ -228,21 +226,13 @@ class SessionHost final : public SettingsHost {
   std::uint64_t unnamed_cursor_count_ = 0;
 };
 
-std::unique_ptr<RoutineHost> create_routine_host(StatementContext& context) {
-  if (auto* session = context.evaluation->find_service<SessionState>()) {
-    return std::make_unique<SessionHost>(*session);
-  }
-  if (context.subscription_oid != 0 &&
-      context.evaluation->find_service<MaintenanceScope>() == nullptr) {
-    return create_subscription_host(context);
-  }
-  return create_maintenance_host(context);
-}
-
 }  // namespace
 
 std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) {
-  return std::make_unique<RoutineRuntime>(context, create_routine_host(context));
+  auto* session = context.evaluation->find_service<SessionState>();
+  return std::make_unique<RoutineRuntime>(context, session != nullptr
+                                                       ? std::make_unique<SessionHost>(*session)
+                                                       : create_sessionless_host(context));
 }
 
 }  // namespace quorate::sql

@@ -223,8 +223,7 @@ void set_setting(SessionState& session, std::string_view setting_name,
       name, value ? *value : find_setting_value(*session.startup_settings, name).value_or(""));
   check_memory_for_settings_copy(session);
   if (name == "role" || name == "session_authorization") {
-    if (const StatementContext& context = session.environment.get_context();
-        context.calling_role_oid != 0 || context.defining_role_oid != 0) {
+    if (session.environment.get_context().has_replaced_role()) {
       throw_sql_error(
           SqlState::insufficient_privilege,
           "cannot set parameter \"{}\" within a security-definer function or a referential action",
