@@ -65,6 +65,7 @@ class UserAccumulator final : public Accumulator {
           aggregate.final_oid,
           std::span(types).first(aggregate.has_final_arguments ? types.size() : 1), context);
     }
+    transition_.authorizing_role_oid = final_.authorizing_role_oid = routine.access.owner;
     arguments_.resize(types.size());
     awaits_first_value_ = !aggregate.initial_state;
     if (aggregate.initial_state) {

@@ -158,6 +158,8 @@ struct ResolvedFunction {
   // Lowering assigns these two: the collation of the arguments, and the database's locale.
   CollationId collation;
   DatabaseLocale locale;
+  // If nonzero, this role needs EXECUTE on a routine instead of its caller.
+  Oid authorizing_role_oid = 0;
 
   // Calls a scalar function or operator, applying strictness.
   [[nodiscard]] Value evaluate(std::span<const Value> arguments, EvaluationContext& context) const {

@@ -83,7 +83,7 @@ Activation::Activation(RoutineRuntime& runtime, CompiledPointer routine)
 Activation::Activation(RoutineRuntime& runtime, const ResolvedFunction& function,
                        std::span<const Value> arguments)
     : Activation(runtime, load_routine(function.definition->routine_oid, function.argument_types,
-                                       nullptr, runtime.context)) {
+                                       nullptr, runtime.context, function.authorizing_role_oid)) {
   for (std::size_t index = 0; const VariableIndex variable : routine_->argument_variables) {
     if (const Value& argument = arguments[index++];
         routine_->routine.parameters[variable].is_input()) {

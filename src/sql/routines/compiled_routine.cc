@@ -29,6 +29,7 @@ constexpr std::size_t max_routine_variant_count = 16;
 
 class RoutineCache {
  public:
+  // The routine, and the trigger or the role that authorizes the call, or zero.
   using Key = std::pair<Oid, Oid>;
 
   CompiledPointer find_routine(Key key, std::span<const Type> argument_types,
@@ -311,9 +312,11 @@ CompiledPointer try_compile_block(const Node& statement, StatementContext& conte
 }
 
 CompiledPointer load_routine(Oid oid, std::span<const Type> argument_types,
-                             const TriggerCall* trigger, StatementContext& context) {
+                             const TriggerCall* trigger, StatementContext& context,
+                             Oid authorizing_role_oid) {
   static thread_local RoutineCache cache;
-  const RoutineCache::Key key{oid, trigger != nullptr ? trigger->trigger.oid : 0};
+  const RoutineCache::Key key{oid,
+                              trigger != nullptr ? trigger->trigger.oid : authorizing_role_oid};
   if (CompiledPointer cached = cache.find_routine(key, argument_types, context)) [[likely]] {
     return cached;
   }
@@ -328,7 +331,9 @@ CompiledPointer load_routine(Oid oid, std::span<const Type> argument_types,
     }
     // Work without a client has no role.
     if (trigger == nullptr && context.role_oid != public_role_oid) {
-      require_privilege(*context.catalog, context.role_oid, routine);
+      require_privilege(*context.catalog,
+                        authorizing_role_oid != 0 ? authorizing_role_oid : context.role_oid,
+                        routine);
     }
     compiled = boost::make_local_shared<CompiledRoutine>(routine, argument_types, trigger, context);
   }

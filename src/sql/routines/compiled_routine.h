@@ -85,8 +85,10 @@ void run_as_routine(RoutineRuntime& runtime, const Routine& routine,
 [[nodiscard]] CompiledPointer try_compile_block(const PgQuery__Node& statement,
                                                 StatementContext& context);
 
-// Uses this thread's cache. Checks the privilege to call the routine, unless a trigger does.
+// Uses this thread's cache. Checks the privilege to call the routine, unless a trigger does. See
+// ResolvedFunction for `authorizing_role_oid`.
 [[nodiscard]] CompiledPointer load_routine(Oid oid, std::span<const Type> argument_types,
-                                           const TriggerCall* trigger, StatementContext& context);
+                                           const TriggerCall* trigger, StatementContext& context,
+                                           Oid authorizing_role_oid = 0);
 
 }  // namespace quorate::sql

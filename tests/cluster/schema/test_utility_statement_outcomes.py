@@ -96,7 +96,6 @@ def test_view_is_locked_only_in_access_share_mode(connection, mode, expected_sql
     assert try_execute(connection, f"LOCK parcel_ids IN {mode} MODE").sqlstate == expected_sqlstate
 
 
-@pytest.mark.known_bug("the caller needs EXECUTE on an aggregate's support functions")
 @on_both_servers
 def test_aggregate_calls_support_function_with_privilege_of_its_owner(connection):
     connection.execute(
