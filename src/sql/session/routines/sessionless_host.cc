@@ -44,6 +44,12 @@ class SessionlessHost final : public SettingsHost {
 
   void run_with_settings(const Routine& routine, absl::FunctionRef<void()> run_body) override {
     EvaluationContext& evaluation = *context_.evaluation;
+    // A table's owner chooses its functions, and must not get the privileges of a subscription's.
+    const bool runs_as_owner =
+        context_.subscription_oid != 0 && call_settings_ == nullptr && context_.routine_depth <= 1;
+    const IdentityScope owner(context_, runs_as_owner
+                                            ? IdentityChange{.role_oid = routine.access.owner}
+                                            : IdentityChange{});
     Settings settings = get_settings();
     // A takeover has these settings of its statement, but no others.
     settings.value_settings = evaluation.settings;
