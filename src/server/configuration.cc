@@ -212,7 +212,7 @@ class TableReader {
       result = (result / component / "").lexically_normal().parent_path();
     }
     // Releases before 0.5.0 used lexical_path, which may therefore hold the data.
-    if (std::filesystem::exists(lexical_path, error) &&
+    if (lexical_path != result && std::filesystem::exists(lexical_path, error) &&
         !std::filesystem::equivalent(lexical_path, result, error)) {
       reject_value(key, fmt::format("`..` follows a symbolic link, so this names {}, but earlier "
                                     "releases used {}; write the absolute path",
