@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 
 #include <absl/functional/function_ref.h>
 
@@ -32,6 +34,8 @@ class MaintenanceScope {
   // If set, a schema in a routine's search path on which the owner lacks USAGE is error 42501,
   // instead of being skipped: the writers may have found names in it.
   bool requires_whole_search_path = false;
+  // If set, set_config() may assign custom parameters. They are kept here, by lower-case name.
+  std::optional<std::map<std::string, std::string>> custom_settings;
 
  private:
   void exchange_services();

@@ -42,7 +42,8 @@ std::uint64_t populate_view(DdlContext& ddl, const Relation& view) {
   }
   transaction.skip_plain_read_certification(ddl.context.is_snapshot_current);
   const absl::Cleanup certify_reads = [&] { transaction.skip_plain_read_certification(false); };
-  const MaintenanceScope maintenance(ddl.context, view.access.owner);
+  MaintenanceScope maintenance(ddl.context, view.access.owner);
+  maintenance.custom_settings.emplace();
   return fill_table(ddl, view, create_plan(*load_view_query(view, ddl.context), ddl.context), {});
 }
 

@@ -4,6 +4,7 @@
 
 #include "runtime/fiber.h"
 #include "sql/catalog/database.h"
+#include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/functions/registry.h"
@@ -91,8 +92,18 @@ Value get_current_schema(const FunctionCall& call) {
   return names.empty() ? Value() : names.front();
 }
 
+// Null unless the call is in maintenance that has custom parameters of its own.
+std::map<std::string, std::string>* find_maintenance_settings(const FunctionCall& call) {
+  auto* scope = call.context.find_service<MaintenanceScope>();
+  return scope != nullptr && scope->custom_settings ? &*scope->custom_settings : nullptr;
+}
+
 Value read_setting(const FunctionCall& call, std::string_view name, bool allows_missing) {
   const std::string key = convert_to_lower_case(name);
+  if (const auto* settings = find_maintenance_settings(call);
+      settings != nullptr && settings->contains(key)) {
+    return Value::from_string(settings->at(key));
+  }
   if (key == last_position_setting) {
     return Value::from_string(read_last_position(get_session(call)));
   }
@@ -117,9 +128,15 @@ Value set_config(const FunctionCall& call) {
   if (call[0].is_null()) {
     throw SqlError(SqlState::null_value_not_allowed, "SET requires parameter name");
   }
-  set_setting(get_session(call), call.get_string(0),
-              call[1].is_null() ? std::nullopt : std::optional(call.get_string(1)),
-              call[2].is_true());
+  const auto value = call[1].is_null() ? std::nullopt : std::optional(call.get_string(1));
+  const std::string key = convert_to_lower_case(call.get_string(0));
+  if (auto* settings = find_maintenance_settings(call);
+      settings != nullptr && value && find_setting_definition(key) == nullptr) {
+    (*settings)[key] = normalize_setting(key, *value);
+    ++call.context.settings_version;
+  } else {
+    set_setting(get_session(call), call.get_string(0), value, call[2].is_true());
+  }
   return read_setting(call, call.get_string(0), false);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <absl/cleanup/cleanup.h>
+
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/routine.h"
@@ -63,6 +65,20 @@ class SessionlessHost final : public SettingsHost {
                                              evaluation.uses_default_settings && keeps_settings);
     const ScopedAssignment leave_check(evaluation.is_in_check,
                                        evaluation.is_in_check && keeps_settings);
+    if (scope_ == nullptr || !scope_->custom_settings || routine.settings.empty()) {
+      return run_body();
+    }
+    // A SET clause hides the caller's assignment of its parameter.
+    std::map<std::string, std::string> hidden_settings;
+    for (const auto& [name, value] : routine.settings) {
+      hidden_settings.insert(scope_->custom_settings->extract(convert_to_lower_case(name)));
+    }
+    const absl::Cleanup restore_settings = [&] {
+      for (const auto& [name, value] : routine.settings) {
+        scope_->custom_settings->erase(convert_to_lower_case(name));
+      }
+      scope_->custom_settings->merge(hidden_settings);
+    };
     run_body();
   }
 
@@ -88,7 +104,8 @@ class SessionlessHost final : public SettingsHost {
       savepoint = context_.transaction->create_savepoint();
     }
     return [this, &schema, savepoint, schema_state = schema.savepoint_state,
-            cursor_count = cursors_.get_opened_count()] {
+            cursor_count = cursors_.get_opened_count(), restore_settings = save_custom_settings()] {
+      restore_settings();
       cursors_.close_cursors_from(cursor_count);
       if (savepoint) {
         schema.savepoint_state = schema_state;
@@ -117,6 +134,17 @@ class SessionlessHost final : public SettingsHost {
   void close_cursor(std::string_view name) override { cursors_.close_cursor(name); }
 
  private:
+  // Returns the function that restores MaintenanceScope::custom_settings.
+  [[nodiscard]] std::function<void()> save_custom_settings() const {
+    if (scope_ == nullptr || !scope_->custom_settings) {
+      return [] {};
+    }
+    return [this, settings = scope_->custom_settings] {
+      scope_->custom_settings = settings;
+      ++context_.evaluation->settings_version;
+    };
+  }
+
   // Without a session, no search path can be inherited.
   [[nodiscard]] bool has_fixed_search_path(const Routine& routine) const override {
     return SettingsHost::has_fixed_search_path(routine) ||
