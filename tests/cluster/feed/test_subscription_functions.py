@@ -42,7 +42,7 @@ def subscribe_table(create_cluster):
 
 def test_functions_lack_role_of_subscription(subscribe_table):
     target = subscribe_table(
-        """INSERT INTO audit (note) VALUES (get_role() || coalesce(current_setting('a.b', true), ''));
+        """INSERT INTO audit (note) VALUES (concat(get_role(), current_setting('a.b', true)));
            BEGIN
              INSERT INTO audit (note) VALUES ('undone');
              PERFORM 1 / 0;

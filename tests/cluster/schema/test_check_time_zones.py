@@ -1,4 +1,4 @@
-"""A CHECK has its writer's time zone on every path. Rows of other zones do not break maintenance."""
+"""A CHECK has its writer's time zone on every path. Maintenance keeps the rows of other zones."""
 
 import signal
 from concurrent.futures import ThreadPoolExecutor
