@@ -217,6 +217,13 @@ class TransactionLocks {
   void acquire_deferred_exclusions();
   // Whether a commit depends on a lock of the transaction or its session.
   [[nodiscard]] bool has_explicit_locks() const;
+  // Whether the transaction has locked a table or a row, or has announced that it writes a table.
+  [[nodiscard]] bool has_table_or_row_locks() const {
+    return !table_announcements_.empty() || has_deferred_locks() ||
+           std::ranges::any_of(held_locks_.get_locks(), [](const auto& entry) {
+             return entry.second.request.kind != LockKind::advisory;
+           });
+  }
   // Names the locks in the read-set of a write-set that may commit the transaction.
   // Returns false if the commit needs no claim.
   bool attach_claim(std::string& read_set, bool is_staged = false);

@@ -318,8 +318,10 @@ def test_text_slot_does_not_conflict_with_its_own_transaction(source):
     source.execute(create)
     source.execute(f"DROP PUBLICATION feed; {drop}")
     source.execute("ALTER TABLE items ADD weight float8 DEFAULT random()")
-    with pytest.raises(psycopg.errors.ActiveSqlTransaction):
-        source.execute(f"INSERT INTO items VALUES (2); {create}")
+    for statement in ("INSERT INTO items VALUES (2)", "LOCK items", "TABLE items FOR UPDATE"):
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction):
+            source.execute(f"{statement}; {create}")
+    source.execute(f"SELECT pg_advisory_xact_lock(1); {create}; {drop}")
 
 
 def test_text_slot_waits_for_read_committed_writers(source):

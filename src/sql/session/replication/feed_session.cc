@@ -61,12 +61,13 @@ void FeedSession::create_slot(const std::string& name, std::string_view plugin, 
   std::shared_ptr<AcquiredSlot> slot = lock_slot(name);
   const Oid database_oid = session.environment.get_context().database_oid;
   if (plugin == test_decoding_plugin) {
-    // Those writes would lack their log records.
-    if (const Transaction* attempt = session.transaction.find_attempt();
-        attempt != nullptr && attempt->has_writes()) {
-      throw SqlError(
-          SqlState::active_sql_transaction,
-          "cannot create logical replication slot in transaction that has performed writes");
+    // The slot's publication would conflict with those writes, and wait for those locks.
+    if (Transaction* attempt = session.transaction.find_attempt();
+        attempt != nullptr &&
+        (attempt->has_writes() || attempt->get_locks().has_table_or_row_locks())) {
+      throw SqlError(SqlState::active_sql_transaction,
+                     "cannot create logical replication slot in transaction that has performed "
+                     "writes or locked a table or row");
     }
     create_slot_publication(engine.schema_service, database_oid, name, session.monitor);
     session.transaction.follow_separate_commit();
