@@ -23,6 +23,14 @@
 namespace quorate::sql {
 namespace {
 
+// A new transaction would lack the earlier locks, and could follow another change at each of them.
+void lock_changed_table(Transaction& transaction, const Relation& table, LockMode mode) try {
+  lock_table(transaction, table, mode);
+} catch (const ConflictError&) {
+  transaction.request_retry(RetryReason::changed_rows);
+  throw;
+}
+
 // Bounds the write-set of a step that copies wide rows.
 constexpr std::size_t max_online_step_size = std::size_t{2} << 20U;
 
@@ -227,7 +235,7 @@ void validate_whole_table(StatementContext& context, const Relation& table,
   const bool allows_writers = is_enforced_by_writers(context, table, constraint);
   if (allows_writers) {
     // The grant is a barrier, so the scan reports no violation that has already been repaired.
-    lock_table(*context.transaction, table, LockMode::share_update_exclusive);
+    lock_changed_table(*context.transaction, table, LockMode::share_update_exclusive);
   } else {
     lock_nonempty_table(context, table);
   }
@@ -372,7 +380,7 @@ std::size_t measure_table(StatementContext& context, const Relation& table, std:
 
 void lock_nonempty_table(StatementContext& context, const Relation& table) {
   if (measure_table(context, table, 0) > 0) {
-    lock_table(*context.transaction, table, LockMode::share_row_exclusive);
+    lock_changed_table(*context.transaction, table, LockMode::share_row_exclusive);
   }
 }
 

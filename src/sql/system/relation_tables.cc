@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 
+#include "sql/catalog/database.h"
 #include "sql/catalog/domain.h"
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/published_tables.h"
@@ -254,8 +255,6 @@ void scan_column_dependencies(SystemScan& scan, const Relation& relation, Column
   scan.emit_row({pg_attrdef_oid, default_oid, 0, pg_class_oid, relation.oid, index + 1, 'a'});
 }
 
-constexpr Oid pg_publication_rel_oid = 6106;
-
 // The system table that lists an object, and the OID of its row.
 using ObjectAddress = std::pair<Oid, Oid>;
 
@@ -347,6 +346,21 @@ void scan_object_dependencies(SystemScan& scan) {
     }
     for (const Trigger& trigger : relation->triggers) {
       scan.emit_row({pg_trigger_oid, trigger.oid, 0, pg_class_oid, oid, 0, 'a'});
+    }
+    for (const Policy& policy : relation->policies) {
+      scan.emit_row({pg_policy_oid, policy.oid, 0, pg_class_oid, oid, 0, 'a'});
+    }
+    for (const auto& [publication_oid, member] : relation->feed.members) {
+      scan.emit_row({pg_publication_rel_oid, member.oid, 0, pg_class_oid, oid, 0, 'a'});
+      scan.emit_row(
+          {pg_publication_rel_oid, member.oid, 0, pg_publication_oid, publication_oid, 0, 'a'});
+    }
+  }
+  for (const Publication& publication : scan.catalog.get_database().publications) {
+    for (const auto& [schema_oid, oid] : publication.schemas) {
+      scan.emit_row({pg_publication_namespace_oid, oid, 0, pg_namespace_oid, schema_oid, 0, 'a'});
+      scan.emit_row(
+          {pg_publication_namespace_oid, oid, 0, pg_publication_oid, publication.oid, 0, 'a'});
     }
   }
   for (const auto& [oid, routine] : scan.catalog.get_routines()) {

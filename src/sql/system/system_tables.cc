@@ -185,7 +185,6 @@ Oid find_operator_class(Type type) {
 void visit_comments(const Catalog& catalog,
                     absl::FunctionRef<void(Oid, Oid, int, const std::string&)> visitor) {
   constexpr Oid pg_subscription_oid = 6100;
-  constexpr Oid pg_publication_oid = 6104;
   const auto visit_object = [&](const auto& object, Oid class_oid) {
     if (!object.comment.empty()) {
       visitor(object.oid, class_oid, 0, object.comment);

@@ -88,6 +88,18 @@ def test_load_follows_change_that_came_first(sessions, load_name, change_name):
     assert sessions.fetch_rows("TABLE events") == [(1, 1)]
 
 
+def test_validation_of_partitions_follows_change_that_came_first(sessions):
+    """It needs no new transaction, which would lack the locks of the earlier partitions."""
+    sessions.create_schema(f"{SCHEMA}; INSERT INTO events VALUES (1, 1)")
+    migration = sessions.open_connection(1, "BEGIN; ALTER TABLE first ADD CHECK (id > 0)")
+    connection = sessions.open_connection(0, "SET quorate.retry_implicit_transactions = off")
+    statement = "ALTER TABLE events ADD FOREIGN KEY (id) REFERENCES depots"
+    validation = sessions.start_blocked_statement(connection, statement, migration)
+    migration.execute("COMMIT")
+    assert validation.result().sqlstate == SUCCESS
+    assert try_execute(connection, "INSERT INTO events VALUES (2, 1)").sqlstate == "23503"
+
+
 def test_new_partition_waits_for_writer_of_another(sessions):
     sessions.create_schema(SCHEMA)
     writer = sessions.begin_block(0, "INSERT INTO events VALUES (1, 1)")

@@ -41,6 +41,11 @@ DROP ROLE box_reader
 CREATE TABLE scans (id int PRIMARY KEY, depot int, code text, note text)
 CREATE PUBLICATION filtered FOR TABLE scans WHERE (depot = 1)
 CREATE PUBLICATION listed FOR TABLE scans (id, code)
+CREATE PUBLICATION whole FOR TABLES IN SCHEMA column_dependents
+-- A parallel restore orders its jobs by these.
+SELECT classid::regclass, refclassid::regclass, deptype FROM pg_depend
+    WHERE classid::regclass::text LIKE 'pg_publication%' AND refobjsubid = 0
+DROP PUBLICATION whole
 ALTER TABLE scans DROP depot
 ALTER TABLE scans DROP code
 ALTER TABLE scans ALTER depot TYPE bigint
