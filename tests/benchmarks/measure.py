@@ -214,6 +214,18 @@ def measure_peak(options):
         )
 
 
+def measure_mixed(options):
+    """The mixed evening, once at each of --rates or at --rate."""
+    with create_cluster(options) as cluster:
+        for rate in options.rates or [options.rate]:
+            report = collect_report(start_quorate_load(options, cluster, "--mixed", rate=rate))
+            types = {
+                name: "/".join(str(each[key]) for key in ("p50_ms", "p99_ms", "failure_count"))
+                for name, each in report["types"].items()
+            }
+            record_result(options, "mixed", report, types=types)
+
+
 def sample_resources(node):
     process_directory = Path(f"/proc/{node.process.pid}")
     status = (process_directory / "status").read_text()
@@ -491,6 +503,7 @@ def measure_flapping(options):
 
 SCENARIOS = {
     "peak": measure_peak,
+    "mixed": measure_mixed,
     "soak": measure_soak,
     "capacity": measure_capacity,
     "overload": measure_overload,

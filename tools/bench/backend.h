@@ -37,11 +37,19 @@ enum class Statement : std::uint8_t {
   delete_events,    // first parcel, end parcel, cutoff timestamp
   load_trailer,     // trailer; prepared only for trailer-sort
   call_reroute,     // identifier, parcel, new route, timestamp; prepared only for function-sort
+  // These are prepared only for --mixed.
+  begin_read_committed,
+  default_to_read_committed,
+  lock_parcel,     // as select_parcel
+  upload_backlog,  // device; the array parameters of a Backlog
+  insert_report,   // identifier, last parcel
 };
 
 struct Call {
   Statement statement;
   std::array<std::int64_t, 6> parameters{};
+  // Follow the others. Must outlive the request's sending.
+  const std::array<std::string, 2>* array_parameters = nullptr;
 };
 
 // One round trip. Outside an explicit transaction, its calls commit atomically.

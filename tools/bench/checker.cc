@@ -75,7 +75,8 @@ class Checker {
         ledger_(ledger),
         initial_events_(options, {}),
         events_(ledger.take_events()),
-        reroutes_(ledger.take_reroutes()) {
+        reroutes_(ledger.take_reroutes()),
+        reports_(ledger.take_reports()) {
     if (options.events_per_parcel > 0) {
       initial_events_ = read_initial_events(options, backend);
     }
@@ -95,6 +96,10 @@ class Checker {
     if (options_.workload == Workload::trailer_sort) {
       check_table(endpoint, {{1, options_.trailer_count + 1}}, &Checker::check_trailer_totals,
                   totals);
+    }
+    if (options_.is_mixed) {
+      check_table(endpoint, split_rows(reports_, schedule_.get_first_serial_number()),
+                  &Checker::check_reports, totals);
     }
     return totals;
   }
@@ -134,18 +139,33 @@ class Checker {
     }
   }
 
+  [[nodiscard]] std::string_view get_trigger_column() const {
+    return options_.is_mixed ? ", updated_at" : "";
+  }
+
+  // With --mixed, the last column is updated_at. NULL is empty.
+  void check_trigger(std::string_view table_name, Columns columns, bool is_updated,
+                     Findings& findings) const {
+    if (options_.is_mixed && columns.back().empty() == is_updated) {
+      findings.violations.push_back(
+          fmt::format("{}.updated_at is {:?} for id {}, which was {}updated", table_name,
+                      columns.back(), columns[0], is_updated ? "" : "never "));
+    }
+  }
+
   Findings check_parcels(BlockingConnection& connection, KeyRange range) {
     Findings findings;
     connection.run_query(
-        fmt::format("SELECT id, scan_count, reroute_count, status, depot_id, route_id, details "
+        fmt::format("SELECT id, scan_count, reroute_count, status, depot_id, route_id, details{} "
                     "FROM parcels WHERE id >= {} AND id < {}",
-                    range.first, range.end),
+                    get_trigger_column(), range.first, range.end),
         [&](Columns columns) {
           findings.add_row(columns);
           const std::int64_t id = parse_integer(columns[0]);
           check_counter(ledger_.get_scan_counts(), "parcels.scan_count", id, columns[1], findings);
           check_counter(ledger_.get_reroute_counts(), "parcels.reroute_count", id, columns[2],
                         findings);
+          check_trigger("parcels", columns, columns[1] != "0" || columns[2] != "0", findings);
         });
     check_row_count("parcels", range, findings);
     return findings;
@@ -153,12 +173,14 @@ class Checker {
 
   Findings check_depots(BlockingConnection& connection, KeyRange range) {
     Findings findings;
-    connection.run_query(fmt::format("SELECT id, n FROM depots WHERE id < {}", range.end),
-                         [&](Columns columns) {
-                           findings.add_row(columns);
-                           check_counter(ledger_.get_depot_counts(), "depots.n",
-                                         parse_integer(columns[0]), columns[1], findings);
-                         });
+    connection.run_query(
+        fmt::format("SELECT id, n{} FROM depots WHERE id < {}", get_trigger_column(), range.end),
+        [&](Columns columns) {
+          findings.add_row(columns);
+          check_counter(ledger_.get_depot_counts(), "depots.n", parse_integer(columns[0]),
+                        columns[1], findings);
+          check_trigger("depots", columns, columns[1] != "0", findings);
+        });
     check_row_count("depots", range, findings);
     return findings;
   }
@@ -262,6 +284,22 @@ class Checker {
     return findings;
   }
 
+  // A report that has counted each parcel once has the identity of its row in the ledger.
+  Findings check_reports(BlockingConnection& connection, KeyRange range) {
+    Findings findings;
+    std::vector<Identity> stored_rows;
+    connection.run_query(
+        fmt::format("SELECT id, sum(parcel_count), sum(scan_count) FROM status_reports "
+                    "WHERE id >= {} AND id < {} GROUP BY id",
+                    range.first, range.end),
+        [&](Columns columns) {
+          findings.add_row(columns);
+          stored_rows.emplace_back(parse_integer(columns[0]), parse_integer(columns[1]));
+        });
+    compare_rows("status_reports", reports_, std::move(stored_rows), range, {}, findings);
+    return findings;
+  }
+
   const Options& options_;
   const Backend& backend_;
   const Schedule& schedule_;
@@ -269,6 +307,7 @@ class Checker {
   InitialEvents initial_events_;
   std::vector<InsertedRow> events_;
   std::vector<InsertedRow> reroutes_;
+  std::vector<InsertedRow> reports_;
 };
 
 }  // namespace

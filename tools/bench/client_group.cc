@@ -17,7 +17,7 @@ using namespace std::chrono_literals;
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr int protocol_version = 3;
+constexpr int protocol_version = 4;
 constexpr Duration connect_timeout = 60s;
 constexpr Duration connect_interval = 100ms;
 // Longer than the network's delay, so that every client learns the start time before it passes.
@@ -47,11 +47,11 @@ Message receive_message(tcp::socket& socket) {
 std::string describe_shared_options(const Options& options) {
   std::string text = fmt::format(
       "version={} clients={} workload={} rate={} closed_loop={} connections={} warmup={} "
-      "duration={} parcels={} retention={} retention_mode={} nodes=",
+      "duration={} parcels={} retention={} retention_mode={} mixed={} parcel_exponent={} nodes=",
       protocol_version, options.client_count, fmt::underlying(options.workload),
       options.writes_per_second, options.is_closed_loop, options.connection_count,
       options.warmup / 1s, options.duration / 1s, options.parcel_count, options.retention / 1s,
-      fmt::underlying(options.retention_mode));
+      fmt::underlying(options.retention_mode), options.is_mixed, options.parcel_exponent);
   for (const Endpoint& endpoint : options.endpoints) {
     text += endpoint.name + ",";
   }

@@ -1,9 +1,10 @@
 #include "bench/generator.h"
 
+#include <algorithm>
+
 namespace quorate::bench {
 namespace {
 
-constexpr double parcel_exponent = 0.6;
 constexpr double depot_exponent = 1.1;
 constexpr double trailer_exponent = 1.1;
 constexpr double reads_per_write = 0.1;
@@ -36,7 +37,7 @@ Generator::Generator(const Options& options, const Schedule& schedule, std::size
       schedule_(schedule),
       home_node_indexes_(options.list_home_node_indexes()),
       random_(options.seed * 65536 + compute_stream_index(options, worker_index)),
-      parcel_ranks_(options.parcel_count, parcel_exponent),
+      parcel_ranks_(options.parcel_count, options.parcel_exponent),
       depot_ranks_(options.depot_count, depot_exponent),
       trailer_ranks_(options.trailer_count, trailer_exponent),
       arrival_gap_microseconds_(compute_arrivals_per_microsecond(options)),
@@ -45,6 +46,11 @@ Generator::Generator(const Options& options, const Schedule& schedule, std::size
       sweep_first_id_(compute_sweep_boundary(options, worker_index)),
       sweep_size_(compute_sweep_boundary(options, worker_index + 1) - sweep_first_id_) {
   advance_arrival_time();
+  if (options.is_mixed && worker_index == 0) {
+    const auto turn = static_cast<std::int64_t>(options.client_index);
+    next_backlog_time_ = schedule.start + turn * backlog_interval;
+    next_report_time_ = schedule.start + turn * report_interval;
+  }
 }
 
 MonotonicTime Generator::get_next_arrival_time() const {
@@ -81,7 +87,9 @@ TransactionType Generator::draw_type() {
     return share < resend_share ? TransactionType::resend : TransactionType::scan;
   }
   if (share < 1) {
-    return share < 0.98 ? TransactionType::reroute : TransactionType::depot_counter;
+    return share >= 0.98                         ? TransactionType::depot_counter
+           : options_.is_mixed && share >= 0.955 ? TransactionType::locked_reroute
+                                                 : TransactionType::reroute;
   }
   return share < 1 + reads_per_write * 0.1 ? TransactionType::linearizable_tracking
                                            : TransactionType::tracking;
@@ -95,6 +103,55 @@ std::int64_t Generator::draw_parcel_id() {
   const auto rank = static_cast<std::uint64_t>(parcel_ranks_.draw_rank(random_));
   return 1 + static_cast<std::int64_t>((rank * multiplier + options_.seed % parcel_count) %
                                        parcel_count);
+}
+
+std::int64_t Generator::take_serial_number() {
+  const auto step = static_cast<std::int64_t>(options_.thread_count * options_.client_count);
+  return std::exchange(next_serial_number_, next_serial_number_ + step);
+}
+
+Transaction Generator::draw_backlog(MonotonicTime scheduled_time) {
+  Transaction transaction{.type = TransactionType::backlog,
+                          .home_node_index = draw_home_node_index(),
+                          .scheduled_time = scheduled_time,
+                          .timestamp = schedule_.to_wall_time(scheduled_time),
+                          .device_id = device_count + 1};
+  std::vector<Backlog::Scan> resent_scans;
+  // The originals must still be stored when the resends arrive.
+  if (resent_backlog_ &&
+      scheduled_time - resent_backlog_->scheduled_time < options_.retention / 4) {
+    std::ranges::sample(resent_backlog_->backlog->new_scans, std::back_inserter(resent_scans),
+                        backlog_resend_count, random_);
+    transaction.timestamp = schedule_.to_wall_time(resent_backlog_->scheduled_time);
+  }
+  std::vector<Backlog::Scan> new_scans(backlog_scan_count - resent_scans.size());
+  for (Backlog::Scan& scan : new_scans) {
+    scan = {draw_parcel_id(), take_serial_number()};
+  }
+  std::ranges::sort(new_scans, {}, &Backlog::Scan::parcel_id);
+  transaction.backlog =
+      std::make_shared<const Backlog>(std::move(resent_scans), std::move(new_scans));
+  return transaction;
+}
+
+std::optional<Transaction> Generator::take_mixed_transaction(MonotonicTime time) {
+  const auto take_turn = [this](MonotonicTime& next_time, Duration interval) {
+    return std::exchange(next_time,
+                         next_time + static_cast<std::int64_t>(options_.client_count) * interval);
+  };
+  if (next_backlog_time_ < time) {
+    return draw_backlog(take_turn(next_backlog_time_, backlog_interval));
+  }
+  if (next_report_time_ < time) {
+    return Transaction{.type = TransactionType::report,
+                       .home_node_index = draw_home_node_index(),
+                       .scheduled_time = take_turn(next_report_time_, report_interval),
+                       .parcel_id = 1,
+                       .end_parcel_id = get_reported_parcel_count(options_) + 1,
+                       .serial_number = take_serial_number(),
+                       .timestamp = schedule_.to_wall_time(time)};
+  }
+  return std::nullopt;
 }
 
 Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTime scheduled_time) {
@@ -115,8 +172,7 @@ Transaction Generator::draw_transaction(std::size_t home_node_index, MonotonicTi
   transaction.scheduled_time = scheduled_time;
   if (transaction.type != TransactionType::resend) {
     transaction.parcel_id = draw_parcel_id();
-    transaction.serial_number = next_serial_number_;
-    next_serial_number_ += static_cast<std::int64_t>(options_.thread_count * options_.client_count);
+    transaction.serial_number = take_serial_number();
     transaction.device_id = static_cast<std::int32_t>(1 + random_() % device_count);
     transaction.depot_id = options_.workload == Workload::hot_row
                                ? 1

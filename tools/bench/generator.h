@@ -52,13 +52,20 @@ class Generator {
   std::optional<Transaction> take_retention_batch(MonotonicTime current_time,
                                                   double scans_per_second);
 
-  // Makes an acknowledged scan the candidate for the next resend.
-  void offer_for_resend(const Transaction& scan) { resend_candidate_ = scan; }
+  // Returns the next backlog or report of --mixed that is due before `time`, if any.
+  std::optional<Transaction> take_mixed_transaction(MonotonicTime time);
+
+  // Makes an acknowledged scan or backlog the candidate for the next resend.
+  void offer_for_resend(const Transaction& transaction) {
+    (transaction.backlog ? resent_backlog_ : resend_candidate_) = transaction;
+  }
 
  private:
   TransactionType draw_type();
   std::size_t draw_home_node_index();
   std::int64_t draw_parcel_id();
+  std::int64_t take_serial_number();
+  Transaction draw_backlog(MonotonicTime scheduled_time);
   void advance_arrival_time();
 
   const Options& options_;
@@ -72,6 +79,10 @@ class Generator {
   double next_arrival_microseconds_ = 0;
   std::int64_t next_serial_number_;
   std::optional<Transaction> resend_candidate_;
+  std::optional<Transaction> resent_backlog_;
+  // The clients' first workers take turns. The others never have one.
+  MonotonicTime next_backlog_time_ = MonotonicTime::max();
+  MonotonicTime next_report_time_ = MonotonicTime::max();
   // This worker sweeps parcel identifiers [first, first + size).
   std::int64_t sweep_first_id_;
   std::int64_t sweep_size_;

@@ -51,6 +51,29 @@ Ledger::Ledger(const Options& options)
       trailer_counts_(options.trailer_count),
       worker_rows_(options.thread_count) {}
 
+void Ledger::record_scan(WorkerRows& rows, const InsertedRow& event) {
+  scan_counts_.add_increment(event.range_key, event.is_acknowledged);
+  rows.events.push_back(event);
+  // Bounds memory on long runs. The sweep removes an event within two retention periods.
+  while (options_.retention_mode != RetentionMode::none &&
+         event.timestamp - rows.events.front().timestamp > 3 * options_.retention) {
+    rows.last_discarded_serial_number =
+        std::max(rows.last_discarded_serial_number, rows.events.front().detail);
+    rows.events.pop_front();
+  }
+}
+
+void Ledger::record_possible_repetition(const Backlog& backlog, bool includes_new_scans) {
+  for (const Backlog::Scan& scan : backlog.resent_scans) {
+    scan_counts_.add_increment(scan.parcel_id, false);
+  }
+  if (includes_new_scans) {
+    for (const Backlog::Scan& scan : backlog.new_scans) {
+      scan_counts_.add_increment(scan.parcel_id, false);
+    }
+  }
+}
+
 void Ledger::record_write(std::size_t worker_index, const Transaction& transaction,
                           bool is_acknowledged) {
   WorkerRows& rows = worker_rows_[worker_index];
@@ -60,21 +83,25 @@ void Ledger::record_write(std::size_t worker_index, const Transaction& transacti
       depot_counts_.add_increment(transaction.depot_id, is_acknowledged);
       [[fallthrough]];
     case TransactionType::scan:
-      scan_counts_.add_increment(transaction.parcel_id, is_acknowledged);
-      rows.events.push_back({transaction.parcel_id, transaction.serial_number,
-                             transaction.timestamp, is_acknowledged});
-      // Bounds memory on long runs. The sweep removes an event within two retention periods.
-      while (options_.retention_mode != RetentionMode::none &&
-             transaction.timestamp - rows.events.front().timestamp > 3 * options_.retention) {
-        rows.last_discarded_serial_number =
-            std::max(rows.last_discarded_serial_number, rows.events.front().detail);
-        rows.events.pop_front();
+      record_scan(rows, {transaction.parcel_id, transaction.serial_number, transaction.timestamp,
+                         is_acknowledged});
+      break;
+    case TransactionType::backlog:
+      for (const Backlog::Scan& scan : transaction.backlog->new_scans) {
+        record_scan(rows,
+                    {scan.parcel_id, scan.serial_number, transaction.timestamp, is_acknowledged});
       }
+      break;
+    case TransactionType::report:
+      rows.reports.push_back({transaction.serial_number,
+                              transaction.end_parcel_id - transaction.parcel_id,
+                              transaction.timestamp, is_acknowledged});
       break;
     case TransactionType::resend:
       scan_counts_.add_increment(transaction.parcel_id, is_acknowledged);
       break;
     case TransactionType::reroute:
+    case TransactionType::locked_reroute:
       reroute_counts_.add_increment(transaction.parcel_id, is_acknowledged);
       rows.reroutes.push_back({transaction.serial_number, transaction.parcel_id,
                                transaction.timestamp, is_acknowledged});
@@ -113,6 +140,10 @@ std::vector<InsertedRow> Ledger::take_reroutes() {
   return take_sorted_rows(&WorkerRows::reroutes);
 }
 
+std::vector<InsertedRow> Ledger::take_reports() {
+  return take_sorted_rows(&WorkerRows::reports);
+}
+
 LedgerRecord Ledger::take_record() {
   return {scan_counts_.list_increments(),
           reroute_counts_.list_increments(),
@@ -120,6 +151,7 @@ LedgerRecord Ledger::take_record() {
           trailer_counts_.list_increments(),
           take_events(),
           take_reroutes(),
+          take_reports(),
           get_last_discarded_serial_number(),
           violation_count_,
           violations_};
@@ -132,6 +164,7 @@ void Ledger::merge_record(const LedgerRecord& record) {
   trailer_counts_.add_increments(record.trailers);
   worker_rows_.push_back({{record.event_rows.begin(), record.event_rows.end()},
                           {record.reroute_rows.begin(), record.reroute_rows.end()},
+                          {record.report_rows.begin(), record.report_rows.end()},
                           record.last_discarded_serial_number});
   for (const std::string& violation : record.violations) {
     record_violation(violation);

@@ -50,9 +50,10 @@ class CounterBounds {
 
 // A row that a client inserted, or may have inserted.
 struct InsertedRow {
-  // The value by which the table is ordered: an event's parcel, or a reroute's identifier.
+  // The value by which the table is ordered: an event's parcel, or a reroute's or report's
+  // identifier.
   std::int64_t range_key = 0;
-  // An event's device sequence number, or a reroute's parcel.
+  // An event's device sequence number, a reroute's parcel, or a report's count of parcels.
   std::int64_t detail = 0;
   WallTime timestamp;
   bool is_acknowledged = false;
@@ -69,12 +70,13 @@ struct LedgerRecord {
   CounterIncrements trailers;
   std::vector<InsertedRow> event_rows;
   std::vector<InsertedRow> reroute_rows;
+  std::vector<InsertedRow> report_rows;
   std::int64_t last_discarded_serial_number = 0;
   std::uint64_t violation_count = 0;
   std::vector<std::string> violations;
 
   void serialize(auto& archive) {
-    archive(scans, reroutes, depots, trailers, event_rows, reroute_rows,
+    archive(scans, reroutes, depots, trailers, event_rows, reroute_rows, report_rows,
             last_discarded_serial_number, violation_count, violations);
   }
 };
@@ -87,6 +89,8 @@ class Ledger {
   // Records a write that was acknowledged or whose outcome stayed unknown. Concurrent calls must
   // have different values of `worker_index`.
   void record_write(std::size_t worker_index, const Transaction& transaction, bool is_acknowledged);
+  // An attempt may have counted scans again because their events had expired. Thread-safe.
+  void record_possible_repetition(const Backlog& backlog, bool includes_new_scans);
   // Thread-safe.
   void record_violation(std::string description);
 
@@ -98,6 +102,7 @@ class Ledger {
   // These require that the workers have stopped. Rows are sorted by identity.
   std::vector<InsertedRow> take_events();
   std::vector<InsertedRow> take_reroutes();
+  std::vector<InsertedRow> take_reports();
   LedgerRecord take_record();
   void merge_record(const LedgerRecord& record);
   // Expired events with serial numbers up to this one may be absent from take_events().
@@ -109,8 +114,10 @@ class Ledger {
   struct alignas(64) WorkerRows {
     std::deque<InsertedRow> events;
     std::deque<InsertedRow> reroutes;
+    std::deque<InsertedRow> reports;
     std::int64_t last_discarded_serial_number = 0;
   };
+  void record_scan(WorkerRows& rows, const InsertedRow& event);
   std::vector<InsertedRow> take_sorted_rows(std::deque<InsertedRow> WorkerRows::* table);
 
   const Options& options_;

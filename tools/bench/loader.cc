@@ -8,6 +8,7 @@
 #include "bench/bulk.h"
 #include "bench/generator.h"
 #include "bench/initial_events.h"
+#include "bench/mixed_evening.h"
 #include "bench/trailer_sort.h"
 
 namespace quorate::bench {
@@ -127,6 +128,11 @@ void load_tables(const Options& options, const Backend& backend) {
                [&](auto first_id, auto end_id) {
                  return events.format_rows(first_id, end_id, SystemClock().get_wall_time());
                });
+  }
+  if (options.is_mixed) {
+    run_bulk_jobs(backend, endpoints, 1, 1,
+                  [](BlockingConnection& connection, auto) { add_mixed_schema(connection); });
+    wait_for_replication(options, backend);
   }
 }
 

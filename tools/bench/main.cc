@@ -11,6 +11,7 @@
 #include "bench/client_group.h"
 #include "bench/job_queue.h"
 #include "bench/loader.h"
+#include "bench/mixed_evening.h"
 #include "bench/report.h"
 #include "bench/runner.h"
 #include "bench/tpcc/tpcc.h"
@@ -138,6 +139,12 @@ void define_arguments(CLI::App& app, Arguments& arguments) {
       "--no-failover", [&options] { options.has_failover = false; },
       "Clients wait for their own node instead of using another");
   app.add_option("--parcels", options.parcel_count)->check(CLI::Range(1, 2'000'000'000));
+  app.add_option("--parcel-exponent", options.parcel_exponent,
+                 "Of the Zipf distribution of parcels; with --mixed, the default is 0.8")
+      ->check(CLI::Range(0.0, 2.0));
+  app.add_flag("--mixed", options.is_mixed,
+               "Add triggers, clerks, backlog uploads and reports to evening-sort; drops the table "
+               "status_reports");
   app.add_option("--trailers", options.trailer_count,
                  "For trailer-sort, which drops the table trailers")
       ->check(CLI::Range(1, 100'000));
@@ -197,6 +204,16 @@ void complete_options(const CLI::App& app, Arguments& arguments) {
   }
   for (const std::string& node : arguments.nodes) {
     options.endpoints.push_back(parse_endpoint(node));
+  }
+  if (options.is_mixed &&
+      (options.workload != Workload::evening_sort || options.protocol != Protocol::postgres)) {
+    throw std::invalid_argument("--mixed needs the workload evening-sort and --protocol=postgres");
+  }
+  if (options.is_mixed && app.count("--parcel-exponent") == 0) {
+    options.parcel_exponent = mixed_parcel_exponent;
+  }
+  if (options.parcel_exponent == 1) {
+    throw std::invalid_argument("--parcel-exponent=1 is not supported; use 0.99 or 1.01");
   }
   const std::size_t node_count = options.count_active_nodes();
   if (node_count == 0 ||

@@ -38,6 +38,8 @@ enum class RetentionMode : std::uint8_t { batched_delete, row_expiry, none };
 
 struct Options {
   Workload workload = Workload::evening_sort;
+  // See mixed_evening.h.
+  bool is_mixed = false;
   // Standbys come last.
   std::vector<Endpoint> endpoints;
   Protocol protocol = Protocol::postgres;
@@ -61,6 +63,8 @@ struct Options {
   bool has_failover = true;
 
   std::int64_t parcel_count = 10'000'000;
+  // Of the Zipf distribution. Not 1.
+  double parcel_exponent = 0.6;
   std::int64_t depot_count = 300;
   std::int64_t trailer_count = 3000;
   int warehouse_count = 10;

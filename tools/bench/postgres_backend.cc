@@ -6,6 +6,7 @@
 #include <endian.h>
 #include <fmt/format.h>
 #include <libpq-fe.h>
+#include <sys/socket.h>
 
 #include "bench/backend.h"
 #include "bench/network_namespace.h"
@@ -16,6 +17,7 @@ namespace {
 
 constexpr Oid int8_oid = 20;
 constexpr Oid int4_oid = 23;
+constexpr Oid int8_array_oid = 1016;
 constexpr Oid timestamptz_oid = 1184;
 constexpr std::int64_t microseconds_from_1970_to_2000 = 946'684'800'000'000;
 
@@ -25,6 +27,7 @@ struct StatementDefinition {
   std::vector<Oid> parameter_types;
   // Set if no other workload has the objects that it needs.
   std::optional<Workload> workload;
+  bool needs_mixed = false;
 };
 
 // Indexed by Statement.
@@ -67,6 +70,33 @@ const std::vector<StatementDefinition>& get_statement_definitions() {
        "SELECT reroute_parcel($1, $2, $3, $4)",
        {int8_oid, int8_oid, int4_oid, timestamptz_oid},
        Workload::function_sort},
+      {.name = "begin_read_committed",
+       .sql = "BEGIN ISOLATION LEVEL READ COMMITTED",
+       .needs_mixed = true},
+      {.name = "default_to_read_committed",
+       .sql = "SET default_transaction_isolation = 'read committed'",
+       .needs_mixed = true},
+      {.name = "lock_parcel",
+       .sql = "SELECT route_id, reroute_count, scan_count, status, depot_id, details FROM parcels "
+              "WHERE id = $1 FOR UPDATE",
+       .parameter_types = {int8_oid},
+       .needs_mixed = true},
+      {.name = "upload_backlog",
+       .sql = "WITH inserted AS (INSERT INTO scan_events "
+              "SELECT parcel_id, $1, device_sequence, 1, 1, now() "
+              "FROM unnest($2, $3) AS batch(parcel_id, device_sequence) "
+              "ON CONFLICT DO NOTHING RETURNING parcel_id) "
+              "UPDATE parcels SET scan_count = scan_count + counts.n, status = 1 "
+              "FROM (SELECT parcel_id, count(*) AS n FROM inserted GROUP BY 1) AS counts "
+              "WHERE id = counts.parcel_id",
+       .parameter_types = {int4_oid, int8_array_oid, int8_array_oid},
+       .needs_mixed = true},
+      {.name = "insert_report",
+       .sql =
+           "INSERT INTO status_reports SELECT $1, status, count(*), sum(scan_count) FROM parcels "
+           "WHERE id <= $2 GROUP BY status",
+       .parameter_types = {int8_oid, int8_oid},
+       .needs_mixed = true},
   };
   return definitions;
 }
@@ -121,12 +151,13 @@ std::int64_t read_binary_int4(const PGresult* result, int column_index) {
 
 class PostgresAsyncConnection final : public AsyncConnection {
  public:
-  PostgresAsyncConnection(ConnectionHandle connection, Workload workload)
+  PostgresAsyncConnection(ConnectionHandle connection, const Options& options)
       : connection_(std::move(connection)) {
     PGconn* handle = connection_.get();
     PQenterPipelineMode(handle);
     for (const StatementDefinition& definition : get_statement_definitions()) {
-      if (definition.workload.value_or(workload) != workload) {
+      if (definition.workload.value_or(options.workload) != options.workload ||
+          (definition.needs_mixed && !options.is_mixed)) {
         continue;
       }
       PQsendPrepare(handle, definition.name, definition.sql,
@@ -148,7 +179,7 @@ class PostgresAsyncConnection final : public AsyncConnection {
 
   [[nodiscard]] int get_socket() const override { return PQsocket(connection_.get()); }
 
-  // A request is far smaller than the socket's buffer, so libpq's flush never waits.
+  // A request is smaller than the socket's buffer, so libpq's flush never waits.
   bool send_request(const Request& request) override {
     statements_.clear();
     result_index_ = 0;
@@ -186,12 +217,22 @@ class PostgresAsyncConnection final : public AsyncConnection {
   bool send_call(const Call& call) {
     const StatementDefinition& definition =
         get_statement_definitions()[static_cast<std::size_t>(call.statement)];
-    static constexpr std::array<int, 6> binary_formats = {1, 1, 1, 1, 1, 1};
+    if (call.array_parameters != nullptr) {
+      constexpr int buffer_size = 200'000;
+      setsockopt(get_socket(), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
+    }
+    std::array<int, 6> binary_formats = {1, 1, 1, 1, 1, 1};
+    std::size_t array_index = 0;
     std::array<std::uint64_t, 6> big_endian{};
     std::array<const char*, 6> values{};
     std::array<int, 6> lengths{};
     for (std::size_t index = 0; index < definition.parameter_types.size(); ++index) {
       const Oid type = definition.parameter_types[index];
+      if (type == int8_array_oid) {
+        binary_formats[index] = 0;
+        values[index] = call.array_parameters->at(array_index++).c_str();
+        continue;
+      }
       big_endian[index] = htobe64(call.parameters[index] -
                                   (type == timestamptz_oid ? microseconds_from_1970_to_2000 : 0));
       lengths[index] = type == int4_oid ? 4 : 8;
@@ -211,7 +252,9 @@ class PostgresAsyncConnection final : public AsyncConnection {
       }
     } else if (status == PGRES_TUPLES_OK) {
       if (result_index_ < statements_.size() &&
-          statements_[result_index_] == Statement::select_parcel && PQntuples(result) == 1) {
+          (statements_[result_index_] == Statement::select_parcel ||
+           statements_[result_index_] == Statement::lock_parcel) &&
+          PQntuples(result) == 1) {
         reply_.parcel = {.route_id = read_binary_int4(result, 0),
                          .reroute_count = read_binary_int4(result, 1),
                          .scan_count = read_binary_int4(result, 2)};
@@ -317,7 +360,7 @@ class PostgresBackend final : public Backend {
 
   [[nodiscard]] std::unique_ptr<AsyncConnection> connect_async(
       const Endpoint& endpoint) const override {
-    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint), options_.workload);
+    return std::make_unique<PostgresAsyncConnection>(open_connection(endpoint), options_);
   }
 
   [[nodiscard]] std::unique_ptr<BlockingConnection> connect_blocking(

@@ -100,6 +100,8 @@ Json build_document(const Options& options, const RunResult& run,
   Json document = {
       {"seed", options.seed},
       {"parcel_count", options.parcel_count},
+      {"parcel_exponent", options.parcel_exponent},
+      {"is_mixed", options.is_mixed},
       {"connection_count", options.connection_count},
       {"start_unix_seconds", std::chrono::duration<double>(start_time.time_since_epoch()).count()},
       {"duration_seconds", duration_seconds},

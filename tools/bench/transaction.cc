@@ -34,15 +34,18 @@ Request build_request(const Transaction& transaction) {
       return {steps.at(transaction.step_index)};
     }
     case TransactionType::reroute:
+    case TransactionType::locked_reroute: {
+      const bool is_locked = transaction.type == TransactionType::locked_reroute;
       if (transaction.calls_function) {
         return {Call{Statement::call_reroute,
                      {transaction.serial_number, parcel_id, transaction.route_id, timestamp}}};
       }
       switch (transaction.step_index) {
         case 0:
-          return {Call{Statement::begin}};
+          return {Call{is_locked ? Statement::begin_read_committed : Statement::begin}};
         case 1:
-          return {select_parcel, select_events};
+          return {is_locked ? Call{Statement::lock_parcel, {parcel_id}} : select_parcel,
+                  select_events};
         case 2:
           // The client computes the count, so that the final check detects a lost update.
           return {{Statement::update_route,
@@ -53,6 +56,7 @@ Request build_request(const Transaction& transaction) {
         default:
           return {Call{Statement::commit}};
       }
+    }
     case TransactionType::depot_counter:
       return {Call{Statement::increment_depot, {transaction.depot_id}}};
     case TransactionType::tracking:
@@ -62,16 +66,31 @@ Request build_request(const Transaction& transaction) {
               select_events, Call{Statement::commit}};
     case TransactionType::retention:
       return {Call{Statement::delete_events, {parcel_id, transaction.end_parcel_id, timestamp}}};
+    case TransactionType::backlog:
+      return {Call{Statement::upload_backlog,
+                   {transaction.device_id},
+                   &transaction.backlog->array_parameters}};
+    case TransactionType::report:
+      return {transaction.step_index == 0
+                  ? Call{Statement::default_to_read_committed}
+                  : Call{Statement::insert_report,
+                         {transaction.serial_number, transaction.end_parcel_id - 1}}};
   }
   QUORATE_UNREACHABLE("transaction type {}", static_cast<int>(transaction.type));
 }
 
 bool is_final_step(const Transaction& transaction) {
-  if (transaction.type == TransactionType::block_scan) {
-    return transaction.step_index == block_scan_step_count - 1;
+  switch (transaction.type) {
+    case TransactionType::block_scan:
+      return transaction.step_index == block_scan_step_count - 1;
+    case TransactionType::reroute:
+    case TransactionType::locked_reroute:
+      return transaction.calls_function || transaction.step_index == 3;
+    case TransactionType::report:
+      return transaction.step_index == 1;
+    default:
+      return true;
   }
-  return transaction.type != TransactionType::reroute || transaction.calls_function ||
-         transaction.step_index == 3;
 }
 
 }  // namespace quorate::bench

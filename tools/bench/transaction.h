@@ -2,9 +2,11 @@
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <string_view>
 
 #include "bench/backend.h"
+#include "bench/mixed_evening.h"
 #include "common/time.h"
 
 namespace quorate::bench {
@@ -14,25 +16,29 @@ enum class TransactionType : std::uint8_t {
   block_scan,
   resend,
   reroute,
+  locked_reroute,
   depot_counter,
   tracking,
   linearizable_tracking,
   retention,
+  backlog,
+  report,
 };
 
 // Indexed by TransactionType.
-inline constexpr std::array<std::string_view, 8> transaction_type_names = {"scan",
-                                                                           "block_scan",
-                                                                           "resend",
-                                                                           "reroute",
-                                                                           "depot_counter",
-                                                                           "tracking",
-                                                                           "linearizable_tracking",
-                                                                           "retention"};
+inline constexpr std::array<std::string_view, 11> transaction_type_names = {
+    "scan",           "block_scan",    "resend",   "reroute",
+    "locked_reroute", "depot_counter", "tracking", "linearizable_tracking",
+    "retention",      "backlog",       "report"};
 
 // Whether the type counts toward the rate and the latency of writing transactions.
 constexpr bool is_counted_write(TransactionType type) {
   return type <= TransactionType::depot_counter;
+}
+
+// Whether the final check must know that it has committed.
+constexpr bool is_checked_write(TransactionType type) {
+  return is_counted_write(type) || type >= TransactionType::backlog;
 }
 
 // One arrival, through all its attempts.
@@ -49,11 +55,11 @@ struct Transaction {
   MonotonicTime scheduled_time;
 
   std::int64_t parcel_id = 0;
-  // Retention covers [parcel_id, end_parcel_id).
+  // Retention and a report cover [parcel_id, end_parcel_id).
   std::int64_t end_parcel_id = 0;
-  // A scan's device sequence number, or a reroute's identifier. Unique across runs.
+  // A scan's device sequence number, or a reroute's or report's identifier. Unique across runs.
   std::int64_t serial_number = 0;
-  // When the event happened; for retention, the cutoff.
+  // When the event happened; for retention, the cutoff; for a backlog, when its oldest scan did.
   WallTime timestamp;
   std::int32_t device_id = 0;
   std::int32_t depot_id = 0;
@@ -62,6 +68,7 @@ struct Transaction {
   std::int32_t route_id = 0;
   // For a reroute, what it read. For a linearizable read, the least that it may return.
   ParcelRow parcel;
+  std::shared_ptr<const Backlog> backlog;
 };
 
 Request build_request(const Transaction& transaction);

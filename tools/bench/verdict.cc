@@ -41,7 +41,16 @@ Verdict interpret_success(Transaction& transaction, const Reply& reply, bool may
       return require_row_count(complete_with_write, transaction, reply, 1);
     case TransactionType::retention:
       return {complete_without_write};
+    case TransactionType::backlog:
+      // The statement skips the scans that are stored, as after an earlier attempt's commit.
+      return may_have_expired || (transaction.may_have_committed && reply.affected_row_count == 0)
+                 ? Verdict{complete_with_write}
+                 : require_row_count(complete_with_write, transaction, reply,
+                                     transaction.backlog->distinct_parcel_count);
+    case TransactionType::report:
+      return {transaction.step_index++ == 0 ? send_next_step : complete_with_write};
     case TransactionType::reroute:
+    case TransactionType::locked_reroute:
       if (transaction.calls_function) {
         return {complete_with_write};
       }
@@ -89,9 +98,9 @@ Verdict interpret_reply(Transaction& transaction, const Reply& reply, bool may_h
                        "duplicate key, although no earlier attempt could have committed");
     case Outcome::unknown:
     case Outcome::connection_lost:
-      if (is_counted_write(transaction.type) && is_final_step(transaction)) {
+      if (is_checked_write(transaction.type) && is_final_step(transaction)) {
         transaction.may_have_committed = true;
-        // Scans and reroutes insert a unique key, so only an increment is unsafe to repeat.
+        // The others insert a unique key, so only an increment is unsafe to repeat.
         if (transaction.type == TransactionType::depot_counter) {
           return {NextAction::fail};
         }
@@ -99,6 +108,12 @@ Verdict interpret_reply(Transaction& transaction, const Reply& reply, bool may_h
       [[fallthrough]];
     case Outcome::conflict:
     case Outcome::unavailable:
+      // Programs that use READ COMMITTED have no retry loop for conflicts.
+      if (reply.outcome == Outcome::conflict &&
+          (transaction.type == TransactionType::locked_reroute ||
+           transaction.type == TransactionType::report)) {
+        return {NextAction::fail};
+      }
       transaction.step_index = 0;
       return {NextAction::retry};
     case Outcome::error:

@@ -87,6 +87,10 @@ void Worker::enqueue_arrivals() {
       enqueue_transaction(generator_->take_arrival());
     }
   }
+  while (const auto transaction =
+             generator_->take_mixed_transaction(std::min(current_time_, schedule_.end))) {
+    enqueue_transaction(*transaction);
+  }
   if (current_time_ >= schedule_.end) {
     return;
   }
@@ -149,9 +153,13 @@ void Worker::handle_reply(PooledConnection& connection, const Reply& reply) {
     return;
   }
   const bool was_rolling_back = !connection.transaction;
+  const bool has_changed_session =
+      connection.transaction && connection.transaction->type == TransactionType::report;
   connection.transaction.reset();
   if (reply.outcome == Outcome::connection_lost || (was_rolling_back && reply.is_in_transaction)) {
     ++statistics_.lost_connection_count;
+    pool_.close_connection(connection);
+  } else if (has_changed_session) {
     pool_.close_connection(connection);
   } else if (reply.is_in_transaction) {
     send_request(connection, {Call{Statement::rollback}});
@@ -180,6 +188,9 @@ bool Worker::advance_transaction(Transaction& transaction, std::size_t node_inde
       transaction.type <= TransactionType::resend) {
     ledger_.get_scan_counts().add_increment(transaction.parcel_id, false);
   }
+  if (may_have_expired && transaction.backlog) {
+    ledger_.record_possible_repetition(*transaction.backlog, transaction.may_have_committed);
+  }
   Verdict verdict = interpret_reply(transaction, reply, may_have_expired);
   if (!verdict.violation.empty()) {
     ledger_.record_violation(options_.endpoints[node_index].name + ": " + verdict.violation);
@@ -203,10 +214,10 @@ bool Worker::advance_transaction(Transaction& transaction, std::size_t node_inde
       return false;
     case NextAction::complete_with_write:
       ledger_.record_write(worker_index_, transaction, true);
-      if (reply.outcome == Outcome::success) {
+      if (reply.outcome == Outcome::success && is_counted_write(transaction.type)) {
         timelines_[node_index].record_commit(current_time_ - schedule_.measurement_start);
       }
-      if (transaction.type == TransactionType::scan) {
+      if (transaction.type == TransactionType::scan || transaction.backlog) {
         generator_->offer_for_resend(transaction);
       }
       break;

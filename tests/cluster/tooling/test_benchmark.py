@@ -11,12 +11,12 @@ from postgres_server import run_postgres
 SMALL_RUN = ["--duration", 3, "--warmup", 0, "--connections", 12, "--parcels", 2000, "--json"]
 
 
-@pytest.mark.parametrize("workload", ["evening-sort", "trailer-sort"])
+@pytest.mark.parametrize("workload", ["evening-sort", "trailer-sort", "evening-sort --mixed"])
 def test_workload_runs_unchanged_on_postgresql(workload):
     with run_postgres() as connection_string:
         address = "{host}:{port}".format(**psycopg.conninfo.conninfo_to_dict(connection_string))
         arguments = ["--node", address, "--rate", 500, "--retention", 2, *SMALL_RUN]
-        result = run_program("quorate-bench", workload, *arguments)
+        result = run_program("quorate-bench", *workload.split(), *arguments)
     report = json.loads(result.stdout)
     assert report["check"]["status"] == "passed"
     assert report["writes"]["count"] > 0 and report["writes"]["failure_count"] == 0
@@ -43,12 +43,29 @@ def test_replayed_blocks_on_one_trailer_all_count(cluster, monkeypatch):
     assert rows == [(report["writes"]["count"],)]
 
 
-def test_several_clients_share_one_report_and_check(cluster):
+def test_mixed_evening_runs_every_addition(cluster):
+    options = {"duration": 3, "warmup": 0, "rate": 300, "parcels": 100_000, "retention": 600}
+    report = cluster.start_benchmark("--mixed", transaction_timeout=100, **options).collect_report()
+    counts = {name: each["count"] + each["failure_count"] for name, each in report["types"].items()}
+    assert (report["parcel_exponent"], counts["backlog"], counts["report"]) == (0.8, 6, 1)
+    assert counts["locked_reroute"] > 0 and report["check"]["status"] == "passed"
+
+
+def test_parcel_exponent_sets_the_skew(shared_cluster):
+    options = {"duration": 2, "rate": 500, "parcel_exponent": 2}
+    shared_cluster.start_benchmark(**options).collect_report()
+    query = "SELECT max(scan_count) * 1.0 / sum(scan_count) FROM parcels"
+    # The first rank has a share of 6 / pi^2.
+    assert 0.5 < shared_cluster.nodes[0].execute_sql(query)[0][0] < 0.72
+
+
+@pytest.mark.parametrize("flags", [[], ["--mixed"]], ids=["plain", "mixed"])
+def test_several_clients_share_one_report_and_check(cluster, flags):
     def start_client(node):
         command = [BINARY_DIRECTORY / "quorate-bench", "evening-sort", *SMALL_RUN, "--rate", 300]
         command += ["--directory", cluster.directory, "--home-node", node.name]
         command += ["--clients", len(cluster.nodes), "--coordinator", f"{cluster.host}:18498"]
-        command += ["--listen"] * (node is cluster.nodes[0])
+        command += flags + ["--listen"] * (node is cluster.nodes[0])
         return Benchmark(list(map(str, command)), cluster.directory / f"client-{node.name}.log")
 
     coordinator, *others = [start_client(node) for node in cluster.nodes]
@@ -97,9 +114,31 @@ def test_check_finds_planted_faults(shared_cluster, fault, expected_violation):
     node = shared_cluster.nodes[0]
     query = "SELECT max(reroute_count) > 0 AND max(scan_count) > 0 FROM parcels"
     wait_until(lambda: node.execute_sql(query)[0][0], "both tables have rows")
+    assert expected_violation in plant_fault(benchmark, node, fault)
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_violation"),
+    [
+        ("DELETE FROM scan_events WHERE device_id > 9000", "scan_events lacks the acknowledged"),
+        ("UPDATE status_reports SET parcel_count = 1", "status_reports lacks the acknowledged"),
+        ("UPDATE depots SET n = n WHERE n = 0", "depots.updated_at is"),
+    ],
+)
+def test_mixed_check_finds_planted_faults(shared_cluster, fault, expected_violation):
+    options = {"duration": 6, "rate": 100, "parcels": 100_000, "transaction_timeout": 100}
+    benchmark = shared_cluster.start_benchmark("--mixed", retention=86_400, **options)
+    node = shared_cluster.nodes[0]
+    query = "SELECT EXISTS (TABLE status_reports) AND max(device_id) > 9000 FROM scan_events"
+    wait_until(lambda: node.execute_sql(query)[0][0], "a report and a backlog have committed")
+    assert expected_violation in plant_fault(benchmark, node, fault)
+
+
+def plant_fault(benchmark, node, fault):
+    """Returns the violations that the benchmark then reports."""
     benchmark.process.send_signal(signal.SIGSTOP)
     node.execute_sql(fault)
     benchmark.process.send_signal(signal.SIGCONT)
     output, _ = benchmark.process.communicate(timeout=DEFAULT_TIMEOUT)
     assert benchmark.process.returncode == 1
-    assert expected_violation in "\n".join(json.loads(output)["check"]["violations"])
+    return "\n".join(json.loads(output)["check"]["violations"])
