@@ -21,6 +21,7 @@
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
 #include "sql/types/evaluation_scope.h"
+#include "sql/types/logged_error.h"
 #include "sql/types/scoped_assignment.h"
 #include "sql/types/text.h"
 #include "transaction/bulk_insert.h"
@@ -733,7 +734,7 @@ void run_online_change(StatementContext& context, Oid table_oid, Oid pending_oid
       OnlineChange(context, table_oid, table_oid, memory, client).run_to_completion();
     } catch (const std::exception& error) {
       spdlog::warn("reclustering was interrupted table_oid={} error={:?}", table_oid,
-                   std::string_view(error.what()));
+                   format_logged_error(error));
     }
   }
 }

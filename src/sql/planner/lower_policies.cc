@@ -27,6 +27,8 @@ ExpressionList QueryLowering::lower_policies(const LoweredRange& row, Oid role_o
   const Relation& table = *row.relation;
   const Catalog& catalog = *context_.catalog;
   depends_on_role_ |= table.has_row_security && role_oid == 0;
+  // The subqueries read as that role too. The view of a written table is no longer open.
+  const ScopedAssignment reading_role(reading_role_oid_, role_oid);
   role_oid = role_oid != 0 ? role_oid : context_.role_oid;
   if (!is_row_security_active(catalog, role_oid, table)) {
     return {};

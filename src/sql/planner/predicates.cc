@@ -398,7 +398,16 @@ bool is_leakproof(const Expression& expression, const SlotSet& row_slots) {
           std::array{slot, comparison, logical_and, logical_or, logical_not, is_null, is_not_null},
           expression.kind) != 0 ||
       (expression.kind == any_element && expression.function.definition->comparison);
+  // Rows may have fields of other types, or without an order. Such errors arise only in evaluation.
+  const auto is_always_comparable = [](const ExpressionPtr& operand) {
+    const Type type = get_scalar_type(operand->type);
+    return !is_composite_type(type) && !type.is(types::record) &&
+           operand->type.collation != collations::indeterminate;
+  };
   return is_safe_operation &&
+         (expression.function.definition == nullptr ||
+          (expression.function.collation != collations::indeterminate &&
+           std::ranges::all_of(expression.arguments, is_always_comparable))) &&
          std::ranges::all_of(expression.arguments, [&](const ExpressionPtr& argument) {
            return is_leakproof(*argument, row_slots);
          });

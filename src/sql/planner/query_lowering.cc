@@ -54,7 +54,8 @@ QueryLowering::OpenView::OpenView(QueryLowering& lowering, const Relation& view)
     : lowering_(lowering),
       query_(load_view_query(view, lowering.context_)),
       ranges_(lowering.ranges_, {}),
-      level_(lowering.level_, nullptr) {
+      level_(lowering.level_, nullptr),
+      reading_role_oid_(lowering.reading_role_oid_, view.access.owner) {
   check_stack_space();
   if (std::ranges::count(lowering.open_views_, &view) > 0) {
     throw_view_recursion(view);
@@ -242,7 +243,7 @@ ExpressionPtr QueryLowering::assign_to_new_slot(const ExpressionPtr& expression,
 }
 
 Oid QueryLowering::get_reading_role() const {
-  return open_views_.empty() ? 0 : open_views_.back()->access.owner;
+  return reading_role_oid_;
 }
 
 void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid) {

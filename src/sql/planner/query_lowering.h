@@ -54,6 +54,7 @@ class QueryLowering final : public ExpressionLowering {
     QueryPtr query_;
     ScopedAssignment<RangeTable> ranges_;
     ScopedAssignment<QueryLevel*> level_;
+    ScopedAssignment<Oid> reading_role_oid_;
   };
 
   // A table, or an automatically updatable view of it.
@@ -233,6 +234,7 @@ class QueryLowering final : public ExpressionLowering {
   RangeTable ranges_;
   QueryLevel* level_ = nullptr;
   std::vector<const Relation*> open_views_;
+  Oid reading_role_oid_ = 0;
   absl::flat_hash_map<const Column*, ExpressionPtr> default_values_;
   // Functions that are not inlined.
   std::set<Oid> retained_routine_oids_;

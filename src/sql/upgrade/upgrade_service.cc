@@ -14,6 +14,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/context/identity_scope.h"
+#include "sql/types/logged_error.h"
 #include "sql/upgrade/deadline_verification.h"
 #include "sql/upgrade/definition_conversion.h"
 #include "sql/upgrade/index_verification.h"
@@ -139,7 +140,7 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
       ++failure_count;
       delay = retry_delay;
     } catch (const std::exception& error) {
-      spdlog::warn("cannot verify an inherited table: error={:?}", std::string_view(error.what()));
+      spdlog::warn("cannot verify an inherited table: error={:?}", format_logged_error(error));
       ++failure_count;
       delay = error_delay;
     }

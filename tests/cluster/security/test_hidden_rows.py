@@ -120,6 +120,30 @@ def test_hidden_row_does_not_decide_whether_operand_runs(connections, statement)
     assert observe_statement(6990) == observe_statement(8000)
 
 
+@pytest.mark.parametrize(
+    "comparison",
+    [
+        "address = ANY (ARRAY[ROW(true, true)])",
+        "address < (SELECT ROW(true, true))",
+        "text_lt(german, swedish)",
+        "german < swedish",
+        "german = swedish",
+    ],
+)
+def test_hidden_row_does_not_decide_whether_comparison_fails(connections, comparison):
+    owner, customer = connections
+    owner.execute(
+        """CREATE TYPE address AS (street text, number int);
+        ALTER TABLE contracts ADD address address DEFAULT ('Main', 1),
+          ADD german text COLLATE "de-x-icu" DEFAULT 'a',
+          ADD swedish text COLLATE "sv-x-icu" DEFAULT 'b';
+        ALTER POLICY own_contracts ON contracts USING (customer = (SELECT current_user))"""
+    )
+    query = f"SELECT id FROM contracts WHERE amount < {{}} OR {comparison}"
+    for bound in (6990, 8000):
+        assert customer.execute(query.format(bound)).fetchall() == [(0,)]
+
+
 def test_computed_operand_bounds_index_range(connections):
     _, customer = connections
     query = "SELECT id FROM contracts WHERE amount = report_call(0) ORDER BY id"
