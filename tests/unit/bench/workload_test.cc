@@ -41,8 +41,9 @@ TEST(ZipfTest, FrequenciesMatchTheDefinition) {
   }
 }
 
-TEST(GeneratorTest, ArrivalsHaveTheSpecifiedRateAndMix) {
-  const Options options = make_options();
+void expect_specified_rates(bool is_mixed) {
+  Options options = make_options();
+  options.is_mixed = is_mixed;
   Generator generator(options, {}, 0);
   std::array<double, transaction_type_names.size()> rates{};
   double busiest_depot_rate = 0;
@@ -55,11 +56,21 @@ TEST(GeneratorTest, ArrivalsHaveTheSpecifiedRateAndMix) {
       busiest_depot_rate += 0.1;
     }
   }
-  const std::array<double, 8> expected_rates = {55'242, 0, 558, 3'000, 1'200, 5'400, 600, 0};
+  const double locked_rate = is_mixed ? 1'500 : 0;
+  const decltype(rates) expected_rates = {55'242,      0,     558,   3'000 - locked_rate,
+                                          locked_rate, 1'200, 5'400, 600};
   for (std::size_t index = 0; index < rates.size(); ++index) {
     EXPECT_NEAR(rates[index], expected_rates[index], 0.05 * expected_rates[index]) << index;
   }
   EXPECT_NEAR(busiest_depot_rate, 240, 20);
+}
+
+TEST(GeneratorTest, ArrivalsHaveTheSpecifiedRateAndMix) {
+  expect_specified_rates(/*is_mixed=*/false);
+}
+
+TEST(GeneratorTest, HalfOfTheMixedReroutesLock) {
+  expect_specified_rates(/*is_mixed=*/true);
 }
 
 TEST(GeneratorTest, RetentionSweepsEveryParcelOncePerPeriod) {
