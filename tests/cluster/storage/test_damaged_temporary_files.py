@@ -9,6 +9,10 @@ from dev_cluster import require_root
 from outcomes import SUCCESS, fetch_value, try_execute
 
 NOTE = "repeat('amount=100 ', 90)"
+PUBLISH_TABLE = [
+    "CREATE PUBLICATION feed FOR TABLE t",
+    "SELECT pg_create_logical_replication_slot('slot', 'test_decoding')",
+]
 DAMAGE_CASES = pytest.mark.parametrize("is_damaged", [True, False], ids=["damaged", "control"])
 
 
@@ -81,8 +85,10 @@ def test_query_reports_zeroed_file(start_cluster, query, name_prefix, is_damaged
     ]
 
 
-def write_large_transaction(cluster, method):
-    connection = cluster.execute_setup("CREATE TABLE t (id int PRIMARY KEY, note text)", "BEGIN")
+def write_large_transaction(cluster, method, *setup_statements):
+    connection = cluster.execute_setup(
+        "CREATE TABLE t (id int PRIMARY KEY, note text)", *setup_statements, "BEGIN"
+    )
     if method == "insert":
         connection.execute(f"INSERT INTO t SELECT id, {NOTE} FROM generate_series(1, 60000) id")
     else:
@@ -104,6 +110,34 @@ def test_large_transaction_commits_no_changed_value(start_cluster, method, is_da
 
     counts = connection.execute(f"SELECT count(note), count(*) FILTER (WHERE note = {NOTE}) FROM t")
     assert counts.fetchone() == ((0, 0) if is_damaged else (60_000, 60_000))
+
+
+def count_published_notes(connection):
+    query = f"""SELECT count(*), count(*) FILTER (WHERE strpos(data, {NOTE}) > 0)
+                FROM pg_logical_slot_peek_changes('slot', NULL, NULL) WHERE data LIKE '%amount=%'"""
+    return connection.execute(query).fetchone()
+
+
+@DAMAGE_CASES
+@pytest.mark.parametrize("method", ["insert", "copy"])
+def test_large_transaction_publishes_no_changed_value(start_cluster, method, is_damaged):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    connection = write_large_transaction(cluster, method, *PUBLISH_TABLE)
+    assert not is_damaged or change_amounts(cluster)
+
+    assert try_execute(connection, "COMMIT").sqlstate == ("58030" if is_damaged else SUCCESS)
+
+    assert count_published_notes(connection) == ((0, 0) if is_damaged else (60_000, 60_000))
+
+
+def test_commit_reports_zeroed_links_between_published_changes(start_cluster):
+    cluster = start_cluster(node_count=1, memory_budget_mib=256)
+    connection = write_large_transaction(cluster, "insert", *PUBLISH_TABLE)
+    overwrite_with_zeros(list_temporary_files(cluster, "map_files"))
+
+    assert try_execute(connection, "COMMIT").sqlstate == "58030"
+
+    assert count_published_notes(connection) == (0, 0)
 
 
 @pytest.mark.parametrize("method", ["insert", "copy"])
