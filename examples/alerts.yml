@@ -40,6 +40,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The log's timestamp is ahead of the clocks; see {{ $labels.instance }}/status."
+      - alert: QuorateExpiryLagging
+        expr: abs(quorate_expiry_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Rows outlive their deadlines on {{ $labels.instance }}. Check the clocks, then see `quorate status`."
       - alert: QuorateNoSpareNode
         expr: >
           quorate_tolerated_failures < 1 and quorate_member_nodes < quorate_configured_nodes

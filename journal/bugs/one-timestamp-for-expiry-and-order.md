@@ -1,6 +1,6 @@
 # Two clock faults that the log's single timestamp cannot survive
 
-**Found by.** Independent testing of row expiry and clocks (a model). Both are open.
+**Found by.** Independent testing of row expiry and clocks (a model). The first is open. [The expiry clock](../expiry-clock.md) has fixed the second.
 
 An entry has one timestamp. It must not be late, or `restore --time` includes later commits. It must not be early, or rows expire before their time. And it must not decrease.
 
@@ -25,7 +25,7 @@ Two attempts were built, and undone. In both, two of three clocks were a year ah
 
 A record that keeps expired rows expired would repair only the first of these failures. The nodes cannot tell a correction from a wrong step back, since they read the same clocks in both. After either, a `ttl_column` needs a clock that has stepped back, or it rejects current rows. A plain `ttl` needs one that has not, or the next step forward expires its rows early. So no single expiry clock serves both kinds of table.
 
-**Test.** `test_expiry_resumes_after_clocks_are_corrected`.
+**Test.** `test_brief_clock_error_deletes_no_row_and_needs_no_operator`.
 
 ## What a fix needs
 

@@ -224,10 +224,10 @@ ConflictIndex& ConflictIndex::operator=(ConflictIndex&&) noexcept = default;
 ConflictIndex::~ConflictIndex() = default;
 
 Verdict ConflictIndex::certify(std::string_view read_set, std::string_view mutations,
-                               WallTime timestamp) const {
+                               WallTime expiry_clock) const {
   Decoder reads(read_set);
   const ReadSetHeader header = decode_read_set_header(reads);
-  if (timestamp >= header.earliest_expiry) {
+  if (expiry_clock >= header.earliest_expiry) {
     return {.kind = VerdictKind::conflict};
   }
   if (header.snapshot_sequence_number < state_->horizon) {

@@ -25,10 +25,10 @@ class ConflictIndex {
   ~ConflictIndex();
 
   // Decides on the two parts of a WriteSet that would be ordered next, in a batch stamped with
-  // `timestamp`. Throws DecodeError on malformed input; after a `commit` verdict, record() and
+  // `expiry_clock`. Throws DecodeError on malformed input; after a `commit` verdict, record() and
   // storage accept `mutations`.
   [[nodiscard]] Verdict certify(std::string_view read_set, std::string_view mutations,
-                                WallTime timestamp) const;
+                                WallTime expiry_clock) const;
   // Copies the keys. Precondition: sequence_number exceeds every earlier one and the horizon.
   void record(std::string_view mutations, SequenceNumber sequence_number);
   // As record(), for a commit of which only spans that contain its keys are

@@ -284,6 +284,9 @@ bool print_status(const Configuration& configuration, bool is_json) {
     if (synced->value("is_row_expiry_paused", false)) {
       fmt::print(stderr, "quorate: warning: {}", describe_paused_expiry(configuration));
     }
+    if (const std::string lag = describe_expiry_lag(configuration, *synced); !lag.empty()) {
+      fmt::print(stderr, "quorate: warning: {}", lag);
+    }
   }
   return !std::ranges::all_of(statuses,
                               [](const auto& status) { return status.contains("error"); });

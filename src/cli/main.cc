@@ -30,6 +30,7 @@ struct Arguments {
   std::string client_name;
   std::string role_name;
   std::string time;
+  std::optional<std::string> expiry_time;
   bool is_json = false;
   std::optional<int> wait_seconds;
   bool exits_when_current = false;
@@ -139,7 +140,13 @@ class CommandLine {
                 "Replace a lost password", make_password_command(reset_admin_password))
         ->footer(password_footer);
     add_command(add_group("expiry", "Manage row expiry"), "resume",
-                "Let rows expire again after a restore", resume_row_expiry);
+                "Let rows expire again after a restore, or skip the expiry clock ahead",
+                [this](const auto& configuration) {
+                  resume_row_expiry(configuration, arguments_.expiry_time);
+                })
+        ->add_option(
+            "--time", arguments_.expiry_time,
+            "Remove, for good, the rows that are due by this time, such as 2027-01-07T18:30:00Z");
     CLI::App* certificates = add_group("certs", "Manage certificates");
     add_command(certificates, "create", "Create the certificates that do not exist yet",
                 create_credentials);

@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "common/codec.h"
 #include "common/random.h"
+#include "replication/expiry_clock.h"
 #include "replication/offline_recovery.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
@@ -203,12 +204,31 @@ std::string describe_paused_expiry(const Configuration& configuration) {
       quote_for_shell(configuration.path));
 }
 
-void resume_row_expiry(const Configuration& configuration) {
+std::string describe_expiry_lag(const Configuration& configuration, const NodeStatus& node_status) {
+  const double lag_seconds = node_status.value("expiry_lag_seconds", 0.0);
+  if (lag_seconds < to_seconds(ExpiryLagMonitor::min_reported_lag)) {
+    return {};
+  }
+  return fmt::format(
+      "The expiry clock is {:.0f} s behind the nodes' clocks, so rows outlive their deadlines. It "
+      "gains 6 minutes an hour. If the clocks are correct, skip to the current time with:\n"
+      "  quorate expiry resume --config {} --time TIME\n",
+      lag_seconds, quote_for_shell(configuration.path));
+}
+
+void resume_row_expiry(const Configuration& configuration, const std::optional<std::string>& time) {
+  const ResumeExpiryRequest request{time ? std::optional(parse_time("--time", *time))
+                                         : std::nullopt};
   ClusterClient client(configuration);
-  const bool was_paused =
-      require_value(client.call_node(client.find_synced_node()["name"], ResumeExpiryRequest{}));
+  const NodeStatus node_status = client.find_synced_node();
+  const bool was_paused = require_value(client.call_node(node_status["name"], request));
   fmt::print("Row expiry of cluster {} {}\n", configuration.cluster_name,
              was_paused ? "has resumed" : "was not paused");
+  if (request.target_time) {
+    fmt::print("The expiry clock has reached {}\n", format_time(*request.target_time));
+  } else {
+    fmt::print("{}", describe_expiry_lag(configuration, node_status));
+  }
 }
 
 void move_node_log(const Configuration& configuration, const std::string& node_name) {

@@ -6,13 +6,14 @@
 #include <optional>
 #include <string>
 
+#include "cli/cluster_client.h"
 #include "cli/restore_point.h"
 #include "server/configuration.h"
 #include "sql/salvage/table_script.h"
 
 namespace quorate {
 
-// The new cluster's row expiry is paused at the restored timestamp.
+// The new cluster's row expiry is paused at the restored expiry clock.
 void restore_backup(const Configuration& configuration, const std::string& node_name,
                     const BackupLocation& location, const RestoreTarget& target);
 
@@ -23,7 +24,11 @@ void extract_table(const Configuration& configuration, const BackupLocation& loc
 
 // Tells the operator that row expiry is paused, and the command that resumes it.
 [[nodiscard]] std::string describe_paused_expiry(const Configuration& configuration);
-void resume_row_expiry(const Configuration& configuration);
+// Tells the operator that the expiry clock is behind, and the command that skips ahead. Empty
+// unless `node_status` shows a lag.
+[[nodiscard]] std::string describe_expiry_lag(const Configuration& configuration,
+                                              const NodeStatus& node_status);
+void resume_row_expiry(const Configuration& configuration, const std::optional<std::string>& time);
 
 // Continues from a surviving node's data after the permanent loss of a majority. Asks on standard
 // input for the cluster's name, unless `confirmation` holds it. log_path, unless it is empty, is

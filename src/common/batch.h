@@ -23,6 +23,8 @@ struct BatchHeader {
   std::uint32_t entry_count = 1;
   // The cluster's clock. The time of an entry is the maximum over the log up to it.
   WallTime timestamp;
+  // How far the expiry clock is behind `timestamp`. Zero below cluster version 6, and for a view.
+  Duration expiry_lag{0};
 };
 
 // Consecutive entries of one epoch: the unit that is ordered, sent, logged, acknowledged, truncated
@@ -30,6 +32,7 @@ struct BatchHeader {
 // and in every log, so batch boundaries are identical on all nodes. Copies share the buffer.
 class Batch {
  public:
+  // Without an expiry lag.
   static constexpr std::size_t header_size = 42;
   static constexpr std::size_t max_size = std::size_t{1} << 28U;
 
@@ -46,13 +49,18 @@ class Batch {
   [[nodiscard]] const BatchHeader& get_header() const { return header_; }
   [[nodiscard]] const SharedBytes& get_bytes() const { return bytes_; }
   [[nodiscard]] std::string_view get_payload() const {
-    return bytes_.get_view().substr(header_size);
+    return bytes_.get_view().substr(get_header_size());
   }
   [[nodiscard]] LogPosition get_last_position() const {
     return {header_.epoch, header_.first_sequence_number + (header_.entry_count - 1)};
   }
 
  private:
+  [[nodiscard]] bool has_expiry_lag() const { return header_.expiry_lag != Duration::zero(); }
+  [[nodiscard]] std::size_t get_header_size() const {
+    return header_size + (has_expiry_lag() ? sizeof(Duration) : 0);
+  }
+
   BatchHeader header_;
   SharedBytes bytes_;
 };

@@ -22,7 +22,7 @@ inline constexpr std::size_t max_key_size = 8192;
 inline constexpr char catalog_key_prefix = '\0';
 // Lesser keys hold the catalog, sequences and other small state of the system.
 inline constexpr std::string_view first_row_key = "\x02";
-// The deadline of a row that does not expire. A row is absent once timestamp >= deadline.
+// The deadline of a row that does not expire. A row is absent once the expiry time reaches it.
 inline constexpr WallTime no_expiry = WallTime::max();
 
 [[nodiscard]] inline bool is_valid_key(std::string_view key) {

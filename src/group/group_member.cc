@@ -74,6 +74,7 @@ void GroupMember::handle_tick() {
   failure_detector_.record_tick();
   failure_detector_.update_reachability();
   context_.nodes.record_reference_time(context_.get_latest_view(), get_clock_reading());
+  expiry_limit_.discard_headroom(estimate_cluster_time().earliest, context_.current_time);
   DiskQueue& disk = context_.disk;
   if (context_.current_time >= next_record_time_) {
     next_record_time_ = context_.current_time + context_.options.peer_record_interval;
@@ -189,12 +190,13 @@ absl::Status GroupMember::initialize_cluster(const View& seed_view) {
 }
 
 void GroupMember::order_batch(std::uint32_t entry_count, WallTime timestamp,
-                              std::string_view payload) {
+                              std::string_view payload, Duration expiry_lag) {
   append_and_broadcast(
       Batch({.epoch = get_promised_epoch(),
              .first_sequence_number = context_.get_last_position().sequence_number + 1,
              .entry_count = entry_count,
-             .timestamp = timestamp},
+             .timestamp = timestamp,
+             .expiry_lag = expiry_lag},
             payload));
 }
 
@@ -239,6 +241,17 @@ absl::Status GroupMember::move_sequencer(NodeId node) {
              ? absl::OkStatus()
              : absl::FailedPreconditionError(
                    "only a synced voter with weight can be the sequencer");
+}
+
+std::optional<WallTime> GroupMember::find_expiry_limit(NodeId node) const {
+  if (node == context_.identity.node) {
+    return expiry_limit_.compute_limit(context_.current_time);
+  }
+  const auto peer = get_peers().find(node);
+  return peer != get_peers().end() && peer->second.is_reachable() &&
+                 peer->second.has_answered_since(get_clock_reading().min_answered_time)
+             ? std::optional(peer->second.get_expiry_limit())
+             : std::nullopt;
 }
 
 ClusterTime GroupMember::estimate_cluster_time() const {
@@ -536,7 +549,8 @@ void GroupMember::send_heartbeats() {
                    .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4,
                    .delays = node == sequencer_ ? context_.nodes.get_delays(context_.identity.node)
                                                 : NodeDelays(),
-                   .accepts_sparse_acknowledgements = peer.are_acknowledgements_redundant()}});
+                   .accepts_sparse_acknowledgements = peer.are_acknowledgements_redundant(),
+                   .expiry_limit = expiry_limit_.compute_limit(current_time)}});
   }
 }
 

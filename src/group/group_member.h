@@ -10,6 +10,7 @@
 
 #include "group/confirmation.h"
 #include "group/election.h"
+#include "group/expiry_limit.h"
 #include "group/failure_detector.h"
 #include "group/group_context.h"
 #include "group/handover_policy.h"
@@ -57,6 +58,9 @@ class GroupMember {
   // Call it once per delay_interval, with what the network has measured.
   void set_network_delays(NodeDelays delays);
   void set_service_status(const ServiceStatus& status);
+  void record_applied_clock(const AppliedExpiryClock& applied) {
+    expiry_limit_.record_applied_clock(applied, context_.current_time);
+  }
   // Whether the sequencer has long been unable to order, because every quorum has a peer that does
   // not apply its entries. The primary component then does not count as working.
   void set_ordering_blocked(bool is_blocked) { is_ordering_blocked_ = is_blocked; }
@@ -86,7 +90,8 @@ class GroupMember {
   absl::Status initialize_cluster(const View& seed_view);
 
   // The sequencer's calls. Precondition for the first two: can_order().
-  void order_batch(std::uint32_t entry_count, WallTime timestamp, std::string_view payload);
+  void order_batch(std::uint32_t entry_count, WallTime timestamp, std::string_view payload,
+                   Duration expiry_lag = {});
   // Orders a view entry if members, incarnations or the configuration have changed.
   void order_view_change();
   // Accepts a change for the next order_view_change(). See View::mutations.
@@ -97,6 +102,8 @@ class GroupMember {
   }
   [[nodiscard]] std::optional<NodeId> find_successor() const { return handover_.find_successor(); }
   [[nodiscard]] ClusterTime estimate_cluster_time() const;
+  // See ExpiryLimit::compute_limit(). Nullopt if the node is unreachable.
+  [[nodiscard]] std::optional<WallTime> find_expiry_limit(NodeId node) const;
   [[nodiscard]] WallTime get_wall_time() const { return context_.wall_time; }
   // The highest sequence number that a quorum has applied. A peer that is replacing its storage
   // counts with its log.
@@ -222,6 +229,7 @@ class GroupMember {
 
   std::vector<NodeId> file_nodes_;
   ServiceStatus service_status_;
+  ExpiryLimit expiry_limit_;
   std::uint64_t heartbeat_counter_ = 0;
   // What this boot found on its disk, to compare with peers' records.
   const PeerRecord recovered_record_;

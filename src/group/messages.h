@@ -159,6 +159,8 @@ struct Heartbeat {
   NodeDelays delays;
   // The destination's recent acknowledgements all arrived when their entries were already stable.
   bool accepts_sparse_acknowledgements = false;
+  // See ExpiryLimit::compute_limit().
+  WallTime expiry_limit;
 
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
@@ -172,10 +174,10 @@ struct Heartbeat {
     }
     has_tagged_fields = archive.has_trailing_fields(has_tagged_fields);
     if (has_tagged_fields) {
-      serialize_tagged_fields(archive, tag_field<1>(status.is_confirmed),
-                              tag_field<2>(status.file_nodes), tag_field<10>(delays),
-                              tag_field<11>(status.requests_election),
-                              tag_field<50>(accepts_sparse_acknowledgements));
+      serialize_tagged_fields(
+          archive, tag_field<1>(status.is_confirmed), tag_field<2>(status.file_nodes),
+          tag_field<10>(delays), tag_field<11>(status.requests_election),
+          tag_field<50>(accepts_sparse_acknowledgements), tag_field<60>(expiry_limit));
     }
   }
 };

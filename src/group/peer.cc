@@ -45,6 +45,7 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     status_.is_confirmed = was_confirmed;
   }
   delays_ = heartbeat.delays;
+  expiry_limit_ = heartbeat.expiry_limit;
   accepts_sparse_acknowledgements_ = heartbeat.accepts_sparse_acknowledgements;
   wall_time_offset_ = heartbeat.wall_time.time_since_epoch() - current_time.time_since_epoch();
   const Duration round_trip_time =

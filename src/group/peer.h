@@ -52,6 +52,7 @@ class Peer {
   }
   // Empty unless the peer follows this node.
   [[nodiscard]] const NodeDelays& get_delays() const { return delays_; }
+  [[nodiscard]] WallTime get_expiry_limit() const { return expiry_limit_; }
   [[nodiscard]] const PeerRecord& get_record() const { return record_; }
   // The minimum of the last 5 to 10 minutes, so queueing does not count.
   [[nodiscard]] Duration get_round_trip_time() const;
@@ -95,6 +96,7 @@ class Peer {
   std::optional<MonotonicTime> echoed_time_;
   MemberStatus status_;
   NodeDelays delays_;
+  WallTime expiry_limit_;
   // On the peer's clock.
   MonotonicTime status_send_time_;
   std::optional<MonotonicTime> lag_start_time_;

@@ -225,9 +225,9 @@ Verdict LockService::check_commit(const LockClaim& claim, std::string_view read_
 
 Verdict LockService::decide_commit(const ConflictIndex& conflict_index, std::string_view read_set,
                                    std::string_view mutations, const KeyIntervalSet& spans,
-                                   WallTime timestamp) {
+                                   WallTime expiry_clock) {
   const LockClaim claim = detach_lock_claim(read_set);
-  Verdict verdict = conflict_index.certify(read_set, mutations, timestamp);
+  Verdict verdict = conflict_index.certify(read_set, mutations, expiry_clock);
   if (verdict.kind == VerdictKind::commit) {
     verdict = check_commit(claim, read_set, mutations, spans);
   }

@@ -58,7 +58,7 @@ class LockService {
   // `commit` verdict, order the commit and then the effects.
   [[nodiscard]] Verdict decide_commit(const ConflictIndex& conflict_index,
                                       std::string_view read_set, std::string_view mutations,
-                                      const KeyIntervalSet& spans, WallTime timestamp);
+                                      const KeyIntervalSet& spans, WallTime expiry_clock);
 
   [[nodiscard]] bool has_effects() const { return is_listing_due_ || table_.has_events(); }
   [[nodiscard]] LockEffects take_effects();

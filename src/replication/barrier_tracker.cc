@@ -133,9 +133,10 @@ std::vector<OutcomeCallback> BarrierTracker::complete_barriers(const AppliedStat
   }
   for (; !clock_waits_.empty(); clock_waits_.pop_front()) {
     ClockWait& wait = clock_waits_.front();
-    if (applied.storage.timestamp >= wait.min_timestamp) {
+    if (applied.storage.get_expiry_clock() >= wait.min_timestamp) {
       invoke_callbacks(wait.callbacks, outcome);
-    } else if (group_.get_log().get_timestamp() < wait.min_timestamp) {
+    } else if (applied.storage.expiry_lag > Duration::zero() ||
+               group_.get_log().get_timestamp() < wait.min_timestamp) {
       std::ranges::move(wait.callbacks, std::back_inserter(logged_callbacks));
     } else {
       break;

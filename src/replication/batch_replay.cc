@@ -33,14 +33,14 @@ struct PendingEntries {
   std::optional<StagedMutations> staged_commit;
 };
 
-void collect_entries(const Batch& batch, WallTime timestamp, BootId local_boot,
+void collect_entries(const Batch& batch, WallTime expiry_clock, BootId local_boot,
                      PendingEntries& pending, ReplayResult& result) {
   Decoder decoder(batch.get_payload());
   for (std::uint32_t index = 0; index < batch.get_header().entry_count; ++index) {
     const Entry entry = read_entry(decoder);
     const SequenceNumber sequence_number = batch.get_header().first_sequence_number + index;
     if (!entry.mutations.empty()) {
-      pending.commits.push_back({sequence_number, entry.mutations, timestamp});
+      pending.commits.push_back({sequence_number, entry.mutations, expiry_clock});
     } else if (entry.kind == EntryKind::staged_commit) {
       if (batch.get_header().entry_count != 1) {
         throw DecodeError("a staged commit is not the only entry of its batch");
@@ -75,18 +75,23 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
           fmt::format("batch at sequence_number={} does not continue applied position {}",
                       header.first_sequence_number, state.position));
     }
+    WallTime expiry_clock =
+        std::max(state.get_expiry_clock(), header.timestamp - header.expiry_lag);
     try {
       if (header.kind == BatchKind::view) {
         result.views.push_back(decode_view_batch(batch));
         state.metadata = batch.get_payload();
+        // The timestamp of a view can be that of a truncated batch.
+        if (result.views.back().cluster_version >= ClusterVersion::v6) {
+          expiry_clock = state.get_expiry_clock();
+        }
         if (const std::string& mutations = result.views.back().mutations; !mutations.empty()) {
           pending.commits.push_back({header.first_sequence_number,
                                      pending.view_mutations.emplace_front(mutations),
-                                     std::max(state.timestamp, header.timestamp)});
+                                     expiry_clock});
         }
       } else {
-        collect_entries(batch, std::max(state.timestamp, header.timestamp), local_boot, pending,
-                        result);
+        collect_entries(batch, expiry_clock, local_boot, pending, result);
       }
     } catch (const DecodeError& error) {
       return absl::DataLossError(fmt::format("batch at sequence_number={} is malformed: {}",
@@ -100,6 +105,7 @@ absl::StatusOr<ReplayResult> apply_batches(std::span<const Batch> batches, Stora
     }
     state.position = batch.get_last_position();
     state.timestamp = std::max(state.timestamp, header.timestamp);
+    state.expiry_lag = state.timestamp - expiry_clock;
     if (pending.markers.empty() && !pending.staged_commit && &batch != &batches.back()) {
       continue;
     }

@@ -29,16 +29,17 @@ KeyIntervalSet decode_staged_spans(std::string_view staged_mutations) {
 }
 
 EntryOrderer::EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
-                           SequenceNumber opening_sequence_number, WallTime timestamp,
-                           const StoredLocks& stored_locks, const AbsenceTracker& absences,
-                           Task request_flush)
+                           SequenceNumber opening_sequence_number,
+                           const StorageState& applied_state, const StoredLocks& stored_locks,
+                           const AbsenceTracker& absences, Task request_flush)
     : epoch_(group.get_promised_epoch()),
       target_batch_size_(options.target_batch_size),
       request_flush_(std::move(request_flush)),
       conflict_index_(opening_sequence_number, options.conflict_index_byte_count),
       locks_(stored_locks),
       last_sequence_number_(group.get_log().get_last_position().sequence_number),
-      timestamp_(timestamp),
+      timestamp_(applied_state.timestamp),
+      expiry_clock_(applied_state.get_expiry_clock()),
       discarded_sequence_number_(opening_sequence_number) {
   for (const auto& [key, lock] : stored_locks) {
     if (const auto time =
@@ -60,21 +61,22 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
       is_active_ && group.get_promised_epoch() == epoch_,
       "entries certified in epoch={} cannot be ordered in promised_epoch={}: is_active={}", epoch_,
       group.get_promised_epoch(), is_active_);
-  const ClusterTime time = group.estimate_cluster_time();
+  const BatchTimes times = compute_batch_times(group);
   std::size_t byte_count = 0;
   const auto order_open_batches = [&] {
     for (const OpenBatch& batch : open_batches_) {
-      group.order_batch(batch.entry_count, timestamp_, batch.payload);
+      group.order_batch(batch.entry_count, timestamp_, batch.payload,
+                        timestamp_ - expiry_clock_.get_time());
       byte_count += batch.payload.size();
     }
     open_batches_.clear();
     open_batch_expiry_ = no_expiry;
   };
   // The timestamp of the open batches may precede the statements of `submissions`.
-  if (!can_set_timestamp(time)) {
+  if (!can_set_timestamp(times)) {
     order_open_batches();
   }
-  set_timestamp(time);
+  set_timestamp(times);
   update_locks(group, current_time);
   for (const AcceptedSubmission& accepted : submissions) {
     order_submission(accepted);
@@ -87,7 +89,7 @@ std::size_t EntryOrderer::flush(std::span<const AcceptedSubmission> submissions,
                  last_sequence_number_);
   group.order_view_change();
   last_sequence_number_ = group.get_log().get_last_position().sequence_number;
-  record_clock_step(time, group.get_wall_time(), current_time);
+  record_clock_step(times.cluster_time, group.get_wall_time(), current_time);
   return byte_count;
 }
 
@@ -107,23 +109,33 @@ void EntryOrderer::record_clock_step(const ClusterTime& time, WallTime wall_time
       is_step(step)) {
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(time.latest)});
     append_to_batch({.kind = EntryKind::barrier, .detail = encode(step)});
+    // With a later timestamp, the batch would show that the clocks had gone back.
+    open_batch_expiry_ = WallTime::min();
   }
 }
 
 bool EntryOrderer::try_advance_timestamp(const GroupMember& group) {
-  const ClusterTime time = group.estimate_cluster_time();
   const std::scoped_lock lock(mutex_);
-  if (!can_set_timestamp(time)) {
+  const BatchTimes times = compute_batch_times(group);
+  if (!can_set_timestamp(times)) {
     return false;
   }
-  set_timestamp(time);
+  set_timestamp(times);
   return true;
 }
 
+EntryOrderer::BatchTimes EntryOrderer::compute_batch_times(const GroupMember& group) {
+  const ClusterTime time = group.estimate_cluster_time();
+  const WallTime timestamp =
+      release_key_.empty() ? std::max(timestamp_, time.earliest) : timestamp_;
+  return {time, timestamp, expiry_clock_.compute_next_time(group, time.earliest, timestamp)};
+}
+
 // The first entry of an open batch has already decided whether the clocks disagree.
-bool EntryOrderer::can_set_timestamp(const ClusterTime& time) const {
-  return open_batches_.empty() || (time.earliest < open_batch_expiry_ &&
-                                   encoded_latest_time_.empty() && !is_timestamp_uncertain(time));
+bool EntryOrderer::can_set_timestamp(const BatchTimes& times) const {
+  return open_batches_.empty() ||
+         (times.expiry_clock < open_batch_expiry_ && encoded_latest_time_.empty() &&
+          !is_timestamp_uncertain(times.cluster_time));
 }
 
 bool EntryOrderer::is_timestamp_uncertain(const ClusterTime& time) const {
@@ -131,10 +143,10 @@ bool EntryOrderer::is_timestamp_uncertain(const ClusterTime& time) const {
          (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
 }
 
-void EntryOrderer::set_timestamp(const ClusterTime& time) {
-  if (release_key_.empty()) {
-    timestamp_ = std::max(timestamp_, time.earliest);
-  }
+void EntryOrderer::set_timestamp(const BatchTimes& times) {
+  timestamp_ = times.timestamp;
+  expiry_clock_.advance_to(times.expiry_clock);
+  const ClusterTime& time = times.cluster_time;
   encoded_latest_time_ = is_timestamp_uncertain(time) ? encode(time.latest) : "";
 }
 
@@ -148,6 +160,8 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
     if (const std::string_view payload = submission.body.get_view();
         payload.starts_with(lock_command_prefix)) {
       order_lock_command(id, payload);
+    } else if (payload.starts_with(expiry_skip_prefix)) {
+      order_expiry_skip(id, payload);
     } else {
       append({.kind = EntryKind::marker, .id = id, .detail = payload});
     }
@@ -162,7 +176,7 @@ void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {
     }
     verdict = locks_.decide_commit(conflict_index_, submission.read_set.get_view(),
                                    is_staged ? std::string_view() : submission.body.get_view(),
-                                   staged_spans, timestamp_);
+                                   staged_spans, expiry_clock_.get_time());
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed write-set: boot={} error=\"{}\"", id.boot, error.what());
     append({.kind = EntryKind::declined, .id = id});
@@ -201,6 +215,17 @@ void EntryOrderer::order_lock_command(SubmissionId id, std::string_view payload)
     append_lock_effects(id);
   } catch (const DecodeError& error) {
     spdlog::error("declining a malformed lock command: boot={} error=\"{}\"", id.boot,
+                  error.what());
+    append({.kind = EntryKind::declined, .id = id});
+  }
+}
+
+void EntryOrderer::order_expiry_skip(SubmissionId id, std::string_view payload) {
+  try {
+    expiry_clock_.skip_to(decode<WallTime>(payload.substr(expiry_skip_prefix.size())));
+    append({.kind = EntryKind::barrier, .id = id});
+  } catch (const DecodeError& error) {
+    spdlog::error("declining a malformed skip of the expiry clock: boot={} error=\"{}\"", id.boot,
                   error.what());
     append({.kind = EntryKind::declined, .id = id});
   }
@@ -298,7 +323,7 @@ std::optional<OrderedTail> EntryOrderer::read_ordered_after(SequenceNumber seque
     return std::nullopt;
   }
   return OrderedTail{.last_sequence_number = last_sequence_number_,
-                     .timestamp = timestamp_,
+                     .expiry_clock = expiry_clock_.get_time(),
                      .commits = {std::ranges::upper_bound(commits_, sequence_number, {},
                                                           &OrderedCommit::sequence_number),
                                  commits_.end()}};
@@ -322,10 +347,10 @@ std::optional<Verdict> EntryOrderer::try_order(SubmissionId id, const WriteSet& 
   }
   Verdict verdict = retained_read_set.empty()
                         ? Verdict()
-                        : conflict_index_.certify(retained_read_set, {}, timestamp_);
+                        : conflict_index_.certify(retained_read_set, {}, expiry_clock_.get_time());
   if (verdict.kind == VerdictKind::commit) {
     verdict = locks_.decide_commit(conflict_index_, write_set.read_set, write_set.mutations, {},
-                                   timestamp_);
+                                   expiry_clock_.get_time());
   }
   if (verdict.kind == VerdictKind::commit) {
     open_batch_expiry_ = std::min({open_batch_expiry_, read_earliest_expiry(write_set.read_set),

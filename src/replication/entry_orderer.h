@@ -11,6 +11,7 @@
 #include "locking/lock_service.h"
 #include "replication/absence_tracker.h"
 #include "replication/entry.h"
+#include "replication/expiry_clock.h"
 #include "replication/messages.h"
 #include "replication/options.h"
 
@@ -32,7 +33,7 @@ class EntryOrderer final : public OrderingService {
   // Only view entries lie between opening_sequence_number, which the storage has applied, and the
   // end of the group's log. `request_flush` is thread-safe.
   EntryOrderer(const ReplicaOptions& options, const GroupMember& group,
-               SequenceNumber opening_sequence_number, WallTime timestamp,
+               SequenceNumber opening_sequence_number, const StorageState& applied_state,
                const StoredLocks& stored_locks, const AbsenceTracker& absences, Task request_flush);
 
   // The protocol thread's calls.
@@ -66,11 +67,19 @@ class EntryOrderer final : public OrderingService {
     bool is_staged_commit = false;
   };
 
+  // What the clocks show, and the times that a batch would get from that.
+  struct BatchTimes {
+    ClusterTime cluster_time;
+    WallTime timestamp;
+    WallTime expiry_clock;
+  };
+
   void append_refusal(const Entry& entry);
   // These require mutex_.
-  [[nodiscard]] bool can_set_timestamp(const ClusterTime& time) const;
+  [[nodiscard]] BatchTimes compute_batch_times(const GroupMember& group);
+  [[nodiscard]] bool can_set_timestamp(const BatchTimes& times) const;
   [[nodiscard]] bool is_timestamp_uncertain(const ClusterTime& time) const;
-  void set_timestamp(const ClusterTime& time);
+  void set_timestamp(const BatchTimes& times);
   // See read_clock_step(). Precondition: no batch is open.
   void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
   void order_submission(const AcceptedSubmission& accepted);
@@ -79,6 +88,7 @@ class EntryOrderer final : public OrderingService {
                             KeyIntervalSet spans);
   void update_locks(const GroupMember& group, MonotonicTime current_time);
   void order_lock_command(SubmissionId id, std::string_view payload);
+  void order_expiry_skip(SubmissionId id, std::string_view payload);
   // Without an `id`, appends nothing unless there are effects.
   void append_lock_effects(SubmissionId id = {});
   void append(const Entry& entry);
@@ -96,8 +106,9 @@ class EntryOrderer final : public OrderingService {
   // The view that locks_ knows. Zero while the cluster version has no locks.
   std::uint64_t lock_view_id_ = 0;
   SequenceNumber last_sequence_number_;
-  // Of the open batches. Their verdicts are valid for any timestamp below open_batch_expiry_.
+  // Of the open batches. Their verdicts are valid for any expiry clock below open_batch_expiry_.
   WallTime timestamp_;
+  ExpiryClock expiry_clock_;
   WallTime open_batch_expiry_ = no_expiry;
   // Empty unless timestamp_ is frozen.
   std::string release_key_;

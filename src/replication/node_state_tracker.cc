@@ -91,6 +91,9 @@ void NodeStateTracker::update_state() {
       abandon_waits_) {
     abandon_waits_();
   }
+  const StorageState& applied = parts_.applier.get_state();
+  parts_.group.record_applied_clock(
+      {.time = applied.get_expiry_clock(), .lag = applied.expiry_lag, .is_member = was_member_});
   parts_.group.set_service_status(
       {.applied_sequence_number = parts_.applier.get_sequence_number(),
        .is_synced = state == NodeState::synced,

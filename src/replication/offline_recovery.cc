@@ -182,7 +182,7 @@ absl::Status seed_cluster(const std::vector<NodeDescriptor>& nodes, ClusterId cl
     status = log.write_metadata({});
   }
   if (status.ok()) {
-    status = storage.apply({{{view.sequence_number, mutations, state.timestamp}}}, state);
+    status = storage.apply({{{view.sequence_number, mutations, state.get_expiry_clock()}}}, state);
   }
   if (status.ok()) {
     status = storage.flush();

@@ -83,7 +83,7 @@ std::optional<MonotonicTime> Sequencer::order_submissions(const StorageState& ap
       return std::nullopt;
     }
     orderer_ = std::make_shared<EntryOrderer>(
-        options, group, opening_position_.sequence_number, applied_state.timestamp,
+        options, group, opening_position_.sequence_number, applied_state,
         opening_state_->value().locks, parts_.absences,
         [&thread = parts_.thread] { thread.post_event([] {}); });
     if (opening_state_->value().is_timestamp_frozen) {

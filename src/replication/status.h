@@ -88,6 +88,8 @@ struct ReplicaStatus {
   Duration lag{0};
   // How far the log's timestamp is ahead of the nodes' clocks.
   Duration timestamp_lead{0};
+  // How far the expiry clock was behind them when the node was last synced. Negative if ahead.
+  Duration expiry_lag{0};
   NodeLoad load;
   std::uint64_t log_byte_count = 0;
   bool is_disk_stalled = false;

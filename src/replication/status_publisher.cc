@@ -17,7 +17,10 @@ void StatusPublisher::publish_status(NodeState state) {
   }
   const GroupMember& group = parts_.group;
   const LogIndex& log = group.get_log();
-  const WallTime latest_time = group.estimate_cluster_time().latest;
+  const auto [earliest_time, latest_time] = group.estimate_cluster_time();
+  if (state == NodeState::synced && earliest_time != WallTime()) {
+    expiry_lag_.record_lag(applier_.get_state(), earliest_time, parts_.thread.current_time);
+  }
   const bool has_time = latest_time != WallTime();
   if (has_time) {
     latest_time_offset_ =
@@ -40,6 +43,7 @@ void StatusPublisher::publish_status(NodeState state) {
       .lag = applier_.get_lag(),
       .timestamp_lead =
           has_time ? std::max(log.get_timestamp() - latest_time, Duration(0)) : Duration(0),
+      .expiry_lag = expiry_lag_.get_lag(),
       .load = parts_.load,
       .log_byte_count = parts_.log.get_size(),
       .is_disk_stalled = group.is_disk_stalled(),

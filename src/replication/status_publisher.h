@@ -6,6 +6,7 @@
 #include "group/group_member.h"
 #include "log/log.h"
 #include "replication/applier.h"
+#include "replication/expiry_clock.h"
 #include "replication/lag_meter.h"
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
@@ -58,6 +59,7 @@ class StatusPublisher {
   MonotonicTime period_start_time_;
   std::uint64_t period_start_commit_count_ = 0;
   bool has_small_commits_ = false;
+  ExpiryLagMonitor expiry_lag_;
   // ClusterTime::latest minus the monotonic time.
   std::atomic<Duration> latest_time_offset_{Duration::zero()};
   mutable std::mutex mutex_;

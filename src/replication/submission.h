@@ -66,7 +66,8 @@ using OutcomeCallback = absl::AnyInvocable<void(Outcome)>;
 enum class BarrierScope : std::uint8_t {
   // The storage holds every commit that was acknowledged, on any node, before the barrier began.
   commits,
-  // Its timestamp has also reached the cluster's time at that moment, unless it is frozen.
+  // Its timestamp and expiry clock have also reached the cluster's time at that moment, or are as
+  // close to it as a new entry would bring them.
   commits_and_time,
 };
 
@@ -92,8 +93,8 @@ struct OrderedCommit {
 struct OrderedTail {
   // The last ordered entry: the snapshot sequence number of storage plus `commits`.
   SequenceNumber last_sequence_number;
-  // The timestamp of the next entry, unless the clock advances first.
-  WallTime timestamp;
+  // That of the next entry, unless it advances first.
+  WallTime expiry_clock;
   std::vector<OrderedCommit> commits;
   // Only from Replica::read_applied_commits(). `commits` has their fragments, not their mutations.
   std::vector<StagedMutations> staged_commits;

@@ -158,8 +158,15 @@ struct ReadLogRequest {
 };
 
 // The response is whether row expiry was paused.
-struct ResumeExpiryRequest : EmptyMessage {
+struct ResumeExpiryRequest {
   using Response = bool;
+  // The expiry clock skips ahead to it. Needs release 0.6 or later.
+  std::optional<WallTime> target_time;
+  void serialize(auto& archive) {
+    if (archive.has_trailing_fields(target_time.has_value())) {
+      archive(target_time);
+    }
+  }
 };
 
 // The operator attests that the node's disk was not restored. The response is whether the node was

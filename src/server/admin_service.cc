@@ -1,8 +1,13 @@
 #include "server/admin_service.h"
 
+#include <thread>
+
 #include <absl/time/time.h>
 #include <spdlog/spdlog.h>
 
+#include "common/status_macros.h"
+#include "replication/entry.h"
+#include "replication/expiry_clock.h"
 #include "server/configuration_reloader.h"
 #include "server/errors.h"
 #include "sql/ddl/bootstrap.h"
@@ -18,6 +23,8 @@ namespace {
 constexpr Duration cleanup_interval = std::chrono::seconds(10);
 // Less than the command waits for a response.
 constexpr Duration password_reset_timeout = std::chrono::seconds(25);
+constexpr Duration expiry_skip_timeout = std::chrono::seconds(10);
+constexpr Duration expiry_skip_interval = std::chrono::milliseconds(50);
 constexpr std::uint64_t sequential_chunk_size = std::uint64_t{4} << 20U;
 
 template <typename T>
@@ -92,17 +99,56 @@ absl::StatusOr<SequenceNumber> reset_password(TransactionManager& transaction_ma
   }
 }
 
-absl::StatusOr<bool> resume_expiry(TransactionManager& transaction_manager,
-                                   const std::string& node_name) {
-  Transaction transaction = transaction_manager.begin({.is_linearizable = true});
-  if (!transaction.contains(expiry_pause_key)) {
+std::string format_utc_time(WallTime time) {
+  return absl::FormatTime(absl::FromChrono(time), absl::UTCTimeZone());
+}
+
+// Each marker also orders a batch, which gets the time that the previous one has allowed.
+absl::Status skip_expiry_clock(Replica& replica, const Storage& storage, WallTime target_time) {
+  const MonotonicTime deadline = SystemClock().get_monotonic_time() + expiry_skip_timeout;
+  for (WallTime time; (time = storage.get_snapshot()->get_expiry_clock()) < target_time;
+       std::this_thread::sleep_for(expiry_skip_interval)) {
+    if (SystemClock().get_monotonic_time() > deadline) {
+      return absl::FailedPreconditionError(
+          fmt::format("the expiry clock has reached only {}: it never passes the lower median of "
+                      "the nodes' clocks, and needs a quorum",
+                      format_utc_time(time)));
+    }
+    replica.submit_marker(std::string(expiry_skip_prefix) + encode(target_time),
+                          [](const Outcome&) {});
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<bool> resume_expiry(const AdminService::Dependencies& node,
+                                   std::optional<WallTime> target_time) {
+  Transaction transaction = node.transaction_manager.begin({.is_linearizable = true});
+  const bool is_paused = transaction.contains(expiry_pause_key);
+  if (target_time) {
+    if (transaction.get_cluster_version() < ClusterVersion::v6) {
+      return absl::FailedPreconditionError("--time needs every node to run release 0.6 or later");
+    }
+    if (const WallTime current_time = transaction.estimate_latest_time();
+        *target_time > current_time + max_clock_disagreement) {
+      return absl::InvalidArgumentError(fmt::format(
+          "--time is in the future: the nodes' clocks show {}", format_utc_time(current_time)));
+    }
+  } else if (!is_paused) {
     return false;
   }
-  transaction.remove(expiry_pause_key);
-  audit_command(transaction, node_name, "EXPIRY RESUME", "resume row expiry");
+  const std::string statement =
+      "resume row expiry" + (target_time ? " at " + format_utc_time(*target_time) : "");
+  if (is_paused) {
+    transaction.remove(expiry_pause_key);
+  }
+  audit_command(transaction, node.name, "EXPIRY RESUME", statement);
   const SequenceNumber sequence_number = transaction.commit();
-  spdlog::info("resumed row expiry: sequence_number={}", sequence_number);
-  return true;
+  spdlog::info("resumed row expiry: sequence_number={} target_time={}", sequence_number,
+               target_time ? format_utc_time(*target_time) : "none");
+  if (target_time) {
+    QUORATE_RETURN_IF_ERROR(skip_expiry_clock(node.replica, node.storage, *target_time));
+  }
+  return is_paused;
 }
 
 }  // namespace
@@ -196,10 +242,10 @@ void AdminService::serve_request(const ResetPasswordRequest& request,
   });
 }
 
-void AdminService::serve_request(const ResumeExpiryRequest& /*request*/,
+void AdminService::serve_request(const ResumeExpiryRequest& request,
                                  const AdminConnectionToken& connection, AdminResponder responder) {
   run_for_client(connection, std::move(responder),
-                 [this] { return resume_expiry(node_.transaction_manager, node_.name); });
+                 [this, request] { return resume_expiry(node_, request.target_time); });
 }
 
 void AdminService::serve_request(const BarrierRequest& /*request*/,
@@ -287,8 +333,7 @@ void AdminService::serve_request(const PruneAuditEventsRequest& request,
         if (count > 0) {
           audit_command(
               transaction, node_.name, "AUDIT PRUNE",
-              fmt::format("remove {} events before {}", count,
-                          absl::FormatTime(absl::FromChrono(request.time), absl::UTCTimeZone())));
+              fmt::format("remove {} events before {}", count, format_utc_time(request.time)));
         }
         transaction.commit();
         return count;

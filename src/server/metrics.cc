@@ -102,6 +102,9 @@ void add_replication_metrics(const ReplicaStatus& status, MetricSet& metrics) {
   metrics.add_value("quorate_timestamp_lead_seconds",
                     "How far the log's timestamp is ahead of the nodes' clocks",
                     status.timestamp_lead);
+  metrics.add_value("quorate_expiry_lag_seconds",
+                    "How far the expiry clock is behind the nodes' clocks; negative if it is ahead",
+                    status.expiry_lag);
   metrics.add_value("quorate_log_bytes", "Size of the retained log", status.log_byte_count);
   metrics.add_value("quorate_disk_stalled", "1 while the log's disk is stalled or full",
                     status.is_disk_stalled);

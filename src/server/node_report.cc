@@ -135,6 +135,7 @@ std::string format_status_json(const NodeReport& report) {
       {"stable_sequence_number", status.stable_sequence_number.value},
       {"applied_sequence_number", status.applied_sequence_number.value},
       {"lag_seconds", to_seconds(status.lag)},
+      {"expiry_lag_seconds", to_seconds(status.expiry_lag)},
       {"timestamp_lead_seconds", to_seconds(status.timestamp_lead)},
       {"is_disk_stalled", status.is_disk_stalled},
       {"is_row_expiry_paused", report.is_row_expiry_paused},

@@ -11,8 +11,8 @@ namespace quorate {
 struct CommittedMutations {
   SequenceNumber sequence_number;
   std::string_view mutations;
-  // Of the log at this commit. Only the expiry history depends on it.
-  WallTime timestamp;
+  // At this commit. Only the expiry history depends on it.
+  WallTime expiry_clock;
 };
 
 }  // namespace quorate

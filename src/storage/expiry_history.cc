@@ -70,8 +70,8 @@ std::string encode_ttl_change(const TtlChange& change, bool is_continuation) {
   return is_continuation ? encode(change, WallTime::min()) : encode(change);
 }
 
-void ExpiryTimeRecorder::append_expiry_time(Mutation& mutation, WallTime timestamp) {
-  const WallTime expiry_time = std::min(timestamp, pause_time_);
+void ExpiryTimeRecorder::append_expiry_time(Mutation& mutation, WallTime expiry_clock) {
+  const WallTime expiry_time = std::min(expiry_clock, pause_time_);
   if (mutation.key == expiry_pause_key) {
     pause_time_ = mutation.kind == MutationKind::put ? expiry_time : no_expiry;
   }

@@ -19,7 +19,7 @@ namespace quorate {
 
 // Storage appends the commit's expiry time to the value of every key that starts with this byte.
 inline constexpr char expiry_history_prefix = '\xFD';
-// While this key exists, the expiry clock stays at the timestamp of the commit that wrote it.
+// While this key exists, the expiry time stays at that of the commit that wrote it.
 inline constexpr std::string_view expiry_pause_key = "\xFDp";
 // The limit on the key prefix that a TtlChange applies to.
 inline constexpr std::size_t max_ttl_prefix_size = 12;
@@ -58,8 +58,8 @@ struct TtlChange {
 class ExpiryTimeRecorder {
  public:
   explicit ExpiryTimeRecorder(WallTime pause_time) : pause_time_(pause_time) {}
-  // `timestamp` is the commit's. The new value is valid until the next call.
-  void append_expiry_time(Mutation& mutation, WallTime timestamp);
+  // `expiry_clock` is the commit's. The new value is valid until the next call.
+  void append_expiry_time(Mutation& mutation, WallTime expiry_clock);
 
  private:
   WallTime pause_time_;
@@ -71,7 +71,7 @@ class ExpiryHistory {
  public:
   static absl::StatusOr<std::shared_ptr<const ExpiryHistory>> load(const Snapshot& snapshot);
 
-  // no_expiry unless the clock is paused.
+  // no_expiry unless expiry is paused.
   [[nodiscard]] WallTime get_pause_time() const { return pause_time_; }
   // `stored` with its current deadline. Only max_ttl_prefix_size bytes of `key` matter.
   [[nodiscard]] RowVersion resolve_version(std::string_view key, RowVersion stored) const {
@@ -100,11 +100,10 @@ class ExpiryHistory {
 // position too.
 struct ExpiryState {
   std::shared_ptr<const ExpiryHistory> history = std::make_shared<ExpiryHistory>();
-  // Of the log.
-  WallTime timestamp = WallTime::min();
+  WallTime expiry_clock = WallTime::min();
 
   [[nodiscard]] WallTime get_expiry_time() const {
-    return std::min(timestamp, history->get_pause_time());
+    return std::min(expiry_clock, history->get_pause_time());
   }
   [[nodiscard]] bool is_live(std::string_view key, RowVersion stored) const {
     return history->resolve_version(key, stored).is_live_at(get_expiry_time());

@@ -55,7 +55,7 @@ absl::Status Flusher::switch_database(std::shared_ptr<Database> database) {
   if (!history.ok()) {
     return history.status();
   }
-  const ExpiryState expiry{*history, state.timestamp};
+  const ExpiryState expiry{*history, state.get_expiry_clock()};
   // Shortens the wait for a flush to the previous database.
   pacer_.set_rate(WritePacer::unlimited_rate);
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
@@ -119,7 +119,7 @@ absl::Status Flusher::flush_oldest_table() {
     return absl::OkStatus();
   }
   const StorageState& state = tables.back().state;
-  const ExpiryState expiry{tables.back().expiry_history, state.timestamp};
+  const ExpiryState expiry{tables.back().expiry_history, state.get_expiry_clock()};
   cache_->begin_flush(state.position.sequence_number, expiry);
   DiscardedRanges discarded_ranges;
   for (const UnflushedTable& table : tables) {

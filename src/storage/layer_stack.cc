@@ -168,8 +168,9 @@ void LayerStack::rebuild_layers() {
 }
 
 void LayerStack::publish_snapshot() {
-  std::shared_ptr<const Snapshot> snapshot = std::make_shared<LayeredSnapshot>(
-      layers_, active_.state.position.sequence_number, active_.state.timestamp, catalog_version_);
+  std::shared_ptr<const Snapshot> snapshot =
+      std::make_shared<LayeredSnapshot>(layers_, active_.state.position.sequence_number,
+                                        active_.state.get_expiry_clock(), catalog_version_);
   const std::scoped_lock lock(snapshot_mutex_);
   snapshot_.swap(snapshot);
 }
@@ -184,7 +185,7 @@ std::shared_ptr<const Snapshot> LayerStack::take_snapshot_without_staged_rows() 
   }
   return std::make_shared<LayeredSnapshot>(std::move(layers),
                                            active_.state.position.sequence_number,
-                                           active_.state.timestamp, std::nullopt);
+                                           active_.state.get_expiry_clock(), std::nullopt);
 }
 
 // Readers find the rows in the fragments until the flush thread has copied them to the database.
@@ -203,10 +204,11 @@ absl::Status LayerStack::apply_staged_mutations(StagedMutations staged, const St
                                            sequence_number);
   if (rows->estimate_size({}) > std::min(usual_apply_size, table_size_ / 8) ||
       rows->has_more_rows_than(max_copied_row_count)) {
-    return apply_commits({{{sequence_number, discards, state.timestamp}}}, std::move(rows), state);
+    return apply_commits({{{sequence_number, discards, state.get_expiry_clock()}}}, std::move(rows),
+                         state);
   }
   const absl::StatusOr<std::string> mutations = rows->read_all_mutations();
-  return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
+  return mutations.ok() ? apply({{{sequence_number, *mutations, state.get_expiry_clock()}}}, state)
                         : mutations.status();
 }
 
@@ -259,7 +261,7 @@ absl::Status LayerStack::apply_commits(std::span<const CommittedMutations> commi
     lock.unlock();
     layers->discarded_ranges.add_ranges(summary.discarded_ranges);
     history = ExpiryHistory::load(LayeredSnapshot(std::move(layers), state.position.sequence_number,
-                                                  state.timestamp, std::nullopt));
+                                                  state.get_expiry_clock(), std::nullopt));
     lock.lock();
   }
   is_applying_ = false;

@@ -112,11 +112,11 @@ class LayeredSnapshot::VisibleRowIterator final : public RowIterator {
 };
 
 LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
-                                 SequenceNumber sequence_number, WallTime timestamp,
+                                 SequenceNumber sequence_number, WallTime expiry_clock,
                                  std::optional<SequenceNumber> catalog_version)
     : layers_(std::move(layers)),
       interval_{layers_->base->get_sequence_number(), sequence_number},
-      timestamp_(timestamp),
+      expiry_clock_(expiry_clock),
       pause_time_(layers_->expiry_history != nullptr ? layers_->expiry_history->get_pause_time()
                                                      : layers_->base->get_expiry_pause_time()),
       catalog_version_(catalog_version) {}
@@ -126,7 +126,7 @@ LayeredSnapshot::LayeredSnapshot(std::shared_ptr<const Layers> layers,
   const ExpiryHistory* history = layers_->expiry_history.get();
   const RowVersion version =
       history != nullptr ? history->resolve_version(row.key, row.version) : row.version;
-  return version.is_live_at(std::min(timestamp_, pause_time_)) &&
+  return version.is_live_at(std::min(expiry_clock_, pause_time_)) &&
                  !(may_be_discarded && layers_->discarded_ranges.hides_row(row))
              ? version
              : RowVersion{};

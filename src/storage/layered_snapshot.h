@@ -37,12 +37,12 @@ struct Layers {
 // The state that results from the layers' commits through one sequence number.
 class LayeredSnapshot final : public Snapshot {
  public:
-  // Precondition: sequence_number and timestamp are not before the base's.
+  // Precondition: sequence_number and expiry_clock are not before the base's.
   LayeredSnapshot(std::shared_ptr<const Layers> layers, SequenceNumber sequence_number,
-                  WallTime timestamp, std::optional<SequenceNumber> catalog_version);
+                  WallTime expiry_clock, std::optional<SequenceNumber> catalog_version);
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override { return interval_.through; }
-  [[nodiscard]] WallTime get_timestamp() const override { return timestamp_; }
+  [[nodiscard]] WallTime get_expiry_clock() const override { return expiry_clock_; }
   [[nodiscard]] WallTime get_expiry_pause_time() const override { return pause_time_; }
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return catalog_version_;
@@ -65,7 +65,7 @@ class LayeredSnapshot final : public Snapshot {
 
   std::shared_ptr<const Layers> layers_;
   RecentTable::Interval interval_;
-  WallTime timestamp_;
+  WallTime expiry_clock_;
   WallTime pause_time_;
   std::optional<SequenceNumber> catalog_version_;
 };

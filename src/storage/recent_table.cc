@@ -422,13 +422,13 @@ InsertSummary RecentTable::insert(std::span<const CommittedMutations> commits,
   InsertSummary summary;
   std::array<Offset, insert_group_size> group{};
   std::size_t group_size = 0;
-  for (const auto& [sequence_number, mutations, timestamp] : commits) {
+  for (const auto& [sequence_number, mutations, expiry_clock] : commits) {
     for (Mutation mutation : MutationReader(mutations)) {
       if (mutation.key.starts_with(catalog_key_prefix)) {
         summary.last_catalog_change = sequence_number;
       } else if (mutation.key.starts_with(expiry_history_prefix)) [[unlikely]] {
         summary.last_expiry_change = sequence_number;
-        recorder.append_expiry_time(mutation, timestamp);
+        recorder.append_expiry_time(mutation, expiry_clock);
       }
       if (mutation.kind == MutationKind::discard_range) {
         summary.discarded_ranges.push_back(

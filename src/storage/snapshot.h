@@ -94,11 +94,12 @@ class Snapshot {
   virtual ~Snapshot() = default;
 
   [[nodiscard]] virtual SequenceNumber get_sequence_number() const = 0;
-  [[nodiscard]] virtual WallTime get_timestamp() const = 0;
-  // Where the expiry clock is paused, or no_expiry.
+  // See StorageState. It advances during a pause too.
+  [[nodiscard]] virtual WallTime get_expiry_clock() const = 0;
+  // Where the expiry time is paused, or no_expiry.
   [[nodiscard]] virtual WallTime get_expiry_pause_time() const { return no_expiry; }
   [[nodiscard]] WallTime get_expiry_time() const {
-    return std::min(get_timestamp(), get_expiry_pause_time());
+    return std::min(get_expiry_clock(), get_expiry_pause_time());
   }
   // Snapshots with equal catalog versions hold equal rows under catalog_key_prefix.
   // Nullopt: those rows include changes that may yet be lost, and must not be cached.

@@ -6,12 +6,14 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
 #include <absl/status/status.h>
 #include <absl/status/statusor.h>
 
+#include "common/codec.h"
 #include "common/disk_reserve.h"
 #include "common/identifiers.h"
 #include "common/mutation.h"
@@ -28,9 +30,26 @@ struct StorageState {
   WallTime timestamp;
   // Opaque to storage and not part of the checksum.
   std::string metadata;
+  // How far the expiry clock is behind `timestamp`. Zero below cluster version 6.
+  Duration expiry_lag{0};
+
+  // The time by which rows expire, unless expiry is paused. Never decreases along the log.
+  [[nodiscard]] WallTime get_expiry_clock() const { return timestamp - expiry_lag; }
 
   friend bool operator==(const StorageState&, const StorageState&) = default;
-  void serialize(auto& archive) { archive(position, timestamp, metadata); }
+  void serialize(auto& archive) {
+    // Other fields follow a state, so a value that no timestamp has announces the lag.
+    constexpr WallTime lag_marker(Duration(-1));
+    WallTime first_field = expiry_lag == Duration::zero() ? timestamp : lag_marker;
+    archive(position, first_field);
+    if (first_field == lag_marker) {
+      archive(timestamp, expiry_lag);
+    } else if constexpr (std::is_same_v<decltype(archive), Decoder&>) {
+      timestamp = first_field;
+      expiry_lag = Duration::zero();
+    }
+    archive(metadata);
+  }
 };
 
 struct CheckpointFile {

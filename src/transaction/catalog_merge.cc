@@ -67,7 +67,7 @@ void CatalogMerge::merge_latest_catalog() {
   if (std::shared_ptr<const Snapshot> latest = state_.get_latest_snapshot();
       latest->get_catalog_version() != state_.snapshot->get_catalog_version()) {
     try {
-      if (latest->get_timestamp() >= state_.reads.get_earliest_expiry()) {
+      if (latest->get_expiry_clock() >= state_.reads.get_earliest_expiry()) {
         throw ConflictError({}, {}, state_.snapshot->get_sequence_number());
       }
       SnapshotComparison(state_, *latest).validate_transaction(state_.reads, state_.writes);

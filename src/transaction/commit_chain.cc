@@ -84,7 +84,8 @@ std::shared_ptr<const Snapshot> CommitChain::take_snapshot() {
   merged_rows_->insert(commits);
   return std::make_shared<LayeredSnapshot>(
       std::make_shared<Layers>(Layers{.base = merged_snapshot_, .tables = {{merged_rows_}}}),
-      sequence_number, merged_snapshot_->get_timestamp(), merged_snapshot_->get_catalog_version());
+      sequence_number, merged_snapshot_->get_expiry_clock(),
+      merged_snapshot_->get_catalog_version());
 }
 
 bool CommitChain::read_other_commits(SequenceNumber through,

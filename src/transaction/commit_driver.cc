@@ -29,7 +29,7 @@ std::optional<StagingOptions> choose_staging(const RunningTransaction& transacti
   }
   const std::shared_ptr<const Snapshot> latest = transaction.services.storage.get_snapshot();
   return StagingOptions{.stage_id = generate_random_id(),
-                        .expiry = latest->get_timestamp() + fragment_lifetime,
+                        .expiry = latest->get_expiry_clock() + fragment_lifetime,
                         .recent_sequence_number = latest->get_sequence_number()};
 }
 

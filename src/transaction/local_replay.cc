@@ -47,7 +47,7 @@ bool have_equal_accesses(const CommandTrace& original, const CommandList& comman
 bool Transaction::State::replay_changed_commands(const std::shared_ptr<const Snapshot>& later) {
   record_cursor_ranges();
   if (local_replayer == nullptr || !trace.is_enabled() ||
-      later->get_timestamp() >=
+      later->get_expiry_clock() >=
           std::min(reads.get_earliest_expiry(), query_reads.get_earliest_expiry())) {
     return false;
   }

@@ -19,7 +19,7 @@ void validate_lasting_reads(const Transaction::State& state, const Snapshot& lat
                             WallTime deadline) {
   const ReadCommittedState& read_committed = *state.read_committed;
   state.validate_certified_reads(latest);
-  if (latest.get_timestamp() >= deadline) {
+  if (latest.get_expiry_clock() >= deadline) {
     throw ConflictError({}, {}, state.snapshot->get_sequence_number());
   }
   std::string encoded_reads;

@@ -31,7 +31,7 @@ void validate_statement(Transaction::State& state, bool has_negative_answer) {
 
 // These are few: schema objects, sequences and deadlines.
 void Transaction::State::validate_certified_reads(const Snapshot& latest) const {
-  if (latest.get_timestamp() >= reads.get_earliest_expiry()) {
+  if (latest.get_expiry_clock() >= reads.get_earliest_expiry()) {
     throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
   const bool has_same_catalog = latest.get_catalog_version() == snapshot->get_catalog_version();

@@ -25,7 +25,7 @@ void Transaction::State::compare_with_snapshot(const Snapshot& later) {
   ReadSet all_reads(writes);
   all_reads.add_all(reads);
   all_reads.add_all(query_reads);
-  if (later.get_timestamp() >= all_reads.get_earliest_expiry()) {
+  if (later.get_expiry_clock() >= all_reads.get_earliest_expiry()) {
     throw ConflictError({}, {}, snapshot->get_sequence_number());
   }
   SnapshotComparison(*this, later).validate_transaction(all_reads, writes);

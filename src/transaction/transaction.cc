@@ -59,7 +59,7 @@ RowVersion read_visible_row(Transaction::State& state, std::string_view key, std
   if (ConflictPredictor& predictor = state.services.hot_keys.get_predictor();
       version.is_present() && !state.is_replay &&
       predictor.is_recent_write(snapshot.get_sequence_number() - version.sequence_number)) {
-    predictor.record_recent_write(key, snapshot.get_timestamp());
+    predictor.record_recent_write(key, snapshot.get_expiry_clock());
   }
   ReadSet* read_set = state.select_read_set(mode.intent);
   if (read_set != nullptr) {
@@ -476,8 +476,8 @@ WallTime Transaction::estimate_latest_time() const {
   return state_->services.channel->estimate_latest_time();
 }
 
-WallTime Transaction::get_snapshot_timestamp() const {
-  return state_->snapshot->get_timestamp();
+WallTime Transaction::get_expiry_clock() const {
+  return state_->snapshot->get_expiry_clock();
 }
 
 bool Transaction::has_writes() const {

@@ -306,8 +306,8 @@ class Transaction {
   [[nodiscard]] ClusterVersion get_cluster_version() const;
   // The current time by the nodes' clocks, which one slow clock cannot lower.
   [[nodiscard]] WallTime estimate_latest_time() const;
-  // The log's clock at the snapshot.
-  [[nodiscard]] WallTime get_snapshot_timestamp() const;
+  // At the snapshot. See StorageState.
+  [[nodiscard]] WallTime get_expiry_clock() const;
   [[nodiscard]] bool has_writes() const;
   [[nodiscard]] bool requires_certification() const;
   [[nodiscard]] std::size_t get_written_byte_count() const;

@@ -41,7 +41,7 @@ std::optional<std::string> CommitClient::encode_commands(const CommandList& comm
 // time of their commit, and some commits certify the keys between their own.
 StagingOptions CommitClient::draw_staging_options() {
   Random& random = environment_.scheduler.get_random();
-  const WallTime expiry = node_.get_disk().storage->get_snapshot()->get_timestamp() +
+  const WallTime expiry = node_.get_disk().storage->get_snapshot()->get_expiry_clock() +
                           (random.draw_percent(30) ? draw_duration(random, 0s, 1s) : 1h);
   environment_.model.add_expiry(plan_.transaction_id, expiry);
   return {.stage_id = plan_.transaction_id,

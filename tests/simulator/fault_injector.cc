@@ -157,6 +157,10 @@ void FaultInjector::inject_fault(SimulatedNode& node) {
       return degrade_network();
     case FaultKind::wrong_clock:
       return set_wrong_clock();
+    case FaultKind::wrong_time_server:
+      return set_all_clocks_wrong();
+    case FaultKind::monotonic_clock_jump:
+      return advance_monotonic_clock();
     case FaultKind::runtime_directory_error:
       spdlog::info("simulator: fail_runtime_directory node=n{}", node.get_index());
       return node.fail_runtime_directory();
@@ -503,10 +507,42 @@ void FaultInjector::set_wrong_clock() {
       std::ranges::count(parameters.fault_kinds, FaultKind::configuration_change) > 0) {
     environment_.model.allow_wrong_timestamps();
   }
+  environment_.model.allow_expiry_lag();
   const Duration error = draw_duration(environment_.scheduler.get_random(), 0h, 48h) - 24h;
   spdlog::info("simulator: set_clock node=n{} error_s={}", wrong_clock_node_->get_index(),
                error / 1s);
   wrong_clock_node_->set_wall_clock_error(error);
+}
+
+// The first error waits until the start of the cluster no longer counts as a restart.
+void FaultInjector::set_all_clocks_wrong() {
+  const auto indexes = list_node_indexes(operator_.get_configured_nodes());
+  if (!has_set_all_clocks_) {
+    if (!std::ranges::all_of(indexes, [&](std::size_t index) {
+          return nodes_[index]->has_seen_expiry_clock_advance();
+        })) {
+      return;
+    }
+    has_set_all_clocks_ = true;
+    environment_.model.begin_wrong_time_server();
+  }
+  const auto set_errors = [this, indexes](Duration error) {
+    spdlog::info("simulator: set_all_clocks error_s={}", error / 1s);
+    for (const std::size_t index : indexes) {
+      nodes_[index]->set_wall_clock_error(error);
+    }
+  };
+  set_errors(draw_duration(environment_.scheduler.get_random(), 0h, 60h) - 12h);
+  schedule_unless_frozen(draw_fault_duration(), [set_errors] { set_errors(0s); });
+}
+
+// Always the same node.
+void FaultInjector::advance_monotonic_clock() {
+  if (wrong_clock_node_ == nullptr) {
+    wrong_clock_node_ = &draw_node();
+  }
+  spdlog::info("simulator: advance_monotonic_clock node=n{}", wrong_clock_node_->get_index());
+  wrong_clock_node_->advance_monotonic_clock(2h);
 }
 
 }  // namespace quorate::simulation

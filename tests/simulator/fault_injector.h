@@ -65,6 +65,8 @@ class FaultInjector {
   void flap_links(NodeSet side, std::uint64_t remaining_count);
   void degrade_network();
   void set_wrong_clock();
+  void set_all_clocks_wrong();
+  void advance_monotonic_clock();
 
   Environment environment_;
   const NodeList& nodes_;
@@ -74,6 +76,7 @@ class FaultInjector {
   bool is_frozen_ = false;
   std::array<std::optional<Backup>, max_node_count> backups_;
   SimulatedNode* wrong_clock_node_ = nullptr;
+  bool has_set_all_clocks_ = false;
 };
 
 }  // namespace quorate::simulation

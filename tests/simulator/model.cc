@@ -41,12 +41,13 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
   const SequenceNumber last = state.position.sequence_number;
   QUORATE_EXPECT(last >= previous_sequence_number, "P2", "n{} applies {} after entry {}",
                  node_index, state.position, previous_sequence_number);
-  const auto [known, is_new] =
-      applied_positions_.try_emplace(last, state.position.epoch, state.timestamp);
-  QUORATE_EXPECT(known->second == std::pair(state.position.epoch, state.timestamp), "P2",
-                 "n{} applies {}, which was applied with epoch {} or another timestamp", node_index,
-                 state.position, known->second.first);
-  const WallTime previous_timestamp = decided_timestamp_;
+  const WallTime expiry_clock = state.get_expiry_clock();
+  const AppliedPosition applied{state.position.epoch, state.timestamp, expiry_clock};
+  const auto [known, is_new] = applied_positions_.try_emplace(last, applied);
+  QUORATE_EXPECT(known->second == applied, "P2",
+                 "n{} applies {}, which was applied with epoch {} or other times", node_index,
+                 state.position, known->second.epoch);
+  const WallTime previous_expiry_clock = decided_expiry_clock_;
   SequenceNumber last_batch_begin;
   if (last > get_decided_sequence_number()) {
     check_durable_quorum(node_index, state.position);
@@ -57,12 +58,14 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
     QUORATE_EXPECT(
         !checks_timestamps_ || state.timestamp < get_true_wall_time() + std::chrono::minutes(10),
         "clock", "one wrong clock advanced the cluster's clock at {}", state.position);
+    check_expiry_clock(state);
     last_batch_begin =
         std::prev(logged_batches_.upper_bound(state.position))->first.sequence_number;
     advance_decided_view(state.position);
     epoch_count_ += state.position.epoch != decided_position_.epoch ? 1 : 0;
     decided_position_ = state.position;
     decided_timestamp_ = state.timestamp;
+    decided_expiry_clock_ = expiry_clock;
   }
   for (SequenceNumber number = previous_sequence_number + 1; number <= last; number = number + 1) {
     CommittedMutations commit{number, {}};
@@ -71,13 +74,44 @@ void Model::record_apply(std::size_t node_index, SequenceNumber previous_sequenc
       commits = commits.subspan(1);
     }
     if (number > get_decided_sequence_number()) {
-      decide_commit(commit, number >= last_batch_begin ? state.timestamp : previous_timestamp,
-                    state.timestamp);
+      decide_commit(commit, number >= last_batch_begin ? expiry_clock : previous_expiry_clock,
+                    expiry_clock);
     }
     QUORATE_EXPECT(entries_[number.value - 1] == commit.mutations, "P2",
                    "n{} applies other mutations at entry {} than an earlier node", node_index,
                    number);
   }
+}
+
+void Model::begin_wrong_time_server() {
+  allow_wrong_timestamps();
+  allow_expiry_lag();
+  has_wrong_time_server_ = true;
+  process_start_count_ = 0;
+}
+
+void Model::check_expiry_clock(const StorageState& state) const {
+  using namespace std::chrono_literals;
+  const WallTime time = state.get_expiry_clock();
+  QUORATE_EXPECT(time >= decided_expiry_clock_ && time <= state.timestamp, "expiry-clock",
+                 "the expiry clock decreases or passes the timestamp at {}", state.position);
+  if (has_wrong_time_server_) {
+    // A monotonic clock is up to 1.1 times too fast. The second covers the wall clocks' skew and
+    // the headroom.
+    const Duration max_lead = scheduler_.get_time() * 21 / 100 + 1s + process_start_count_ * 5min;
+    const Duration lead = time - get_true_wall_time();
+    QUORATE_EXPECT(lead <= max_lead, "expiry-clock",
+                   "the expiry clock is {:.1f} s ahead at {}, expected at most {:.1f} s",
+                   to_seconds(lead), state.position, to_seconds(max_lead));
+  }
+}
+
+// An entry that is ordered without a quorum's heartbeats may lag, so only the last one counts.
+void Model::check_expiry_lag() const {
+  const Duration lag = decided_timestamp_ - decided_expiry_clock_;
+  QUORATE_EXPECT(!checks_expiry_lag_ || lag < std::chrono::seconds(1), "expiry-clock",
+                 "with correct clocks, the expiry clock lags by {:.1f} s at {}", to_seconds(lag),
+                 decided_position_);
 }
 
 // An entry is visible, and can be acknowledged, from the moment any node applies it.
@@ -180,8 +214,8 @@ std::uint64_t Model::add_configuration_request(const Configuration& configuratio
   return configuration_request_count_;
 }
 
-void Model::decide_commit(const CommittedMutations& commit, WallTime min_timestamp,
-                          WallTime max_timestamp) {
+void Model::decide_commit(const CommittedMutations& commit, WallTime min_expiry_clock,
+                          WallTime max_expiry_clock) {
   entries_.emplace_back(commit.mutations);
   // Fragments are checked when a staged commit is read from them.
   if (commit.mutations.empty() ||
@@ -200,8 +234,8 @@ void Model::decide_commit(const CommittedMutations& commit, WallTime min_timesta
   std::size_t written_key_count = 0;
   for (const Mutation& mutation : MutationReader(entries_.back())) {
     if (is_workload_key(mutation.key)) {
-      check_observed_rows(decode<RowValue>(mutation.value), commit.sequence_number, min_timestamp,
-                          max_timestamp);
+      check_observed_rows(decode<RowValue>(mutation.value), commit.sequence_number,
+                          min_expiry_clock, max_expiry_clock);
       writes_.at(mutation.key[1] - 'a')
           .push_back(
               {commit.sequence_number, value.transaction_id, mutation.expiry, mutation.value});
@@ -216,16 +250,16 @@ void Model::decide_commit(const CommittedMutations& commit, WallTime min_timesta
 }
 
 void Model::check_observed_rows(const RowValue& value, SequenceNumber commit_number,
-                                WallTime min_timestamp, WallTime max_timestamp) const {
+                                WallTime min_expiry_clock, WallTime max_expiry_clock) const {
   QUORATE_EXPECT(!value.has_missed_own_write, "P2",
                  "a command of transaction {} missed an earlier one's write", value.transaction_id);
   for (const auto& [key_index, writer] : value.observed_writers) {
     const Write latest = find_write(key_index, commit_number - 1);
-    const bool is_observed_as_expired = writer == 0 && latest.expiry <= max_timestamp;
+    const bool is_observed_as_expired = writer == 0 && latest.expiry <= max_expiry_clock;
     QUORATE_EXPECT(latest.transaction_id == writer || is_observed_as_expired, "P2",
                    "transaction {} commits at entry {}, but conflicts on key {} with entry {}",
                    value.transaction_id, commit_number, key_index, latest.sequence_number);
-    QUORATE_EXPECT(writer == 0 || latest.expiry > min_timestamp, "expiry",
+    QUORATE_EXPECT(writer == 0 || latest.expiry > min_expiry_clock, "expiry",
                    "transaction {} commits at entry {}, after the expiry of key {} that it read",
                    value.transaction_id, commit_number, key_index);
   }
@@ -243,10 +277,11 @@ void Model::record_seed(LogPosition position) {
 }
 
 absl::AnyInvocable<void()> Model::save_history() {
-  return [this, state = std::tuple(decided_position_, decided_timestamp_, decided_view_,
-                                   undecided_views_, applied_positions_, installed_positions_)] {
-    std::tie(decided_position_, decided_timestamp_, decided_view_, undecided_views_,
-             applied_positions_, installed_positions_) = state;
+  return [this, state = std::tuple(decided_position_, decided_timestamp_, decided_expiry_clock_,
+                                   decided_view_, undecided_views_, applied_positions_,
+                                   installed_positions_)] {
+    std::tie(decided_position_, decided_timestamp_, decided_expiry_clock_, decided_view_,
+             undecided_views_, applied_positions_, installed_positions_) = state;
     entries_.resize(decided_position_.sequence_number.value);
   };
 }
@@ -274,14 +309,14 @@ void Model::check_snapshot(std::size_t node_index, const Snapshot& snapshot,
   QUORATE_EXPECT(number <= get_decided_sequence_number(), property,
                  "n{} holds entry {}, which no node has applied", node_index, number);
   const auto applied = applied_positions_.find(number);
-  QUORATE_EXPECT(
-      applied == applied_positions_.end() || applied->second.second == snapshot.get_timestamp(),
-      "expiry", "n{} holds entry {} with another timestamp than it was applied with", node_index,
-      number);
+  QUORATE_EXPECT(applied == applied_positions_.end() ||
+                     applied->second.expiry_clock == snapshot.get_expiry_clock(),
+                 "expiry", "n{} holds entry {} with another expiry clock than it was applied with",
+                 node_index, number);
   std::string value;
   for (std::size_t key_index = 0; key_index < max_key_count; ++key_index) {
     const Write latest = find_write(key_index, number);
-    const Write expected = latest.expiry > snapshot.get_timestamp() ? latest : Write{};
+    const Write expected = latest.expiry > snapshot.get_expiry_clock() ? latest : Write{};
     const RowVersion version = snapshot.get(format_key(key_index), &value).value();
     QUORATE_EXPECT(version.sequence_number == expected.sequence_number &&
                        (!version.is_present() || value == expected.value),
@@ -352,7 +387,7 @@ void Model::record_outcome(std::uint64_t transaction_id, const Outcome& outcome,
     };
     QUORATE_EXPECT(
         std::ranges::any_of(transaction.certified_keys, has_visible_winner) ||
-            transaction.earliest_expiry <= origin_snapshot.get_timestamp(),
+            transaction.earliest_expiry <= origin_snapshot.get_expiry_clock(),
         "P2", "transaction {} is aborted, but its origin shows no conflicting commit or expiry",
         transaction_id);
   }

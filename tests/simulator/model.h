@@ -70,6 +70,13 @@ class Model {
   }
   // The cluster's clock may then run ahead of the true time.
   void allow_wrong_timestamps() { checks_timestamps_ = false; }
+  // The expiry clock may then fall behind the timestamp.
+  void allow_expiry_lag() { checks_expiry_lag_ = false; }
+  // From now on most wall clocks may be wrong, and only the monotonic ones limit the expiry clock.
+  void begin_wrong_time_server();
+  // Call it once every node commits again.
+  void check_expiry_lag() const;
+  void record_process_start() { ++process_start_count_; }
 
   // `observer` is told of each node that syncs a view entry, installs a checkpoint or commits a
   // fragment.
@@ -136,6 +143,13 @@ class Model {
   [[nodiscard]] Write find_write(std::size_t key_index, SequenceNumber sequence_number) const;
 
  private:
+  struct AppliedPosition {
+    Epoch epoch;
+    WallTime timestamp;
+    WallTime expiry_clock;
+
+    bool operator==(const AppliedPosition&) const = default;
+  };
   struct LoggedBatch {
     std::uint64_t checksum = 0;
     LogPosition last_position;
@@ -145,11 +159,12 @@ class Model {
     NodeSet acknowledging_nodes;
   };
 
-  // The commit's timestamp lies between the two, inclusive.
-  void decide_commit(const CommittedMutations& commit, WallTime min_timestamp,
-                     WallTime max_timestamp);
+  void check_expiry_clock(const StorageState& state) const;
+  // The commit's expiry clock lies between the two, inclusive.
+  void decide_commit(const CommittedMutations& commit, WallTime min_expiry_clock,
+                     WallTime max_expiry_clock);
   void check_observed_rows(const RowValue& value, SequenceNumber commit_number,
-                           WallTime min_timestamp, WallTime max_timestamp) const;
+                           WallTime min_expiry_clock, WallTime max_expiry_clock) const;
   [[nodiscard]] NodeSet find_durable_nodes(LogPosition position) const;
   [[nodiscard]] NodeSet find_checkpoint_holders(LogPosition position) const;
   void check_durable_quorum(std::size_t node_index, LogPosition position) const;
@@ -157,6 +172,10 @@ class Model {
 
   const Scheduler& scheduler_;
   bool checks_timestamps_ = true;
+  bool checks_expiry_lag_ = true;
+  bool has_wrong_time_server_ = false;
+  // Since begin_wrong_time_server().
+  std::int64_t process_start_count_ = 0;
   absl::AnyInvocable<void(std::size_t)> transition_observer_ = [](std::size_t) {};
   // Every batch ever written to a log, by the position of its first entry.
   std::map<LogPosition, LoggedBatch> logged_batches_;
@@ -167,9 +186,10 @@ class Model {
   std::array<LogPosition, max_node_count> installed_positions_{};
   // The mutations of each decided entry; empty unless it is a commit.
   std::deque<std::string> entries_;
-  std::map<SequenceNumber, std::pair<Epoch, WallTime>> applied_positions_;
+  std::map<SequenceNumber, AppliedPosition> applied_positions_;
   LogPosition decided_position_;
   WallTime decided_timestamp_;
+  WallTime decided_expiry_clock_;
   std::array<std::vector<Write>, max_key_count> writes_;
   std::vector<Transaction> transactions_;
   std::map<std::string, SequenceNumber> marker_sequence_numbers_;

@@ -40,6 +40,8 @@ enum class FaultKind : std::uint8_t {
   isolated_sequencer,
   late_submissions,
   disjoint_configuration,
+  wrong_time_server,
+  monotonic_clock_jump,
 };
 
 struct Parameters;

@@ -37,6 +37,7 @@ class SkewedClock final : public Clock {
   }
   // As if the process were paused just before that reading.
   void schedule_stall(std::uint64_t read_count) { stalled_read_number_ = read_count_ + read_count; }
+  void advance_monotonic_time(Duration duration) { origin_ += duration; }
 
  private:
   Scheduler& scheduler_;
@@ -98,6 +99,7 @@ struct SimulatedNode::Process {
   Configuration configuration_file;
   SequenceNumber acknowledged_at_start;
   SkewedClock clock;
+  std::optional<WallTime> first_synced_expiry_clock;
   std::shared_ptr<SimulatedExecutor> protocol_thread;
   std::shared_ptr<SimulatedExecutor> rerun_thread;
   std::shared_ptr<SimulatedExecutor> log_thread;
@@ -137,6 +139,7 @@ void SimulatedNode::wipe_disk() {
 }
 
 void SimulatedNode::start(const Configuration& configuration) {
+  environment_.model.record_process_start();
   environment_.scheduler.set_current_node(get_node_name(index_));
   spdlog::info("simulator: start");
   ++generation_;
@@ -235,6 +238,10 @@ void SimulatedNode::schedule_data_discard() {
 }
 
 void SimulatedNode::handle_state_change(NodeState state) {
+  if (const WallTime time = disk_.storage->get_snapshot()->get_expiry_clock();
+      state == NodeState::synced && !process_->first_synced_expiry_clock) {
+    process_->first_synced_expiry_clock = time;
+  }
   report_state_change(*process_->lock_client, state);
   process_->reported_state = state;
   ++state_change_count_;
@@ -310,6 +317,17 @@ void SimulatedNode::stall_submission() {
         "locks", "n{} refuses a submission while it is reported as synced", index_);
   });
   process_->clock.schedule_stall(environment_.scheduler.get_random().draw_between(1, 6));
+}
+
+void SimulatedNode::advance_monotonic_clock(Duration duration) {
+  if (is_running()) {
+    process_->clock.advance_monotonic_time(duration);
+  }
+}
+
+bool SimulatedNode::has_seen_expiry_clock_advance() const {
+  return is_running() && process_->first_synced_expiry_clock &&
+         disk_.storage->get_snapshot()->get_expiry_clock() > *process_->first_synced_expiry_clock;
 }
 
 void SimulatedNode::set_disk_hung(bool is_hung) {

@@ -57,6 +57,7 @@ class SimulatedNode {
   // The disk fails after that many writes and syncs, and the process then ends.
   void fail_disk_after(std::uint64_t operation_count);
   void set_wall_clock_error(Duration error) { wall_clock_error_ = error; }
+  void advance_monotonic_clock(Duration duration);
   // Ends every fault except a crash.
   void clear_faults();
   // Permits fatal errors and failed starts until the disk is replaced.
@@ -72,6 +73,8 @@ class SimulatedNode {
   [[nodiscard]] bool is_running() const { return process_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] bool is_synced() const;
+  // Whether the running process has applied a later expiry clock than when it first became synced.
+  [[nodiscard]] bool has_seen_expiry_clock_advance() const;
   // True if the product must count the node as confirmed, after a start if it is not running.
   [[nodiscard]] bool must_be_confirmed() const { return must_be_confirmed_; }
   // `quorate node confirm`. Does nothing unless the node is running.

@@ -152,6 +152,7 @@ class Simulation {
   void check_convergence() {
     fault_injector_.repair_nodes(NodeSet().set());
     wait_for_commits("every node commits", NodeSet().set(), true);
+    model_.check_expiry_lag();
     workload_.stop();
     lock_workload_.stop();
     wait_until("every lock is granted and released", [&] { return lock_workload_.is_finished(); });

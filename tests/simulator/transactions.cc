@@ -13,7 +13,7 @@ struct ObservedRow {
 };
 
 ObservedRow read_row(const std::string& key, const Snapshot& snapshot, const OrderedTail* tail,
-                     WallTime timestamp) {
+                     WallTime expiry_clock) {
   std::string value;
   WallTime expiry = snapshot.get(key, &value).value().expiry;
   if (tail != nullptr) {
@@ -26,7 +26,7 @@ ObservedRow read_row(const std::string& key, const Snapshot& snapshot, const Ord
       }
     }
   }
-  return value.empty() || expiry <= timestamp
+  return value.empty() || expiry <= expiry_clock
              ? ObservedRow{}
              : ObservedRow{decode<RowValue>(value).transaction_id, expiry};
 }
@@ -80,8 +80,8 @@ void schedule_run(RequestRun run) {
 
 void execute_command(const TransactionPlan& plan, CommandId command, Workspace& workspace,
                      const OrderedTail* tail) {
-  const WallTime timestamp =
-      std::max(workspace.snapshot->get_timestamp(), tail != nullptr ? tail->timestamp : WallTime{});
+  const WallTime expiry_clock = std::max(workspace.snapshot->get_expiry_clock(),
+                                         tail != nullptr ? tail->expiry_clock : WallTime{});
   RowValue value{.transaction_id = plan.transaction_id,
                  .padding = std::string(plan.padding_size, 'p')};
   const auto read_key = [&](std::size_t key_index) {
@@ -93,7 +93,7 @@ void execute_command(const TransactionPlan& plan, CommandId command, Workspace& 
       value.has_missed_own_write |= own_value.has_missed_own_write;
       return;
     }
-    const ObservedRow row = read_row(key, *workspace.snapshot, tail, timestamp);
+    const ObservedRow row = read_row(key, *workspace.snapshot, tail, expiry_clock);
     value.observed_writers[key_index] = row.writer;
     workspace.reads.add_expiry(row.expiry);
     for (const CommandPlan& earlier : std::span(plan.commands).first(command - 1)) {
@@ -109,7 +109,7 @@ void execute_command(const TransactionPlan& plan, CommandId command, Workspace& 
     const std::string key = format_key(key_index);
     workspace.writes.add(
         {MutationKind::put, key, encode(value),
-         plan.lifetime == Duration::zero() ? no_expiry : timestamp + plan.lifetime});
+         plan.lifetime == Duration::zero() ? no_expiry : expiry_clock + plan.lifetime});
     workspace.trace.record_access(CommandTrace::AccessKind::write, {.key = key});
   }
 }

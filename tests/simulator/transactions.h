@@ -28,7 +28,7 @@ struct TransactionPlan {
   std::uint64_t transaction_id = 0;
   std::vector<CommandPlan> commands;
   std::size_t padding_size = 0;
-  // Of the written rows, from the snapshot's timestamp. Zero: they do not expire.
+  // Of the written rows, from the snapshot's expiry clock. Zero: they do not expire.
   Duration lifetime{0};
 
   void serialize(auto& archive) { archive(transaction_id, commands, padding_size, lifetime); }

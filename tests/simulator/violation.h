@@ -7,7 +7,7 @@
 namespace quorate::simulation {
 
 // Records the violation for the runner and ends the worker process. `property` is P1 to P5,
-// "exactly-once", "clock", "progress" or "replay".
+// "exactly-once", "clock", "expiry-clock", "progress" or "replay".
 [[noreturn]] void report_violation(std::string_view property, std::string_view description);
 
 }  // namespace quorate::simulation

@@ -58,14 +58,14 @@ class MemorySnapshot final : public Snapshot {
                  SequenceNumber catalog_version, std::shared_ptr<const ExpiryHistory> history)
       : table_(std::move(table)), state_(std::move(state)), catalog_version_(catalog_version) {
     if (history != nullptr) {
-      expiry_ = {std::move(history), state_.timestamp};
+      expiry_ = {std::move(history), state_.get_expiry_clock()};
     }
   }
 
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
     return state_.position.sequence_number;
   }
-  [[nodiscard]] WallTime get_timestamp() const override { return state_.timestamp; }
+  [[nodiscard]] WallTime get_expiry_clock() const override { return state_.get_expiry_clock(); }
   [[nodiscard]] WallTime get_expiry_pause_time() const override {
     return expiry_.history->get_pause_time();
   }
@@ -264,7 +264,7 @@ class MemoryStorageImplementation final : public MemoryStorage {
       previous = commit.sequence_number;
       for (Mutation mutation : MutationReader(commit.mutations)) {
         if (mutation.key.starts_with(expiry_history_prefix)) {
-          recorder.append_expiry_time(mutation, commit.timestamp);
+          recorder.append_expiry_time(mutation, commit.expiry_clock);
           history = nullptr;
         }
         apply_mutation(*table, mutation, commit.sequence_number);
@@ -287,8 +287,9 @@ class MemoryStorageImplementation final : public MemoryStorage {
     const SequenceNumber sequence_number = state.position.sequence_number;
     const absl::StatusOr<std::string> mutations =
         StagedRows(std::move(staged), get_snapshot(), sequence_number).read_all_mutations();
-    return mutations.ok() ? apply({{{sequence_number, *mutations, state.timestamp}}}, state)
-                          : mutations.status();
+    return mutations.ok()
+               ? apply({{{sequence_number, *mutations, state.get_expiry_clock()}}}, state)
+               : mutations.status();
   }
 
   [[nodiscard]] std::shared_ptr<const Snapshot> get_snapshot() const override {

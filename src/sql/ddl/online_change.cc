@@ -143,7 +143,7 @@ void store_completed_change(CatalogEditor& editor, Oid table_oid, Oid pending_oi
 
 bool can_rewrite_for_index(StatementContext& context, const Relation& table, Oid index_oid) {
   const Constraint* primary_key = table.find_primary_key();
-  // A rewrite would restart the lifetime of rows that expire.
+  // A row that expired meanwhile would abort the rewrite.
   return primary_key != nullptr && primary_key->index_oid == index_oid &&
          (!table.expiry || table.expiry->column) &&
          measure_table(context, table, max_rewritten_table_size) <= max_rewritten_table_size;
@@ -363,7 +363,7 @@ class OnlineChange {
       // A CHECK that calls now() must accept the rows that were written during the change.
       EvaluationContext& evaluation = *context_.evaluation;
       evaluation.transaction_time = evaluation.statement_time =
-          std::max(SystemClock().get_wall_time(), context_.transaction->get_snapshot_timestamp());
+          std::max(SystemClock().get_wall_time(), context_.transaction->get_expiry_clock());
       const EvaluationScope scope(evaluation);
       body(table);
     });

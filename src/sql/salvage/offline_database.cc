@@ -82,8 +82,8 @@ void OfflineDatabase::apply_writes(std::string_view final_mutation) {
   }
   StorageState state = storage_.get_applied_state();
   state.position = {epoch_, state.position.sequence_number + 1};
-  if (const absl::Status status =
-          storage_.apply({{{state.position.sequence_number, mutations, state.timestamp}}}, state);
+  if (const absl::Status status = storage_.apply(
+          {{{state.position.sequence_number, mutations, state.get_expiry_clock()}}}, state);
       !status.ok()) {
     throw std::runtime_error(status.ToString());
   }

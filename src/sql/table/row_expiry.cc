@@ -10,19 +10,20 @@
 namespace quorate::sql {
 namespace {
 
-// After all clocks were ahead, the log's timestamp stays there, and would hide a live row at once.
+// After most clocks were ahead, the expiry clock keeps what it has gained, and would hide a live
+// row.
 void reject_premature_expiry(WallTime deadline, const StatementContext& context) {
-  const WallTime timestamp = context.transaction->get_snapshot_timestamp();
-  if (deadline > timestamp) {
+  const WallTime expiry_clock = context.transaction->get_expiry_clock();
+  if (deadline > expiry_clock) {
     return;
   }
   const WallTime current_time =
       std::max(context.transaction->estimate_latest_time(), context.evaluation->statement_time);
   if (deadline > current_time + max_clock_disagreement) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   fmt::format("the row would expire early: the log's timestamp is {:.0f} s ahead "
+                   fmt::format("the row would expire early: the expiry clock is {:.0f} s ahead "
                                "of the nodes' clocks",
-                               to_seconds(timestamp - current_time)))
+                               to_seconds(expiry_clock - current_time)))
         .with_hint("Wait that long, or lengthen the table's ttl by as much until then.");
   }
 }
@@ -31,12 +32,12 @@ void reject_premature_expiry(WallTime deadline, const StatementContext& context)
 
 WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
                                const StatementContext& context) {
-  // The local clock may be slow, and the log's may be ahead. The latest never shortens a row's
-  // life.
+  // The local clock may be slow, and the expiry clock may be ahead. The latest never shortens a
+  // row's life.
   const Transaction& transaction = *context.transaction;
-  return compute_stored_deadline(std::max({transaction.get_snapshot_timestamp(),
-                                           transaction.estimate_latest_time(), local_time}),
-                                 expiry.duration);
+  return compute_stored_deadline(
+      std::max({transaction.get_expiry_clock(), transaction.estimate_latest_time(), local_time}),
+      expiry.duration);
 }
 
 WallTime compute_row_deadline(const std::optional<RowExpiry>& expiry, std::span<const Value> row,

@@ -60,7 +60,7 @@ WallTime CommitHistory::find_latest_time(SequenceNumber commit, const Transactio
       return *end_time;
     }
   }
-  return read_time(first_retained_entry_).value_or(transaction.get_snapshot_timestamp());
+  return read_time(first_retained_entry_).value_or(transaction.get_expiry_clock());
 }
 
 // Reads the log from the commit that gave the table its name, which usually created it.

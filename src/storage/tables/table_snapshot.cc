@@ -184,7 +184,9 @@ class TableSnapshot final : public Snapshot {
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
     return flushed_->get_state().position.sequence_number;
   }
-  [[nodiscard]] WallTime get_timestamp() const override { return flushed_->get_state().timestamp; }
+  [[nodiscard]] WallTime get_expiry_clock() const override {
+    return flushed_->get_state().get_expiry_clock();
+  }
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override {
     return get_sequence_number();
   }

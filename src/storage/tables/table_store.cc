@@ -91,9 +91,9 @@ std::shared_ptr<const Snapshot> TableStore::take_snapshot(ExpiryState expiry,
                                                           const std::shared_ptr<void>& owner) {
   const std::scoped_lock commit_lock(commit_mutex_);
   const std::scoped_lock lock(state_mutex_);
-  if (expiry.timestamp >= expiry_.timestamp) {
+  if (expiry.expiry_clock >= expiry_.expiry_clock) {
     // Earlier snapshots keep the present layout, whose rows later merges may drop as expired.
-    if (expiry.timestamp != expiry_.timestamp || expiry.history != expiry_.history) {
+    if (expiry.expiry_clock != expiry_.expiry_clock || expiry.history != expiry_.history) {
       flushed_ = std::make_shared<FlushedState>(flushed_->get_state(), flushed_->get_layout());
     }
     expiry_ = expiry;

@@ -143,7 +143,7 @@ CommitProtocol::Phase CommitProtocol::choose_first_phase() {
 }
 
 bool CommitProtocol::predict_conflict() {
-  const WallTime time = workspace_.snapshot->get_timestamp();
+  const WallTime time = workspace_.snapshot->get_expiry_clock();
   return options_.replay_policy == ReplayPolicy::if_hot &&
          workspace_.trace.find_access([&](const Access& access) {
            if (access.kind == AccessKind::write &&
@@ -162,7 +162,7 @@ bool CommitProtocol::is_contended(const Access& access) const {
   if (access.kind == AccessKind::write && access.keys.key == predicted_key_) {
     return true;
   }
-  const WallTime time = workspace_.snapshot->get_timestamp();
+  const WallTime time = workspace_.snapshot->get_expiry_clock();
   return access.kind == AccessKind::write
              ? hot_keys_.renew_if_hot(access.keys.key, time)
              : access.keys.kind == ReadKind::key && hot_keys_.is_hot(access.keys.key, time);
@@ -307,7 +307,7 @@ void CommitProtocol::handle_retained_conflict(Verdict verdict) {
 }
 
 void CommitProtocol::record_conflict(Verdict verdict) {
-  const WallTime time = workspace_.snapshot->get_timestamp();
+  const WallTime time = workspace_.snapshot->get_expiry_clock();
   was_conflicting_key_hot_ = hot_keys_.is_hot(verdict.conflicting_key, time);
   hot_keys_.record_conflict(verdict.conflicting_key, time);
   if (options_.replay_policy == ReplayPolicy::if_hot) {

@@ -41,7 +41,7 @@ std::shared_ptr<const Snapshot> Revalidator::get_latest_snapshot() const {
   if (latest->get_sequence_number() < sequence_number_) {
     throw NotSyncedError();
   }
-  if (latest->get_timestamp() >= workspace_.reads.get_earliest_expiry()) {
+  if (latest->get_expiry_clock() >= workspace_.reads.get_earliest_expiry()) {
     throw ConflictError({}, {}, workspace_.snapshot->get_sequence_number());
   }
   return latest;

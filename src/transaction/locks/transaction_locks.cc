@@ -467,7 +467,7 @@ bool TransactionLocks::is_contended(std::string_view key, LockMode mode) {
   return !implicit_locks_.holds_key(key) &&
          (implicit_locks_.find_history() != nullptr || is_locked_by_other(key, mode) ||
           transaction_.services.hot_keys.renew_if_hot(key,
-                                                      transaction_.snapshot->get_timestamp()) ||
+                                                      transaction_.snapshot->get_expiry_clock()) ||
           transaction_.has_row_changed(key));
 }
 

@@ -47,12 +47,12 @@ std::shared_ptr<const Snapshot> TailOverlay::get_snapshot(const OrderingService&
       last_expiry_change_ > applied) {
     return nullptr;
   }
-  const WallTime timestamp = std::max(tail->timestamp, base->get_timestamp());
+  const WallTime expiry_clock = std::max(tail->expiry_clock, base->get_expiry_clock());
   const std::optional<SequenceNumber> catalog_version =
       last_catalog_change_ > applied ? std::nullopt : base->get_catalog_version();
   return std::make_shared<LayeredSnapshot>(
       std::make_shared<Layers>(Layers{.base = std::move(base), .tables = {{table_}}}),
-      last_sequence_number_, timestamp, catalog_version);
+      last_sequence_number_, expiry_clock, catalog_version);
 }
 
 // Discarded ranges are ignored, because no later transaction reads them.

@@ -2,10 +2,11 @@
 
 import struct
 import time
+from datetime import UTC, datetime, timedelta
 
 import pytest
-from node_operations import restart_node, wait_for_state
-from outcomes import fetch_value
+from node_operations import restart_node, run_command, wait_for_state
+from outcomes import fetch_value, poll_until
 from preload_libraries import compile_library
 
 MICROSECONDS_PER_SECOND = 1_000_000
@@ -51,7 +52,6 @@ def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, 
     assert wait_for_state(cluster, 0)
     connection = cluster.execute_setup(
         f"CREATE TABLE leases (id int PRIMARY KEY) WITH (ttl = '{initial_ttl_s} s')",
-        "CREATE TABLE ticks (id int)",
     )
 
     def write_times(sql_time_us, other_time_us):
@@ -60,7 +60,10 @@ def test_row_expires_within_10_seconds_of_its_deadline(start_cluster, tmp_path, 
 
     def set_clock(time_us):
         write_times(time_us, time_us)
-        connection.execute("INSERT INTO ticks VALUES (1)")  # Advances the log's timestamp.
+        target_time = datetime.fromtimestamp(0, UTC) + timedelta(microseconds=time_us)
+        arguments = ["expiry", "resume", "--time", target_time.isoformat()]
+        # The node refuses the time until it has read the new clock.
+        assert poll_until(lambda: run_command(cluster, *arguments, check=False).returncode == 0, 60)
 
     # The rounding is largest just after a multiple of 10 s.
     start_time_us = (int(time.time()) // 10 + 30) * 10 * MICROSECONDS_PER_SECOND + 1000

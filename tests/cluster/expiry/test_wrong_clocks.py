@@ -4,7 +4,7 @@ import re
 import shutil
 import struct
 import time
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from log_segments import SECTOR_PAYLOAD_SIZE, read_segment_payload
@@ -152,9 +152,17 @@ def test_two_disagreeing_clocks_shorten_no_row_and_misdate_no_restore(start_clus
     assert result.returncode != 0 and "clocks disagreed" in result.stderr, result
 
 
-def test_row_is_refused_while_the_log_timestamp_would_expire_it_early(start_cluster):
+def skip_to_wrong_clock(cluster, offset_s):
+    """The operator accepts a clock that is offset_s ahead. Returns the path of the offset."""
+    offset_path = offset_wall_clock(cluster, 0, offset_s)
+    target_time = datetime.now(UTC) + timedelta(seconds=offset_s)
+    run_command(cluster, "expiry", "resume", "--time", target_time.isoformat())
+    return offset_path
+
+
+def test_row_is_refused_while_the_expiry_clock_would_expire_it_early(start_cluster):
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
-    offset_path = offset_wall_clock(cluster, 0, 86400)
+    offset_path = skip_to_wrong_clock(cluster, 86400)
     connection = cluster.execute_setup(
         "CREATE TABLE t (id int, at timestamptz) WITH (ttl = '1 hour', ttl_column = 'at')"
     )
@@ -167,9 +175,9 @@ def test_row_is_refused_while_the_log_timestamp_would_expire_it_early(start_clus
 
 
 def test_dump_into_new_cluster_resets_a_timestamp_that_is_ahead(start_cluster):
-    """Follows "A log timestamp that is ahead" in docs/recovery.md."""
+    """Follows "Wrong clocks and long outages" in docs/recovery.md."""
     cluster = start_cluster(node_count=1, memory_budget_mib=256)
-    offset_path = offset_wall_clock(cluster, 0, 30 * 86400)
+    offset_path = skip_to_wrong_clock(cluster, 30 * 86400)
     cluster.execute_setup(
         "CREATE TABLE events (id int, at timestamptz) WITH (ttl = '1 hour', ttl_column = 'at')",
         "CREATE TABLE t (id int PRIMARY KEY) WITH (ttl = '1 hour')",

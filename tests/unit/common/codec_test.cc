@@ -88,6 +88,16 @@ TEST(TaggedFields, RejectsTruncatedLists) {
   }
 }
 
+TEST(Batch, GrowsOnlyForAnExpiryLag) {
+  for (const Duration lag : {Duration(0), Duration(5)}) {
+    const Batch batch({.timestamp = WallTime(Duration(9)), .expiry_lag = lag}, "payload");
+    EXPECT_EQ(batch.get_bytes().size(), lag == Duration(0) ? 49 : 57);
+    const Batch parsed = Batch::parse_prefix(batch.get_bytes()).value();
+    EXPECT_EQ(parsed.get_header().expiry_lag, lag);
+    EXPECT_EQ(parsed.get_payload(), "payload");
+  }
+}
+
 TEST(Batch, DetectsEveryCorruptedByte) {
   const Batch batch({.epoch = {2}, .first_sequence_number = {10}, .entry_count = 3}, "payload");
   const std::optional<Batch> parsed = Batch::parse_prefix(batch.get_bytes());

@@ -10,7 +10,7 @@ namespace {
 class RowCacheTest : public testing::Test {
  protected:
   void flush_row(std::uint64_t number, const StoredRow& row, WallTime timestamp = {}) {
-    cache.begin_flush({number}, {.timestamp = timestamp});
+    cache.begin_flush({number}, {.expiry_clock = timestamp});
     cache.write_rows({&row, 1});
   }
   std::string describe_key(std::string_view key, std::uint64_t snapshot) {

@@ -327,7 +327,7 @@ TEST_F(CostTest, MergeKeepsTheExpiredRowsOfAnEarlierSnapshotOfTheSameFlush) {
   const WallTime expiry = model.state.timestamp + std::chrono::seconds(1);
   write_rows(0, 1000, make_row(expiry));
   const auto earlier_snapshot = take_snapshot();
-  std::ignore = store->take_snapshot({.timestamp = expiry});
+  std::ignore = store->take_snapshot({.expiry_clock = expiry});
   merge_until_idle();
   EXPECT_TRUE(store->get_layout()->list_extents().empty());
   EXPECT_EQ(scan_rows(*earlier_snapshot).value().size(), 1000U);

@@ -48,7 +48,7 @@ inline absl::StatusOr<RowList> scan_rows(const Snapshot& snapshot, KeyRange rang
   RowList rows;
   const auto iterator = snapshot.scan(range, direction);
   while (const StoredRow* row = iterator->read_next()) {
-    if (row->version.is_live_at(snapshot.get_timestamp())) {
+    if (row->version.is_live_at(snapshot.get_expiry_clock())) {
       rows.emplace_back(row->key, ModelRow{std::string(row->value), row->version});
     }
   }
@@ -96,7 +96,7 @@ class StoreFixture : public testing::Test {
     return opened.status();
   }
   [[nodiscard]] std::shared_ptr<const Snapshot> take_snapshot() const {
-    return store->take_snapshot({.timestamp = store->get_state().timestamp});
+    return store->take_snapshot({.expiry_clock = store->get_state().timestamp});
   }
   [[nodiscard]] RowVersion make_version(WallTime expiry = no_expiry) const {
     return {model.state.position.sequence_number + 2, expiry};

@@ -15,7 +15,7 @@ class CountingSnapshot final : public Snapshot {
   [[nodiscard]] SequenceNumber get_sequence_number() const override {
     return snapshot_.get_sequence_number();
   }
-  [[nodiscard]] WallTime get_timestamp() const override { return {}; }
+  [[nodiscard]] WallTime get_expiry_clock() const override { return {}; }
   [[nodiscard]] std::optional<SequenceNumber> get_catalog_version() const override { return {}; }
   [[nodiscard]] std::uint64_t estimate_size(KeyRange) const override { return 0; }
   [[nodiscard]] absl::StatusOr<RowVersion> get(std::string_view key,

@@ -145,7 +145,7 @@ TEST_P(CertificationTest, ReadOfARolledBackKeyStaysCertified) {
 }
 
 TEST_P(CertificationTest, ExpiryOfARowThatWasReadConflicts) {
-  commit_put("a", begin().get_snapshot_timestamp() + hours(1));
+  commit_put("a", begin().get_expiry_clock() + hours(1));
   Transaction transaction = begin();
   EXPECT_TRUE(transaction.contains("a"));
   database.advance_clock(hours(2));

@@ -21,6 +21,7 @@ tests:
       - {series: 'process_resident_memory_bytes{instance="a"}', values: 100x20}
       - {series: 'quorate_memory_budget_bytes{instance="a"}', values: 200x20}
       - {series: 'quorate_certificate_expiry_timestamp_seconds{instance="a"}', values: 9999999x20}
+      - {series: 'quorate_expiry_lag_seconds{instance="a"}', values: 1x20}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
   - name: every rule fires on its condition
@@ -43,10 +44,11 @@ tests:
       - {series: 'process_resident_memory_bytes{instance="a"}', values: 300x20}
       - {series: 'quorate_memory_budget_bytes{instance="a"}', values: 200x20}
       - {series: 'quorate_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x20}
+      - {series: 'quorate_expiry_lag_seconds{instance="a"}', values: 3600x20}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{value: 12}]
+        exp_samples: [{value: 13}]
   - name: a waiting quorum raises one alert that names the nodes
     interval: 1m
     input_series:

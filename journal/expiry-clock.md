@@ -1,0 +1,75 @@
+# An expiry clock that a wrong time server cannot advance
+
+## Problem
+
+Rows expired by the log's timestamp, which is the highest lower median that the wall clocks have shown.
+Independent testing (a model) set most running clocks two days ahead for 3 s. None of 10,000 rows with a
+`ttl` of one day remained, and inserts got 55000 for two days. One site's time server was enough while
+another site was down.
+
+[Two earlier attempts](bugs/one-timestamp-for-expiry-and-order.md) tried to undo the step afterwards, and
+failed because expired rows must not return. This design does not take the step.
+
+## Design
+
+The log has a second time. The timestamp still follows the wall clocks at once, because `restore --time`
+needs that. The expiry clock is the lowest of the timestamp, the present lower median, and a quorum's limits.
+
+- **Each node keeps a limit** (`ExpiryLimit`), a token bucket on its own monotonic clock. It rises at 1.1
+  times that clock, is cut to 0.5 s above the median, and is sent in every heartbeat. The sequencer
+  (`ExpiryClock`) takes the highest value that a quorum reaches. So the limits outlast a failover and a loss of the
+  quorum, and one clock that jumps is outvoted.
+- **A new process has no limit** until it has applied a reading that followed its admission. While the
+  nodes with limits are no quorum, the others count as five minutes above the last measured time, and
+  the highest remaining limit caps that.
+- **Only the difference is stored,** in batches and in the storage's state, and only while it is not zero.
+  A cluster with correct clocks writes the same bytes as before, so nothing changes below cluster version 6.
+- **An operator's skip** is a marker that raises the limit for one advance. The median still bounds it.
+
+The sequencer evaluates the limits once per flush. No code runs per write or per row.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Why not |
+|---|---|
+| Limit the timestamp itself | After an outage, `restore --time` and the change feed would misdate commits for ten times its length |
+| The sequencer measures the peers' monotonic clocks from their send times | It needs no new field, but a restarted sequencer has no earlier readings. Each of its restarts would count as a full one |
+| Cap each limit at the last logged expiry clock plus the headroom | The loop through commit, apply and heartbeat then bounds the rate: a delay above the headroom slows expiry with correct clocks |
+| Let a limit keep rising while the clocks are behind | Expiry would recover at once after their correction. But a lead that an earlier error had left would stay available to the next one |
+| No headroom | It would also stop [a short jump of the sequencer](bugs/one-timestamp-for-expiry-and-order.md). But each late heartbeat would let a linearizable read see an expired row |
+| The lag in a barrier entry, as for disagreeing clocks | A staged commit must be alone in its batch, so the value would have to outlast its batch, and a view could inherit it |
+| The operator's target in a stored key | A time in the future would remain a permission, also in backups |
+
+## What was not obvious
+
+- **A view can have the timestamp of a truncated batch,** because the log's index keeps the maximum. With
+  wrong clocks that is two days ahead, without a lag. So a view never advances the expiry clock.
+- **A timestamp that is ahead satisfied every barrier** of a linearizable read. The barrier now compares
+  the expiry clock, and takes a log entry while there is a lag. That costs such reads a commit for as long as
+  the timestamp leads.
+- **A process that waited for the clock to change** before it took a limit could wait for ever: after a long outage the
+  clock stands at five minutes until a quorum has limits. It now takes one after 5 s.
+- **The simulator found three ways to fall behind with correct clocks,** by 1 to 4 s in 6 of 1,500 seeds at first. A
+  first reading could be applied seconds after it was ordered, for which 2 s of initial headroom were too
+  little; it is now 30 s, which correct clocks cut at the next tick. A lag of milliseconds denied that
+  headroom. And after a pause of the sequencer, an outdated heartbeat counted as a limit.
+- **Two of my checks were wrong.** A single entry may lag, if it is ordered while the nodes that answer lack the
+  weight, so the simulator checks the lag at the end of a run. And the limits also gain a tenth during an
+  outage that precedes the error.
+
+## Costs
+
+- After an outage of a day, expiry needs ten days to catch up, unless an operator skips ahead. The same
+  holds after the clocks were behind for a day.
+- Each full restart with wrong clocks expires five more minutes of rows.
+- What the expiry clock has gained is never returned. Expiry stands still for that long after the correction.
+- A new cluster has no earlier time, so it accepts the clocks at `init`.
+
+## Checks
+
+The simulator's scenarios `wrong-time-server` and `wrong-time-server-restarts` find six planted bugs: no limit,
+the sequencer's own limit, a failover that counts as a restart, no bound on a restart, a view that
+advances the clock, and limits that stand still in an outage. `tests/cluster/expiry/test_expiry_clock.py`
+runs the programs with shifted clocks, also beside release 0.5.0.
