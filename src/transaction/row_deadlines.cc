@@ -64,6 +64,7 @@ WallTime RowDeadlines::apply_ttl_changes(std::string_view key, WallTime deadline
 }
 
 void RowDeadlines::certify_deadline(WallTime deadline) {
+  earliest_start_time_ = std::min(earliest_start_time_, transaction_.snapshot->get_expiry_clock());
   certify_expiry(*transaction_.snapshot, deadline, &transaction_.reads, /*is_own_write=*/true);
 }
 
@@ -94,14 +95,16 @@ void RowDeadlines::defer_expiry() {
 void RowDeadlines::change_ttl(std::string_view prefix, const TtlChange& change) {
   defer_expiry();
   // Storage converts only the rows of earlier commits.
-  visit_written_rows(transaction_.writes, {prefix, get_prefix_end(prefix)},
-                     [&](const StoredRow& row) {
-                       const WallTime deadline = change.convert_deadline(row.version.expiry);
-                       transaction_.add_write({MutationKind::put, row.key, row.value, deadline});
-                       if (change.requires_live_writes) {
-                         certify_deadline(deadline);
-                       }
-                     });
+  visit_written_rows(
+      transaction_.writes, {prefix, get_prefix_end(prefix)}, [&](const StoredRow& row) {
+        const WallTime deadline = change.convert_deadline(row.version.expiry);
+        transaction_.add_write({MutationKind::put, row.key, row.value, deadline});
+        // An older row is a copy that a rewrite has made, and may expire at the commit.
+        if (change.requires_live_writes &&
+            (change.common_deadline || deadline - change.new_ttl >= earliest_start_time_)) {
+          certify_deadline(deadline);
+        }
+      });
   const bool is_continuation =
       std::ranges::count(ttl_changes_, prefix, &UncommittedTtlChange::prefix) != 0;
   transaction_.add_write({MutationKind::put,

@@ -63,6 +63,8 @@ class RowDeadlines {
   // The arguments of adopt_rows().
   std::vector<std::pair<std::string, WallTime>> adopted_deadlines_;
   std::optional<WritePosition> deferral_position_;
+  // No row whose lifetime this transaction has started counts from an earlier time.
+  WallTime earliest_start_time_ = no_expiry;
 };
 
 }  // namespace quorate

@@ -258,8 +258,12 @@ void validate_whole_table(StatementContext& context, const Relation& table,
 
 // Meanwhile, the queries of routines use `old_catalog`, in which the table has all its rows.
 void copy_rows(StatementContext& context, const Catalog& old_catalog, const Relation& old_table,
-               const Relation& new_table, std::span<const Constraint> check_constraints,
-               const RowTransform& transform) {
+               const Relation& new_table, std::span<const ColumnIndex> changed_columns,
+               std::span<const Constraint> check_constraints, const RowTransform& transform) {
+  const std::optional<RowExpiry>& expiry = new_table.expiry;
+  const bool keeps_deadlines =
+      expiry && expiry == old_table.expiry &&
+      !(expiry->column && std::ranges::count(changed_columns, *expiry->column) != 0);
   Progress progress(describe_change(context, old_table, old_table.oid));
   MaintenanceScope maintenance(context, new_table.access.owner);
   const std::shared_ptr<const WritePlan> plan =
@@ -274,7 +278,9 @@ void copy_rows(StatementContext& context, const Catalog& old_catalog, const Rela
   const ScopedAssignment catalog(context.catalog, &old_catalog);
   const ScopedAssignment edit_id(context.catalog_edit_id, generate_random_id());
   scan_rows(context, old_table, list_all_columns(old_table), {.progress = &progress},
-            [&](Row& row, const Cursor&) {
+            [&](Row& row, const Cursor& cursor) {
+              const auto kept_deadline =
+                  keeps_deadlines ? std::optional(cursor.get_expiry()) : std::nullopt;
               for (std::size_t column = 0; column < new_row.size(); ++column) {
                 const bool is_kept = column < row.size() && !new_table.columns[column].is_dropped;
                 new_row[column] = is_kept ? row[column] : Value();
@@ -285,7 +291,7 @@ void copy_rows(StatementContext& context, const Catalog& old_catalog, const Rela
               for (const RetypedCheck& check : checks) {
                 check.require_valid_row(row, new_row, context);
               }
-              pipeline.insert_row(new_row);
+              pipeline.copy_row(new_row, kept_deadline);
             });
   modifications.finish_statement(context);
 }
@@ -421,7 +427,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
     return true;
   });
   std::ranges::sort(row_checks, {}, &Constraint::name);
-  copy_rows(context, *old_catalog, old_table, new_table, row_checks, transform);
+  copy_rows(context, *old_catalog, old_table, new_table, changed_columns, row_checks, transform);
   const Relation& table = context.catalog->get_relation(new_table.oid);
   const KeyInterval keys = get_index_keys(table.get_clustered_index());
   for (const Constraint& check : later_checks) {

@@ -64,7 +64,8 @@ using RowTransform = std::function<void(std::span<const Value> old_row, std::spa
 
 // Stores `new_table` with new storage, and copies the rows of `old_table` to it. `transform`, if
 // any, assigns `changed_columns` in each copy. Checks no foreign key, and no CHECK of other
-// columns, which an old row may fail by now.
+// columns, which an old row may fail by now. A copy keeps its deadline, unless the table's expiry
+// or its ttl_column changes.
 void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
                    Relation new_table, std::span<const ColumnIndex> changed_columns = {},
                    const RowTransform& transform = {});

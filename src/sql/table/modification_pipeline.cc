@@ -228,6 +228,12 @@ bool ModificationPipeline::insert_row(std::span<Value> row) {
   return true;
 }
 
+void ModificationPipeline::copy_row(std::span<Value> row, std::optional<WallTime> kept_deadline) {
+  prepare_new_row(row);
+  writer_.insert_row(row, kept_deadline);
+  record_change({}, row);
+}
+
 bool ModificationPipeline::try_insert_row(std::span<Value> row,
                                           std::span<const Index* const> arbiters,
                                           std::span<Value> existing_row) {

@@ -95,6 +95,8 @@ class ModificationPipeline {
 
   // Assigns the generated columns, and the row identifier if the table has one.
   bool insert_row(std::span<Value> row);
+  // For ModificationCause::rewrite. See RowWriter::insert_row().
+  void copy_row(std::span<Value> row, std::optional<WallTime> kept_deadline);
   // INSERT ... ON CONFLICT: as insert_row(), but see RowWriter::try_insert_row().
   [[nodiscard]] bool try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
                                     std::span<Value> existing_row);

@@ -116,12 +116,12 @@ inline void RowWriter::capture_change(std::span<const Value> old_row,
   }
 }
 
-void RowWriter::insert_row(std::span<Value> row) {
+void RowWriter::insert_row(std::span<Value> row, std::optional<WallTime> kept_deadline) {
   prepare_insert(row);
   if (!plan_->row_id_column) {
     require_unused_row_key(row);
   }
-  write_new_row(row, {}, false);
+  write_new_row(row, {}, false, kept_deadline);
 }
 
 bool RowWriter::try_insert_row(std::span<Value> row, std::span<const Index* const> arbiters,
@@ -303,8 +303,9 @@ void RowWriter::prepare_insert(std::span<Value> row) {
 
 void RowWriter::write_new_row(std::span<const Value> row,
                               std::span<const Index* const> checked_indexes,
-                              bool are_all_indexes_checked) {
-  const WallTime expiry = compute_row_deadline(plan_->table->expiry, row, *context_);
+                              bool are_all_indexes_checked, std::optional<WallTime> kept_deadline) {
+  const WallTime expiry =
+      kept_deadline ? *kept_deadline : compute_row_deadline(plan_->table->expiry, row, *context_);
   record_reused_row_key();
   put_row(row, expiry);
   for (const IndexEntryEncoder& index : plan_->secondary_indexes) {

@@ -41,8 +41,8 @@ class RowWriter {
   // Both must outlive the writer's use.
   RowWriter(const WritePlan& plan, StatementContext& context);
 
-  // Assigns the row identifier, if the table has one.
-  void insert_row(std::span<Value> row);
+  // Assigns the row identifier, if the table has one. A copy of a stored row passes its deadline.
+  void insert_row(std::span<Value> row, std::optional<WallTime> kept_deadline = {});
   // If `row` conflicts in one of the unique `arbiters` (empty: in any unique index), returns false
   // and, unless `existing_row` is empty, assigns the conflicting row to it. Otherwise inserts
   // `row`, without reading any key twice.
@@ -67,7 +67,7 @@ class RowWriter {
   void find_unused_key_ranges();
   void prepare_insert(std::span<Value> row);
   void write_new_row(std::span<const Value> row, std::span<const Index* const> checked_indexes,
-                     bool are_all_indexes_checked);
+                     bool are_all_indexes_checked, std::optional<WallTime> kept_deadline = {});
   void record_rekeyed_row();
   void record_reused_row_key();
   void encode_old_row_key(std::span<const Value> old_row);
