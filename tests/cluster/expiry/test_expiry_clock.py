@@ -180,10 +180,12 @@ def test_jump_of_one_monotonic_clock_gains_no_time(create_cluster):
     trigger_path.touch()
     wait_for_lag(jumping_node, 7000)
     wait_until(
-        lambda: cluster.run_command(
-            "sequencer", "move", "--node", jumping_node.name, check=False
-        ).returncode
-        == 0,
+        lambda: (
+            cluster.run_command(
+                "sequencer", "move", "--node", jumping_node.name, check=False
+            ).returncode
+            == 0
+        ),
         "the node whose clock has jumped is the sequencer",
     )
 
@@ -271,7 +273,9 @@ def test_restore_keeps_the_lag(create_cluster, tmp_path, is_lag_in_archive):
     error_start_time = time.monotonic()
     set_clock_offset(offset_path, 2 * DAY_S)
     wait_for_lag(node, DAY_S)
-    cluster.run_command(*(["archive", "--once"] if is_lag_in_archive else ["backup"]), *backup_options)
+    cluster.run_command(
+        *(["archive", "--once"] if is_lag_in_archive else ["backup"]), *backup_options
+    )
     node.stop_process()
     shutil.rmtree(node.data_directory)
 
