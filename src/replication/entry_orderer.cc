@@ -133,21 +133,20 @@ EntryOrderer::BatchTimes EntryOrderer::compute_batch_times(const GroupMember& gr
 
 // The first entry of an open batch has already decided whether the clocks disagree.
 bool EntryOrderer::can_set_timestamp(const BatchTimes& times) const {
-  return open_batches_.empty() ||
-         (times.expiry_clock < open_batch_expiry_ && encoded_latest_time_.empty() &&
-          !is_timestamp_uncertain(times.cluster_time));
+  return open_batches_.empty() || (times.expiry_clock < open_batch_expiry_ &&
+                                   encoded_latest_time_.empty() && !times.is_uncertain());
 }
 
-bool EntryOrderer::is_timestamp_uncertain(const ClusterTime& time) const {
-  return time.latest - timestamp_ > max_unrecorded_clock_difference ||
-         (time.earliest != WallTime() && timestamp_ - time.latest > max_clock_disagreement);
+bool EntryOrderer::BatchTimes::is_uncertain() const {
+  return cluster_time.latest - timestamp > max_unrecorded_clock_difference ||
+         (cluster_time.earliest != WallTime() &&
+          timestamp - cluster_time.latest > max_clock_disagreement);
 }
 
 void EntryOrderer::set_timestamp(const BatchTimes& times) {
   timestamp_ = times.timestamp;
   expiry_clock_.advance_to(times.expiry_clock);
-  const ClusterTime& time = times.cluster_time;
-  encoded_latest_time_ = is_timestamp_uncertain(time) ? encode(time.latest) : "";
+  encoded_latest_time_ = times.is_uncertain() ? encode(times.cluster_time.latest) : "";
 }
 
 void EntryOrderer::order_submission(const AcceptedSubmission& accepted) {

@@ -72,13 +72,15 @@ class EntryOrderer final : public OrderingService {
     ClusterTime cluster_time;
     WallTime timestamp;
     WallTime expiry_clock;
+
+    // Whether the log must record cluster_time.latest too.
+    [[nodiscard]] bool is_uncertain() const;
   };
 
   void append_refusal(const Entry& entry);
   // These require mutex_.
   [[nodiscard]] BatchTimes compute_batch_times(const GroupMember& group);
   [[nodiscard]] bool can_set_timestamp(const BatchTimes& times) const;
-  [[nodiscard]] bool is_timestamp_uncertain(const ClusterTime& time) const;
   void set_timestamp(const BatchTimes& times);
   // See read_clock_step(). Precondition: no batch is open.
   void record_clock_step(const ClusterTime& time, WallTime wall_time, MonotonicTime current_time);
