@@ -42,10 +42,19 @@ def test_block_without_writes_is_not_certified(sessions):
     assert try_execute(block, "COMMIT").sqlstate == SUCCESS
 
 
-@pytest.mark.known_bug("the commit does not distinguish the writes of temporary tables")
-def test_temporary_writes_certify_no_query(sessions):
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "TRUNCATE staged",
+        pytest.param(
+            "CREATE TABLE IF NOT EXISTS rooms ()",
+            marks=pytest.mark.known_bug("the commit does not distinguish temporary writes"),
+        ),
+    ],
+)
+def test_temporary_writes_certify_no_query(sessions, statement):
     sessions.create_schema("CREATE TABLE rooms (id int)")
     block = sessions.open_connection(0, "CREATE TEMP TABLE staged (id int)")
-    block.execute("BEGIN ISOLATION LEVEL READ COMMITTED; TRUNCATE staged; TABLE rooms")
+    block.execute(f"BEGIN ISOLATION LEVEL READ COMMITTED; {statement}; TABLE rooms")
     sessions.open_connection(0, "INSERT INTO rooms VALUES (1)")
     assert try_execute(block, "INSERT INTO staged VALUES (1); COMMIT").sqlstate == SUCCESS

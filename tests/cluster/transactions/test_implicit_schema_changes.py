@@ -1,6 +1,5 @@
 """Statements that change the catalog as a side effect behave as in PostgreSQL 15."""
 
-import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
 
 
@@ -19,7 +18,6 @@ def test_insert_with_new_time_zone_stays_read_committed(sessions):
     assert (value, try_execute(block, "COMMIT").sqlstate) == (2, SUCCESS)
 
 
-@pytest.mark.known_bug("creating a temporary table is a schema change")
 def test_concurrent_blocks_create_temporary_tables(start_cluster):
     cluster = start_cluster(node_count=1)
     blocks = [cluster.open_connection() for _ in range(2)]

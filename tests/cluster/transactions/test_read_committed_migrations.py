@@ -195,7 +195,7 @@ def test_private_truncation_certifies_no_query(sessions, truncation):
     "statement",
     [
         "CREATE TABLE IF NOT EXISTS probes ()",
-        "DROP TABLE IF EXISTS missing",
+        "DROP FUNCTION IF EXISTS missing",
         "SAVEPOINT s; TRUNCATE old_scans; ROLLBACK TO s",
         "DO 'BEGIN CREATE TABLE probes (); EXCEPTION WHEN duplicate_table THEN END'",
     ],
@@ -213,3 +213,12 @@ def test_queries_after_schema_statement_without_effect_are_certified(
     outcome = try_execute(block, "INSERT INTO new_scans VALUES (0); COMMIT")
 
     assert outcome.sqlstate == ("40001" if is_changed else SUCCESS)
+
+
+def test_block_keeps_its_level_after_dropping_a_missing_table(sessions):
+    sessions.create_schema(SCHEMA)
+    block = sessions.begin_block(0, "DROP TABLE IF EXISTS missing")
+    expected_count = len(block.execute("TABLE probes").fetchall()) + 1
+    sessions.open_connection(0, "INSERT INTO probes SELECT 1")
+    assert len(block.execute("TABLE probes").fetchall()) == expected_count
+    assert try_execute(block, "INSERT INTO new_scans VALUES (0); COMMIT").sqlstate == SUCCESS

@@ -36,12 +36,13 @@ def sessions(create_cluster):
     lock_sessions.close_connections()
 
 
-def test_block_loses_to_committed_migration(sessions):
+def test_block_passes_independent_migration(sessions):
     script = SCRIPTS["dropped_objects"]
     block = sessions.open_connection(0, f"BEGIN; {script.format(name='a')}")
     sessions.open_connection(1, "CREATE TABLE later AS SELECT 1 AS n")
-    assert try_execute(block, "COMMIT").sqlstate == "40001"
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
     assert sessions.fetch_rows("TABLE later") == [(1,)]
+    assert list_names(sessions) == ["a"]
 
 
 def test_blocks_conflict_on_permanent_rows(sessions):

@@ -49,22 +49,23 @@ def test_migration_keeps_objects_with_same_oids(sessions):
     assert list_names(sessions) == ["a"]
 
 
-def test_block_loses_to_committed_migration(sessions):
+def test_block_passes_independent_migration(sessions):
     block = sessions.open_connection(0, f"BEGIN; {make_script('a')}")
     sessions.open_connection(1, "CREATE TABLE later AS SELECT 1 AS n")
-    assert try_execute(block, "COMMIT").sqlstate == "40001"
+    assert try_execute(block, "COMMIT").sqlstate == SUCCESS
     assert sessions.fetch_rows("TABLE later") == [(1,)]
+    assert list_names(sessions) == ["a"]
 
 
 @pytest.mark.parametrize("is_query_first", [True, False], ids=["earlier_query", "later_query"])
-def test_read_committed_block_certifies_its_queries(sessions, is_query_first):
+def test_read_committed_block_certifies_its_later_queries(sessions, is_query_first):
     """The block keeps its snapshot from CREATE FUNCTION on, and takes no write locks."""
     query = "SELECT count(*) FROM users WHERE name > 'x'"
     block = sessions.begin_block(0, query if is_query_first else "")
     block.execute(make_script("a"))
     sessions.open_connection(1, "INSERT INTO users (name) VALUES ('y')")
     statement = "COMMIT" if is_query_first else f"{query}; COMMIT"
-    assert try_execute(block, statement).sqlstate == "40001"
+    assert try_execute(block, statement).sqlstate == (SUCCESS if is_query_first else "40001")
 
 
 def test_blocks_conflict_on_rows(sessions):
