@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
-#include <thread>
 
 #include <absl/cleanup/cleanup.h>
 
@@ -28,14 +27,7 @@ absl::Status copy_checkpoint(const Configuration& configuration, BackupWriter& w
   const std::uint64_t start_offset = writer.get_written_size();
   CheckpointFetcher fetcher(configuration, record.node_name, manifest, start_offset);
   CopyProgress progress(start_offset, total_size);
-  // A node of release 0.3 does not limit the rate itself.
-  const auto bytes_per_second =
-      static_cast<double>(configuration.get_node(record.node_name).settings.transfer_rate_limit);
-  const auto start_time = std::chrono::steady_clock::now();
   while (writer.get_written_size() < total_size) {
-    const auto copied_size = static_cast<double>(writer.get_written_size() - start_offset);
-    std::this_thread::sleep_until(start_time +
-                                  std::chrono::duration<double>(copied_size / bytes_per_second));
     const absl::StatusOr<SharedBytes> chunk = fetcher.fetch_chunk(writer.get_stored_size());
     if (absl::IsDataLoss(chunk.status())) {
       writer.require_intact_checkpoint(chunk.status());
@@ -74,6 +66,16 @@ absl::Status resume_backup(const Configuration& configuration, const std::string
   return copy_checkpoint(configuration, writer);
 }
 
+// Earlier releases cannot send a chunk of a given size. Release 0.2 reports itself as 0.1.0.
+void require_supported_source(const NodeStatus& status) {
+  if (const std::string release = status.value("version", "");
+      release == "0.1.0" || release == "0.3.0") {
+    throw OperationError(
+        "node {} runs a release before 0.4.0; back it up with the program of its own release",
+        status.value("name", ""));
+  }
+}
+
 void write_backup(const Configuration& configuration, const std::string& node_name,
                   const std::filesystem::path& directory) {
   ClusterClient client(configuration);
@@ -87,6 +89,7 @@ void write_backup(const Configuration& configuration, const std::string& node_na
   }
   if (!writer.get_record() || absl::IsNotFound(status)) {
     const std::string source_name = node_name.empty() ? choose_backup_node(client) : node_name;
+    require_supported_source(client.fetch_status(source_name));
     writer.begin_backup(source_name, require_value(client.call_node(
                                          source_name, BeginBackupRequest{}, checkpoint_timeout)));
     status = copy_checkpoint(configuration, writer);

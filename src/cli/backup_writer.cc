@@ -5,7 +5,6 @@
 #include "log/log.h"
 #include "server/errors.h"
 #include "server/small_files.h"
-#include "storage/tables/migration.h"
 #include "storage/tables/table_engine.h"
 
 namespace quorate {
@@ -44,11 +43,6 @@ void extract_file(File& checkpoint, std::uint64_t start_offset, std::uint64_t si
     require_ok(file->write_bytes(offset,
                                  require_value(checkpoint.read(start_offset + offset, read_size))));
   }
-}
-
-// RocksDB reads its MANIFEST only together with all other files.
-bool is_rocksdb_checkpoint(const CheckpointManifest& manifest) {
-  return std::ranges::count(manifest.files, "CURRENT", &CheckpointFile::name) > 0;
 }
 
 }  // namespace
@@ -110,9 +104,7 @@ bool BackupWriter::verify_next_file() {
   extract_file(*checkpoint_file_, std::exchange(verified_size_, verified_size_ + entry.size),
                entry.size, path);
   require_intact_checkpoint(verify_checkpoint_file(path));
-  if (!is_rocksdb_checkpoint(manifest)) {
-    fs::remove(path);
-  }
+  fs::remove(path);
   return true;
 }
 
@@ -164,10 +156,6 @@ void BackupWriter::finish_backup() {
   wait_for_sync();
   require_ok(checkpoint_file_->sync());
   const BackupDescription& description = record_.value().description;
-  if (is_rocksdb_checkpoint(description.manifest)) {
-    require_intact_checkpoint(
-        tables::validate_rocksdb_directory(path_ / verification_directory_name, {}).status());
-  }
   fs::remove_all(path_ / verification_directory_name);
   // An interrupted attempt may have left it.
   fs::remove_all(path_ / "log");

@@ -1,7 +1,5 @@
 #include "cli/checkpoint_fetcher.h"
 
-#include "replication/batch_replay.h"
-
 namespace quorate {
 namespace {
 
@@ -32,7 +30,6 @@ CheckpointFetcher::CheckpointFetcher(const Configuration& configuration, std::st
     : node_name_(std::move(node_name)),
       checkpoint_id_(manifest.checkpoint_id),
       total_size_(manifest.get_total_size()),
-      is_parallel_(decode_applied_view(manifest.state).cluster_version >= ClusterVersion::v4),
       ranges_{{start_offset, total_size_}} {
   while (clients_.size() < connection_count) {
     clients_.emplace_back(configuration);
@@ -40,12 +37,6 @@ CheckpointFetcher::CheckpointFetcher(const Configuration& configuration, std::st
 }
 
 absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_size) {
-  if (!is_parallel_) {
-    auto chunk = clients_.front().call_node(
-        node_name_, ReadBackupRequest{checkpoint_id_, ranges_.front().begin}, chunk_timeout);
-    ranges_.front().begin += chunk.ok() ? chunk->size() : 0;
-    return chunk;
-  }
   while (chunks_.size() < connection_count && !ranges_.empty()) {
     const auto [offset, end] = ranges_.front();
     const std::uint64_t size = std::min(chunk_size, end - offset);
@@ -72,9 +63,6 @@ absl::StatusOr<SharedBytes> CheckpointFetcher::fetch_chunk(std::uint64_t stored_
 }
 
 absl::Status CheckpointFetcher::report_stored_size(std::uint64_t stored_size) {
-  if (!is_parallel_) {
-    return absl::OkStatus();
-  }
   return clients_.front()
       .call_node(node_name_, UpdateBackupRequest{checkpoint_id_, stored_size == total_size_})
       .status();

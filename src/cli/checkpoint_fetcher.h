@@ -26,12 +26,8 @@ class CheckpointFetcher {
   CheckpointFetcher(const Configuration& configuration, std::string node_name,
                     const CheckpointManifest& manifest, std::uint64_t start_offset);
 
-  // Fetches only these ascending ranges, and no chunk spans two. Call it first. Precondition: the
-  // node runs release 0.4 or later.
-  void select_ranges(std::deque<Range> ranges) {
-    ranges_ = std::move(ranges);
-    is_parallel_ = true;
-  }
+  // Fetches only these ascending ranges, and no chunk spans two. Call it first.
+  void select_ranges(std::deque<Range> ranges) { ranges_ = std::move(ranges); }
   // Returns the next bytes. The node may release those before stored_size. For both, NotFound means
   // that it no longer has the checkpoint.
   absl::StatusOr<SharedBytes> fetch_chunk(std::uint64_t stored_size);
@@ -43,8 +39,6 @@ class CheckpointFetcher {
   const std::string node_name_;
   const std::uint64_t checkpoint_id_;
   const std::uint64_t total_size_;
-  // A node of release 0.3 chooses the size of each chunk, and so answers one request at a time.
-  bool is_parallel_;
   // Those that have not been requested.
   std::deque<Range> ranges_;
   std::uint64_t request_count_ = 0;

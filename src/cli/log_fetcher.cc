@@ -63,19 +63,10 @@ std::vector<Batch> LogFetcher::fetch_batches(LogPosition last_position) {
 
 absl::StatusOr<std::vector<Batch>> LogFetcher::read_from_node(const std::string& node_name,
                                                               LogPosition last_position) {
-  ReadLogRequest request{cluster_id_, last_position.sequence_number + 1, last_position.epoch,
-                         archive_id_};
-  bool& is_earlier_release = histories_[node_name].is_earlier_release;
-  absl::StatusOr<SharedBytes> bytes;
-  if (!is_earlier_release) {
-    bytes = client_->call_node(node_name, request, request_timeout_);
-  }
-  if (is_earlier_release || absl::IsInvalidArgument(bytes.status())) {
-    request.last_epoch = {};
-    bytes = client_->call_node(node_name, request, request_timeout_);
-    // An upgrade breaks the connection.
-    is_earlier_release = bytes.ok();
-  }
+  const ReadLogRequest request{cluster_id_, last_position.sequence_number + 1, last_position.epoch,
+                               archive_id_};
+  const absl::StatusOr<SharedBytes> bytes =
+      client_->call_node(node_name, request, request_timeout_);
   if (!bytes.ok()) {
     return bytes.status();
   }

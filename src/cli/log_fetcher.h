@@ -24,8 +24,6 @@ class LogFetcher {
  private:
   struct NodeHistory {
     absl::Status last_status;
-    // Its release does not decode ReadLogRequest::last_epoch.
-    bool is_earlier_release = false;
     // After a timeout, the node is skipped until then, unless the archive stalls.
     MonotonicTime retry_time;
   };

@@ -46,7 +46,7 @@ void require_supported_release(const NodeStatus& status, const NodeStatus& clust
   const int cluster_version = cluster_status.value("cluster_version", 1);
   // Release 0.2 reports itself as 0.1.0.
   if (release == "0.1.0" || (release == "0.3.0" && cluster_version > 3) ||
-      (release == "0.4.0" && cluster_version > 4)) {
+      (release == "0.4.0" && cluster_version > 4) || (release == "0.5.0" && cluster_version > 5)) {
     throw OperationError("the release of node {} does not support cluster_version={}; upgrade it",
                          status.value("name", ""), cluster_version);
   }
@@ -74,25 +74,6 @@ void require_quorum_after_change(const NodeStatus& status, const ChangeNodeReque
   }
 }
 
-// Below cluster version 4, an earlier release changes the weights in one step, which does not
-// survive a rolled-back disk. A cluster whose upgrade has not begun has no restart rule to lose.
-void require_upgraded_sequencer(ClusterClient& client, const NodeStatus& sequencer,
-                                const ChangeNodeRequest& request) {
-  const NodeStatus* current = find_cluster_node(sequencer, request.node.name);
-  const std::uint32_t current_weight = current != nullptr ? current->value("weight", 0U) : 0;
-  const std::string release = sequencer.value("version", "");
-  if (sequencer.value("cluster_version", 1) > 3 || (release != "0.3.0" && release != "0.4.0") ||
-      current_weight == (request.is_removal ? 0 : request.node.weight)) {
-    return;
-  }
-  if (std::ranges::any_of(client.fetch_all_statuses(), [](const NodeStatus& status) {
-        return status.value("version", "0.3.0") != "0.3.0";
-      })) {
-    throw OperationError("node {} runs release {}; upgrade it before the weighted nodes change",
-                         sequencer.value("name", ""), release);
-  }
-}
-
 void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
   absl::Status result;
   wait_until(30s, [&] {
@@ -104,7 +85,6 @@ void apply_change(ClusterClient& client, const ChangeNodeRequest& request) {
       return false;
     }
     require_quorum_after_change(sequencer, request);
-    require_upgraded_sequencer(client, sequencer, request);
     result = client.call_node(sequencer["name"], request).status();
     return !absl::IsUnavailable(result);
   });

@@ -17,7 +17,7 @@ enum class ClusterVersion : std::uint32_t {
 };
 
 // Data of earlier versions can be opened, but no process that lacks this one can be a member.
-inline constexpr ClusterVersion min_member_cluster_version = ClusterVersion::v3;
+inline constexpr ClusterVersion min_member_cluster_version = ClusterVersion::v5;
 inline constexpr ClusterVersion latest_cluster_version = ClusterVersion::v6;
 
 }  // namespace quorate

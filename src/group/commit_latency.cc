@@ -163,8 +163,7 @@ class DelayModel {
     });
   }
 
-  // Nodes of release 0.3.0 report nothing. Between two of them, the way through a third node is an
-  // upper bound.
+  // Between two nodes that have not reported yet, the way through a third node is an upper bound.
   void infer_round_trips() {
     visit_pairs([&](std::size_t source, std::size_t destination) {
       std::optional<Duration>& time = links_[source][destination].round_trip_time;

@@ -25,23 +25,6 @@ void Confirmation::update_confirmation() {
   missing_view_ = find_missing_view();
 }
 
-void Confirmation::update_peer_confirmation(NodeId node, Peer& peer) const {
-  const LogIndex& log = context_.disk.get_log();
-  const View& stable_view = log.get_stable_view();
-  const MemberStatus& status = peer.get_status();
-  if (peer.applies_restart_rule() || stable_view.epoch_history.empty() ||
-      !stable_view.has_member(node, peer.get_boot())) {
-    return;
-  }
-  // A log contains every stable entry whose position is at most its last.
-  const LogPosition position{stable_view.epoch_history.back().position.epoch,
-                             stable_view.sequence_number};
-  if (status.last_position >= position &&
-      status.durable_sequence_number >= position.sequence_number) {
-    peer.confirm_process();
-  }
-}
-
 std::optional<LogPosition> Confirmation::find_missing_view() const {
   const View& latest_view = context_.get_latest_view();
   if (!latest_view.is_sole_voter(context_.identity.node)) {

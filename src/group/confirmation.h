@@ -21,8 +21,6 @@ class Confirmation {
   // Confirms the process once it durably holds a stable view that admits its boot. That view was
   // ordered after the process started, so the log before it holds whatever the disk has forgotten.
   void update_confirmation();
-  // Applies the same condition to a peer that does not apply the restart rule itself.
-  void update_peer_confirmation(NodeId node, Peer& peer) const;
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_ && !lacks_committed_view(); }
 
   void record_committed_view(NodeId sender, const CommittedView& view) {

@@ -63,14 +63,6 @@ bool Election::should_promise(const MemberStatus& peer_status) const {
          !is_starting();
 }
 
-bool Election::has_promise_quorum() const {
-  const MemberStatus& own_status = context_.nodes.get_own_status();
-  return satisfies_restart_rule([&](const MemberStatus& status) {
-    return status.durable_promised_epoch == own_status.durable_promised_epoch &&
-           status.promised_boot == own_status.promised_boot;
-  });
-}
-
 bool Election::has_reachable_quorum() const {
   return satisfies_restart_rule([](const MemberStatus&) { return true; });
 }

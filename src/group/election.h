@@ -36,8 +36,6 @@ class Election {
   // disk may be old also waits for nodes that were added later.
   [[nodiscard]] bool is_starting() const;
   [[nodiscard]] bool should_promise(const MemberStatus& peer_status) const;
-  // True if the promises that share this node's epoch and candidate satisfy the restart rule.
-  [[nodiscard]] bool has_promise_quorum() const;
   // True if the reachable nodes do.
   [[nodiscard]] bool has_reachable_quorum() const;
   // Sets the deadline of the promised epoch's election, with a randomized back-off.

@@ -296,23 +296,6 @@ SequenceNumber GroupMember::compute_stable_upper_bound() const {
                SequenceNumber{Quorum::from_values(view, get_upper_bound).find_highest_value()}));
 }
 
-bool GroupMember::can_rollback_lose_entry(SequenceNumber sequence_number) const {
-  const auto may_lack_entry = [&](const ViewNode& node) {
-    const auto peer = get_peers().find(node.id);
-    const LogPosition position =
-        peer != get_peers().end() ? peer->second.get_acknowledgement().position : LogPosition{};
-    return position.epoch != get_promised_epoch() || position.sequence_number < sequence_number;
-  };
-  const View& view = context_.get_latest_view();
-  return std::ranges::any_of(view.nodes, [&](const ViewNode& rolled_back_node) {
-    const auto is_selected = [&](const ViewNode& node) {
-      return node.id != context_.identity.node &&
-             (node.id == rolled_back_node.id || may_lack_entry(node));
-    };
-    return Quorum::from_selection(view, is_selected).is_complete();
-  });
-}
-
 bool GroupMember::has_live_sequencer() const {
   if (role_ != Role::follower || !sequencer_) {
     return role_ == Role::sequencer;
@@ -354,9 +337,7 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
     return;
   }
   detect_rollback(heartbeat.destination_record, sender);
-  // A peer that has returned to an earlier release cannot read this node's heartbeats until then.
   if (!heartbeat.epoch_history || detect_divergence(sender, heartbeat)) {
-    context_.nodes.get_peers().at(sender).record_supported_version(heartbeat);
     return;
   }
   Peer& peer = context_.nodes.get_peers().at(sender);
@@ -366,7 +347,6 @@ void GroupMember::handle_heartbeat(NodeId sender, BootId sender_boot, const Hear
   }
   const ViewNode* stable_node = get_log().get_stable_view().find_node(sender);
   peer.update_record(stable_node != nullptr ? stable_node->incarnation : Incarnation{});
-  confirmation_.update_peer_confirmation(sender, peer);
   failure_detector_.update_reachability();
   if (peer.is_reachable()) {
     handle_peer_role(sender, peer);
@@ -471,7 +451,7 @@ void GroupMember::update_own_status() {
       .distance = compute_distance(context_.nodes, election_.get_view()),
       .service = service_status_,
       .successor = handover_.get_successor(),
-      .supported_cluster_version = context_.identity.supported_cluster_version,
+      .supported_cluster_version = latest_cluster_version,
       .is_confirmed = is_confirmed(),
       .file_nodes = is_confirmed() || confirmation_.lacks_committed_view() ? std::vector<NodeId>()
                                                                            : file_nodes_,
@@ -513,14 +493,6 @@ MemberStatus GroupMember::make_status_for(const Peer& peer) const {
       !confirmation_.precedes_missing_view(peer.get_status().last_position)) {
     status.file_nodes = file_nodes_;
   }
-  // A peer that takes any majority for a quorum learns of a vote only once the quorum is complete.
-  if (!peer.applies_restart_rule()) {
-    status.acknowledged_position = log_.get_stable_acknowledged_position();
-    status.promised_boot = election_.has_promise_quorum() ? status.promised_boot : BootId{};
-    // Without a quorum this node acknowledges nothing to it, so it must not count it and serve
-    // reads.
-    status.is_disk_stalled |= failure_detector_.is_outdated() || !election_.has_reachable_quorum();
-  }
   return status;
 }
 
@@ -546,7 +518,6 @@ void GroupMember::send_heartbeats() {
                    .epoch_end = log_.find_epoch_end_for(peer),
                    .stream_start = membership_.get_stream_start(node),
                    .epoch_history = select_epoch_history_for(peer),
-                   .has_tagged_fields = peer.get_supported_version() >= ClusterVersion::v4,
                    .delays = node == sequencer_ ? context_.nodes.get_delays(context_.identity.node)
                                                 : NodeDelays(),
                    .accepts_sparse_acknowledgements = peer.are_acknowledgements_redundant(),

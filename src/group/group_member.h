@@ -165,9 +165,6 @@ class GroupMember {
   }
   // The highest entry that may be stable, if unreachable nodes have acknowledged everything.
   [[nodiscard]] SequenceNumber compute_stable_upper_bound() const;
-  // True if, after a rollback of one peer's disk, the other nodes could form a quorum that lacks
-  // the stable entry `sequence_number`.
-  [[nodiscard]] bool can_rollback_lose_entry(SequenceNumber sequence_number) const;
   [[nodiscard]] const std::map<NodeId, Peer>& get_peers() const {
     return context_.nodes.get_peers();
   }

@@ -218,10 +218,7 @@ bool HandoverPolicy::has_lasting_mean_gain(NodeId node, const Peer& peer) const 
   const Duration duration = has_just_started && is_closer && !timers.has_lacked_mean_gain
                                 ? options.handover_delay
                                 : options.handover_stability_period / 2;
-  // Release 0.3.0 hands the role to any closer node, and so would hand it back.
-  return !was_lost_recently(peer) &&
-         (is_closer || status.supported_cluster_version >= ClusterVersion::v4) &&
-         timers.in_mean.has_run_for(duration, context_.current_time);
+  return !was_lost_recently(peer) && timers.in_mean.has_run_for(duration, context_.current_time);
 }
 
 void HandoverPolicy::compare_sequencers() {

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "common/assert.h"
-#include "common/status_macros.h"
 
 namespace quorate {
 namespace {
@@ -39,33 +38,6 @@ void assign_node_indexes(View& view, const std::vector<NodeDescriptor>& file_nod
       assign_if_free(node, index);
     }
   }
-}
-
-bool has_other_weights(const View& view, const std::vector<NodeDescriptor>& nodes) {
-  const auto list_weights = [](const View& each) {
-    std::map<NodeId, std::uint32_t> weights;
-    for (const ViewNode& node : each.nodes) {
-      if (node.descriptor.weight > 0) {
-        weights[node.id] = node.descriptor.weight;
-      }
-    }
-    return weights;
-  };
-  return list_weights(view) != list_weights(replace_configuration(view, nodes));
-}
-
-// Only a change in two steps survives a rolled-back disk, and release 0.3.0 cannot read its views.
-absl::Status require_joint_consensus_support(const NodeTable& nodes, const View& view) {
-  for (const ViewNode& node : view.nodes) {
-    if (const auto observation = nodes.observe_node(node.id);
-        observation && observation->status->supported_cluster_version < ClusterVersion::v4) {
-      return absl::FailedPreconditionError(fmt::format(
-          "node {} runs release 0.3.0; upgrade it, or stop it if it is to be removed, before the "
-          "weighted nodes change",
-          node.descriptor.name));
-    }
-  }
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -140,9 +112,6 @@ absl::StatusOr<View> Membership::validate_proposal(const std::vector<NodeDescrip
   if (absl::Status status = validate_configuration_change(current, proposed); !status.ok()) {
     return status;
   }
-  if (current.cluster_version < ClusterVersion::v4 && has_other_weights(current, nodes)) {
-    QUORATE_RETURN_IF_ERROR(require_joint_consensus_support(context_.nodes, current));
-  }
   if (!context_.nodes.has_voter_quorum(
           proposed, [](const MemberStatus& status) { return status.service.is_synced; })) {
     return absl::FailedPreconditionError(
@@ -167,14 +136,7 @@ std::optional<Batch> Membership::take_view_change() {
                    "the change at sequence_number={} is still in progress",
                    view.configuration_sequence_number);
     view.reason = "configuration changed";
-    // An absent node cannot hold that version back, because it may be lost for good.
-    if (view.cluster_version < ClusterVersion::v4 && has_other_weights(view, *proposed_nodes_)) {
-      view.cluster_version = ClusterVersion::v4;
-      add_reason(view, "cluster version raised to 4");
-    }
-    if (view.cluster_version >= ClusterVersion::v4) {
-      view.previous_nodes = view.nodes;
-    }
+    view.previous_nodes = view.nodes;
     if (view.cluster_version >= ClusterVersion::v6) {
       view.mutations = proposed_mutations_;
     }
@@ -242,17 +204,15 @@ void Membership::update_view_nodes(View& view) const {
 
 void Membership::raise_cluster_version(View& view) const {
   // A change needs a quorum of the previous nodes too, which may be unable to read a later version.
-  if (!view.previous_nodes.empty()) {
-    return;
-  }
-  ClusterVersion version = latest_cluster_version;
+  ClusterVersion version =
+      view.previous_nodes.empty() ? latest_cluster_version : view.cluster_version;
   for (const ViewNode& node : view.nodes) {
     const auto observation = context_.nodes.observe_node(node.id);
     version = std::min(version, observation ? observation->status->supported_cluster_version
                                             : view.cluster_version);
   }
-  // A log of release 0.1.0 or 0.2.0 can be opened, but no process of those can be a member.
-  version = std::max(version, ClusterVersion::v3);
+  // An absent node does not hold this version back, since no earlier release can be a member.
+  version = std::max(version, min_member_cluster_version);
   if (version > view.cluster_version) {
     // The data may be a restored backup of a cluster that went on to issue positions.
     if (view.cluster_version < ClusterVersion::v6 && version >= ClusterVersion::v6) {

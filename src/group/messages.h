@@ -103,7 +103,7 @@ struct MemberStatus {
   NodeId successor;
 
   // Heartbeat::serialize encodes the remaining fields.
-  ClusterVersion supported_cluster_version = ClusterVersion::v3;
+  ClusterVersion supported_cluster_version = min_member_cluster_version;
   // The process is known to have forgotten no promise or acknowledgement that still matters.
   bool is_confirmed = false;
   // The nodes in the configuration file of an unconfirmed process.
@@ -150,11 +150,7 @@ struct Heartbeat {
   // From a sequencer: the first entry that it sent live to the destination; zero if it sends none.
   SequenceNumber stream_start;
   // Of the sender's stable view; only the last epoch if the destination is known to share the log.
-  // Release 0.3.0 omits it until it has received a heartbeat from the destination.
   std::optional<EpochHistory> epoch_history;
-  // False unless the destination is known to support cluster version 4. The tagged fields then
-  // arrive with their default values.
-  bool has_tagged_fields = false;
   // Only to the sender's sequencer.
   NodeDelays delays;
   // The destination's recent acknowledgements all arrived when their entries were already stable.
@@ -165,15 +161,10 @@ struct Heartbeat {
   void serialize(auto& archive) {
     archive(counter, send_time, wall_time, echo, status, destination_record, epoch_end,
             stream_start);
+    archive(status.supported_cluster_version, status.service.load, epoch_history,
+            status.service.is_storage_damaged, status.service.is_replacing_storage);
+    // Release 0.5.0 omits these until it has received a heartbeat from the destination.
     if (archive.has_trailing_fields(true)) {
-      archive(status.supported_cluster_version, status.service.load);
-    }
-    if (archive.has_trailing_fields(true)) {
-      archive(epoch_history, status.service.is_storage_damaged,
-              status.service.is_replacing_storage);
-    }
-    has_tagged_fields = archive.has_trailing_fields(has_tagged_fields);
-    if (has_tagged_fields) {
       serialize_tagged_fields(
           archive, tag_field<1>(status.is_confirmed), tag_field<2>(status.file_nodes),
           tag_field<10>(delays), tag_field<11>(status.requests_election),

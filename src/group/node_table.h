@@ -15,7 +15,6 @@ struct GroupIdentity {
   NodeId node;
   BootId boot;
   std::uint64_t random_seed = 0;
-  ClusterVersion supported_cluster_version = latest_cluster_version;
 };
 
 // The lower and upper median of a majority's clocks; zero without a majority. One wrong clock makes

@@ -20,7 +20,6 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     heard_boot_ = boot;
     heard_send_time_ = heartbeat.send_time;
     heard_receive_time_ = current_time;
-    record_supported_version(heartbeat);
   }
   const HeartbeatEcho& echo = heartbeat.echo;
   // Boots have no order, but a delayed heartbeat of an earlier boot carries an older echo.
@@ -36,14 +35,10 @@ bool Peer::handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_
     acknowledgement_ = {.incarnation = heartbeat.status.incarnation};
   }
   record_lag(boot, heartbeat, current_time);
-  const bool was_confirmed = boot == boot_ && status_.is_confirmed;
   boot_ = boot;
   counter_ = heartbeat.counter;
   echoed_time_ = std::max(echoed_time_.value_or(echo.send_time), echo.send_time);
   status_ = heartbeat.status;
-  if (status_.supported_cluster_version < ClusterVersion::v4) {
-    status_.is_confirmed = was_confirmed;
-  }
   delays_ = heartbeat.delays;
   expiry_limit_ = heartbeat.expiry_limit;
   accepts_sparse_acknowledgements_ = heartbeat.accepts_sparse_acknowledgements;
@@ -79,10 +74,6 @@ void Peer::record_lag(BootId boot, const Heartbeat& heartbeat, MonotonicTime cur
   } else if (!lag_start_time_ || boot != boot_ || may_have_been_synced) {
     lag_start_time_ = current_time;
   }
-}
-
-void Peer::record_supported_version(const Heartbeat& heartbeat) {
-  heard_supported_version_ = heartbeat.status.supported_cluster_version;
 }
 
 void Peer::update_record(Incarnation named_incarnation) {

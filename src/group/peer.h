@@ -16,14 +16,9 @@ class Peer {
   // and is newer than the last one that did.
   bool handle_heartbeat(BootId boot, const Heartbeat& heartbeat, BootId own_boot,
                         MonotonicTime current_time);
-  // For a heartbeat that is otherwise ignored, so that the peer still receives the tagged fields.
-  void record_supported_version(const Heartbeat& heartbeat);
   // Records the accepted status. The record of an earlier incarnation stays until a stable view
   // names the new one: until then, that disk could return from a snapshot and still vote.
   void update_record(Incarnation named_incarnation);
-  // For a process that does not apply the restart rule, and so cannot report that it is confirmed.
-  // Lasts until the peer restarts.
-  void confirm_process() { status_.is_confirmed = true; }
   void handle_acknowledgement(const Acknowledgement& acknowledgement);
   // `is_redundant`: the acknowledged entries were already stable.
   void record_acknowledgement_use(bool is_redundant) {
@@ -37,12 +32,6 @@ class Peer {
   [[nodiscard]] HeartbeatEcho make_echo(MonotonicTime current_time) const;
 
   [[nodiscard]] bool is_reachable() const { return is_reachable_; }
-  // From the latest heartbeat, accepted or not.
-  [[nodiscard]] ClusterVersion get_supported_version() const { return heard_supported_version_; }
-  // False for release 0.3.0, which takes any majority for a quorum.
-  [[nodiscard]] bool applies_restart_rule() const {
-    return heard_supported_version_ >= ClusterVersion::v4;
-  }
   // Zero until a heartbeat is accepted.
   [[nodiscard]] BootId get_boot() const { return boot_; }
   [[nodiscard]] const MemberStatus& get_status() const { return status_; }
@@ -89,7 +78,6 @@ class Peer {
   BootId heard_boot_;
   MonotonicTime heard_send_time_;
   MonotonicTime heard_receive_time_;
-  ClusterVersion heard_supported_version_ = ClusterVersion::v3;
 
   BootId boot_;
   std::uint64_t counter_ = 0;

@@ -198,27 +198,12 @@ void ReplicatedLog::send_acknowledgement() {
   acknowledgement_ = acknowledgement;
   std::vector<NodeId> destinations;
   for (auto& [node, peer] : context_.nodes.get_peers()) {
-    if (peer.is_reachable() && peer.applies_restart_rule() &&
-        peer.try_begin_acknowledgement(context_.current_time)) {
+    if (peer.is_reachable() && peer.try_begin_acknowledgement(context_.current_time)) {
       destinations.push_back(node);
     }
   }
   context_.effects.messages.push_back({std::move(destinations), acknowledgement});
   update_stability();
-  send_stable_acknowledgement();
-}
-
-void ReplicatedLog::send_stable_acknowledgement() {
-  const LogPosition position = get_stable_acknowledged_position();
-  if (!position.epoch || std::exchange(sent_stable_position_, position) == position) {
-    return;
-  }
-  for (const auto& [node, peer] : context_.nodes.get_peers()) {
-    if (peer.is_reachable() && !peer.applies_restart_rule()) {
-      context_.effects.messages.push_back(
-          {{node}, Acknowledgement{acknowledgement_.incarnation, position}});
-    }
-  }
 }
 
 void ReplicatedLog::update_stability() {
@@ -242,7 +227,6 @@ void ReplicatedLog::advance_stable_sequence_number(SequenceNumber sequence_numbe
   if (sequence_number > stable_sequence_number_) {
     stable_sequence_number_ = sequence_number;
     stable_time_ = context_.current_time;
-    send_stable_acknowledgement();
   }
   context_.disk.mark_stable(stable_sequence_number_);
 }

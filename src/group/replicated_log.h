@@ -59,11 +59,6 @@ class ReplicatedLog {
   // What `peer` needs to verify its log, if this log can tell.
   [[nodiscard]] std::optional<EpochEnd> find_epoch_end_for(const Peer& peer) const;
   [[nodiscard]] LogPosition get_acknowledged_position() const { return acknowledgement_.position; }
-  // For a peer that does not apply the restart rule: only what that rule has made stable.
-  [[nodiscard]] LogPosition get_stable_acknowledged_position() const {
-    return {acknowledgement_.position.epoch,
-            std::min(acknowledgement_.position.sequence_number, stable_sequence_number_)};
-  }
   [[nodiscard]] SequenceNumber get_stable_sequence_number() const {
     return stable_sequence_number_;
   }
@@ -76,13 +71,11 @@ class ReplicatedLog {
   void truncate_log(SequenceNumber sequence_number);
   void append_buffered_batches();
   void send_acknowledgement();
-  void send_stable_acknowledgement();
 
   GroupContext& context_;
   // The log is a prefix of the promised epoch's log.
   bool is_verified_ = false;
   Acknowledgement acknowledgement_;
-  LogPosition sent_stable_position_;
   SequenceNumber stable_sequence_number_;
   MonotonicTime stable_time_;
   // Survives an epoch change, because every later epoch has those entries too.

@@ -173,7 +173,7 @@ class Log::Implementation {
                            : std::max(stable_position_, position);
   }
 
-  absl::Status store_stable_position(bool is_sync_needed) {
+  absl::Status store_stable_position() {
     const std::lock_guard file_lock(stable_position_mutex_);
     std::unique_lock lock(state_mutex_);
     if (is_stable_position_recovered_) {
@@ -181,8 +181,7 @@ class Log::Implementation {
     }
     const LogPosition position = stable_position_;
     lock.unlock();
-    QUORATE_RETURN_IF_ERROR(stable_position_file_.write_position(position));
-    return is_sync_needed ? stable_position_file_.sync() : absl::OkStatus();
+    return stable_position_file_.write_position(position);
   }
 
   absl::Status check_segments_exist(SequenceNumber first_sequence_number) {
@@ -270,7 +269,7 @@ class Log::Implementation {
 
   absl::Status evict(std::uint64_t retention_bytes, SequenceNumber first_required) {
     // For a log that no further frame follows. Nothing depends on it within the fault model.
-    store_stable_position(/*is_sync_needed=*/false).IgnoreError();
+    store_stable_position().IgnoreError();
     QUORATE_DECLARE_OR_RETURN(evicted_ids, unlist_old_segments(retention_bytes, first_required));
     truncated_entries_.sync_copies();
     for (const std::uint64_t id : evicted_ids) {
@@ -682,11 +681,6 @@ void Log::write_metadata_later(std::string metadata) {
 
 void Log::set_stable_position(LogPosition position) {
   implementation_->set_stable_position(position);
-}
-
-absl::Status Log::sync_stable_position(LogPosition position) {
-  set_stable_position(position);
-  return implementation_->store_stable_position(/*is_sync_needed=*/true);
 }
 
 absl::Status Log::check_segments_exist(SequenceNumber first_sequence_number) {

@@ -138,8 +138,6 @@ class Log {
   void write_metadata_later(std::string metadata);
   // Does not block. The next write() and evict() store it.
   void set_stable_position(LogPosition position);
-  // The same, but it is durable on return.
-  absl::Status sync_stable_position(LogPosition position);
   // FailedPrecondition if the directory, a manifest or the active segment was deleted, moved or
   // replaced. DataLoss if a segment is missing among the next closed_segment_count, in rotation.
   absl::Status check_paths(std::size_t closed_segment_count = 0);

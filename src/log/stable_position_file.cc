@@ -30,9 +30,4 @@ absl::Status StablePositionFile::write_position(LogPosition position) {
   return absl::OkStatus();
 }
 
-absl::Status StablePositionFile::sync() {
-  QUORATE_RETURN_IF_ERROR(file_->sync());
-  return std::exchange(is_name_synced_, true) ? absl::OkStatus() : file_system_.sync_directory();
-}
-
 }  // namespace quorate::log_format

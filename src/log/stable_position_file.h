@@ -8,8 +8,8 @@
 
 namespace quorate::log_format {
 
-// The latest position that is known to be stable. Until sync(), a power loss may leave an earlier
-// one or none. Not thread-safe.
+// The latest position that is known to be stable. A power loss may leave an earlier one or none.
+// Not thread-safe.
 class StablePositionFile {
  public:
   explicit StablePositionFile(FileSystem& file_system) : file_system_(file_system) {}
@@ -17,14 +17,11 @@ class StablePositionFile {
   // Zero if there is none.
   [[nodiscard]] LogPosition read_position() const;
   absl::Status write_position(LogPosition position);
-  // Precondition: write_position() has succeeded.
-  absl::Status sync();
 
  private:
   FileSystem& file_system_;
   std::shared_ptr<File> file_;
   std::optional<LogPosition> written_position_;
-  bool is_name_synced_ = false;
 };
 
 }  // namespace quorate::log_format

@@ -36,9 +36,8 @@ Applier::Applier(const Dependencies& dependencies, Origin& origin, CommitTracer&
 // be able to flush. Readers of the log rely on it being a prefix of what is applied, or longer.
 bool Applier::can_apply_unsynced_entries() const {
   const GroupMember& group = parts_.group;
-  return view_.cluster_version >= ClusterVersion::v4 && group.get_service_status().is_synced &&
-         !group.is_disk_stalled() && !group.is_log_suspended() &&
-         group.get_disk_queue().is_only_appending();
+  return group.get_service_status().is_synced && !group.is_disk_stalled() &&
+         !group.is_log_suspended() && group.get_disk_queue().is_only_appending();
 }
 
 void Applier::release_entries() {
@@ -90,19 +89,10 @@ void Applier::apply_stable_batches() {
   const SequenceNumber first_sequence_number = *dispatched_sequence_number_ + 1;
   ++task_count_;
   task_start_time_ = task_start_time_.value_or(parts_.thread.current_time);
-  // From version 4 on, every node follows the restart rule, so one rollback cannot lose an entry.
-  // Until then, a node that is rolled back to before a configuration change counts quorums as it
-  // did then.
-  const bool is_sync_needed =
-      cluster_version_ < ClusterVersion::v4 &&
-      (parts_.group.can_rollback_lose_entry(last_sequence_number) ||
-       view_.configuration_sequence_number !=
-           parts_.group.get_log().get_latest_view().configuration_sequence_number);
   ApplyTask task{.boot = parts_.group.get_identity().boot,
                  .batches = parts_.cache.read(first_sequence_number, last_sequence_number,
                                               parts_.options.max_apply_byte_count),
-                 .last_sequence_number = last_sequence_number,
-                 .is_sync_needed = is_sync_needed};
+                 .last_sequence_number = last_sequence_number};
   dispatched_sequence_number_ =
       task.batches.empty() ? std::nullopt
                            : std::optional(task.batches.back().get_last_position().sequence_number);
@@ -125,11 +115,6 @@ absl::StatusOr<ReplayResult> Applier::run_task(ApplyTask task) {
     } else if (!absl::IsAborted(bytes.status())) {
       return bytes.status();
     }
-  }
-  // Before any client is told of these commits. The record prevents their truncation.
-  if (task.is_sync_needed && !task.batches.empty()) {
-    QUORATE_RETURN_IF_ERROR(
-        parts_.log.sync_stable_position(task.batches.back().get_last_position()));
   }
   auto result =
       apply_batches(task.batches, std::move(state), task.boot, parts_.storage, handle_marker_);

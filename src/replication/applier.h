@@ -86,7 +86,6 @@ class Applier {
     // Read from the log if empty.
     std::vector<Batch> batches;
     SequenceNumber last_sequence_number;
-    bool is_sync_needed = false;
   };
 
   // On the apply thread.

@@ -23,9 +23,8 @@ void invoke_callbacks(std::vector<OutcomeCallback>& callbacks, const Outcome& ou
 }  // namespace
 
 bool BarrierTracker::can_complete(BarrierScope scope, MonotonicTime current_time) const {
-  return group_.get_log().get_stable_view().cluster_version >= ClusterVersion::v4 &&
-         (scope == BarrierScope::commits ||
-          (is_log_busy(current_time) && group_.estimate_cluster_time().earliest != WallTime()));
+  return scope == BarrierScope::commits ||
+         (is_log_busy(current_time) && group_.estimate_cluster_time().earliest != WallTime());
 }
 
 void BarrierTracker::add_barrier(BarrierScope scope, OutcomeCallback callback) {

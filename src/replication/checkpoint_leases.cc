@@ -13,8 +13,8 @@ namespace {
 constexpr std::uint64_t max_chunk_size = std::uint64_t{16} << 20U;
 constexpr std::ptrdiff_t max_backup_count = 4;
 
-absl::StatusOr<CheckpointChunk> read_whole_chunk(Checkpoint& checkpoint, const CheckpointRead& read,
-                                                 std::uint64_t total_size) {
+absl::StatusOr<std::string> read_whole_chunk(Checkpoint& checkpoint, const CheckpointRead& read,
+                                             std::uint64_t total_size) {
   if (read.size > max_chunk_size || read.offset >= total_size) {
     return absl::OutOfRangeError(
         fmt::format("offset={} size={}: expected an offset below {} and a size of at most {}",
@@ -32,7 +32,7 @@ absl::StatusOr<CheckpointChunk> read_whole_chunk(Checkpoint& checkpoint, const C
     }
   }
   checkpoint.release_prefix(read.stored_size);
-  return CheckpointChunk{std::move(bytes), read.offset + size == total_size};
+  return bytes;
 }
 
 absl::Status make_released_error(std::uint64_t checkpoint_id) {
@@ -187,7 +187,7 @@ std::size_t CheckpointLeases::start_read(NodeId node, const CheckpointRead& read
       parts_.background_executor,
       [read, total_size, checkpoint = lease->checkpoint,
        handle_chunk = std::move(handle_chunk)]() mutable {
-        absl::StatusOr<CheckpointChunk> chunk = read_whole_chunk(*checkpoint, read, total_size);
+        absl::StatusOr<std::string> chunk = read_whole_chunk(*checkpoint, read, total_size);
         absl::Status status = chunk.status();
         handle_chunk(std::move(chunk));
         return status;

@@ -29,13 +29,8 @@ struct CheckpointRead {
   std::uint64_t stored_size = 0;
 };
 
-struct CheckpointChunk {
-  std::string bytes;
-  bool is_last = false;
-};
-
 // Invoked on any thread. NotFound: the checkpoint or those bytes have been released.
-using ChunkHandler = absl::AnyInvocable<void(absl::StatusOr<CheckpointChunk>)>;
+using ChunkHandler = absl::AnyInvocable<void(absl::StatusOr<std::string>)>;
 // Invoked on the protocol thread.
 using ManifestHandler = absl::AnyInvocable<void(const absl::StatusOr<const CheckpointManifest*>&)>;
 

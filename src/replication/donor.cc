@@ -46,16 +46,14 @@ bool Donor::is_verified_in(Epoch epoch) const {
 }
 
 bool Donor::should_compress_for(NodeId joiner) const {
-  return parts_.network.get_message_version(joiner) >= compressed_message_version &&
-         !is_in_local_site(parts_.group, joiner);
+  return !is_in_local_site(parts_.group, joiner);
 }
 
 void Donor::send_batches(NodeId joiner, const FetchRequest& request, SharedBytes batches) {
   QUORATE_ASSERT(batches.empty() || is_verified_in(request.epoch),
                  "the log is donated from sequence_number={}, but is not verified in epoch={}",
                  request.first_sequence_number, request.epoch);
-  const std::uint32_t message_version = parts_.network.get_message_version(joiner);
-  if (!batches.empty() && message_version >= fetch_notice_message_version) {
+  if (!batches.empty()) {
     parts_.sender.send_message(joiner, FetchNotice{request, find_last_sequence_number(batches)});
   }
   const std::size_t size = batches.size();
@@ -176,9 +174,8 @@ void Donor::handle_request(NodeId joiner, const ChunkRequest& request) {
   const std::uint64_t stored_size = request.offset - std::min(request.offset, window_size);
   parts_.leases.read_chunk(
       {joiner}, {request.checkpoint_id, request.offset, request.size, stored_size},
-      [=, this,
-       should_compress = should_compress_for(joiner)](absl::StatusOr<CheckpointChunk> chunk) {
-        const SharedBytes bytes = chunk.ok() ? SharedBytes(std::move(chunk->bytes)) : SharedBytes();
+      [=, this, should_compress = should_compress_for(joiner)](absl::StatusOr<std::string> chunk) {
+        const SharedBytes bytes = chunk.ok() ? SharedBytes(*std::move(chunk)) : SharedBytes();
         send_reply(joiner, Channel::transfer, should_compress, ChunkReply{request, bytes},
                    bytes.size());
       });

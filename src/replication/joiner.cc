@@ -104,8 +104,7 @@ void Joiner::send_fetch(NodeId donor, SequenceNumber first_sequence_number) {
   fetches_.push_back({donor, {parts_.group.get_promised_epoch(), first_sequence_number}});
   const FetchRequest& request = fetches_.back().request;
   if (const SequenceNumber end = parts_.group.get_first_live_sequence_number();
-      end > first_sequence_number &&
-      parts_.sender.get_message_version(donor) >= bounded_fetch_message_version) {
+      end > first_sequence_number) {
     parts_.sender.send_message(donor, BoundedFetchRequest{request, end - 1});
   } else {
     parts_.sender.send_message(donor, request);

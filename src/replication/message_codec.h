@@ -6,10 +6,6 @@
 
 namespace quorate {
 
-// The first message version that has FetchNotice.
-inline constexpr std::uint32_t fetch_notice_message_version = 2;
-inline constexpr std::uint32_t bounded_fetch_message_version = 4;
-
 [[nodiscard]] SharedBytes encode_message(BootId sender_boot, PeerMessage message);
 // Throws DecodeError.
 [[nodiscard]] Envelope decode_message(const SharedBytes& bytes);

@@ -16,9 +16,6 @@ class MessageSender {
   void send_message(NodeId destination, PeerMessage message) const {
     send_message({&destination, 1}, std::move(message));
   }
-  [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const {
-    return network_.get_message_version(peer);
-  }
 
  private:
   Network& network_;

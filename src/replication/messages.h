@@ -51,8 +51,7 @@ struct SubmissionGap {
   void serialize(auto& archive) { archive(epoch, boot, expected_counter); }
 };
 
-// A LiveBatch that passes through another node. Only a sequencer of message version 2 originates
-// it.
+// A LiveBatch that passes through another node.
 struct RelayedBatch {
   NodeId sequencer;
   // The receiver passes it on to these nodes, with none.
@@ -74,7 +73,7 @@ struct FetchRequest {
   void serialize(auto& archive) { archive(epoch, first_sequence_number); }
 };
 
-// Since message version 4. The live stream brings the entries after last_sequence_number, so the
+// The live stream brings the entries after last_sequence_number, so the
 // reply omits them.
 struct BoundedFetchRequest {
   FetchRequest request;
@@ -93,7 +92,7 @@ struct FetchReply {
   void serialize(auto& archive) { archive(request, is_refused, batches); }
 };
 
-// Since message version 2. Overtakes the FetchReply, so that the joiner can request the next range
+// Overtakes the FetchReply, so that the joiner can request the next range
 // while that reply is in transit.
 struct FetchNotice {
   FetchRequest request;
@@ -137,14 +136,14 @@ struct ChunkReply {
   void serialize(auto& archive) { archive(request, bytes); }
 };
 
-// For the layers above the replica, from cluster version 4 on.
+// For the layers above the replica.
 struct DirectMessage {
   std::string payload;
 
   void serialize(auto& archive) { archive(payload); }
 };
 
-// Asks where the receiver's log ends, for a round of barriers. From cluster version 4 on.
+// Asks where the receiver's log ends, for a round of barriers.
 struct PositionRequest {
   BootId boot;
   std::uint64_t round_id = 0;

@@ -54,7 +54,7 @@ NodeState NodeStateTracker::compute_state() {
   if (state_ != NodeState::catching_up && !group.has_quorum() && is_lagging()) {
     return NodeState::non_primary;
   }
-  // Only a sequencer of release 0.3 can keep the cluster below that version.
+  // Only a sequencer of an earlier release can keep the cluster below that version.
   const bool is_supported = view.cluster_version >= min_member_cluster_version;
   const bool is_synced = is_member && is_supported && !is_lagging() &&
                          !parts_.joiner.is_receiving_snapshot() &&

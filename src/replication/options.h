@@ -26,8 +26,6 @@ struct ReplicaOptions {
   std::vector<NodeDescriptor> nodes;
   // The source of boot, incarnation and cluster identifiers. Must differ on every start.
   std::uint64_t random_seed = 0;
-  // The simulator lowers it for a node that stands for an earlier release.
-  ClusterVersion supported_cluster_version = latest_cluster_version;
   GroupOptions group;
   std::optional<TimestampFreeze> timestamp_freeze;
 

@@ -15,8 +15,7 @@ GroupMember make_group(const ReplicaOptions& options, const ReplicaEnvironment& 
                        RecoveredNode& recovered, std::mt19937_64& random) {
   return {{.node = make_node_id(options.node_name),
            .boot = generate_identifier<BootId>(random),
-           .random_seed = random(),
-           .supported_cluster_version = options.supported_cluster_version},
+           .random_seed = random()},
           options.group,
           std::move(recovered.state),
           std::move(recovered.log),
@@ -472,12 +471,9 @@ void Replica::submit_barrier(BarrierScope scope, OutcomeCallback callback) {
 }
 
 void Replica::send_direct_message(NodeId destination, std::string payload) {
-  if (get_cluster_version() >= ClusterVersion::v4) {
-    implementation_->thread_.post_event(
-        [this, destination, payload = std::move(payload)]() mutable {
-          implementation_->sender_.send_message(destination, DirectMessage{std::move(payload)});
-        });
-  }
+  implementation_->thread_.post_event([this, destination, payload = std::move(payload)]() mutable {
+    implementation_->sender_.send_message(destination, DirectMessage{std::move(payload)});
+  });
 }
 
 std::optional<OrderedTail> Replica::read_applied_commits(SequenceNumber after,

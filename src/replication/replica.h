@@ -110,7 +110,7 @@ class Replica {
   // After `committed`, the storage satisfies `scope`, and this node's earlier markers have their
   // outcomes. The other outcomes are not_primary and not_synced.
   void submit_barrier(BarrierScope scope, OutcomeCallback callback);
-  // Bypasses the log. The message may be lost, and is dropped below cluster version 4.
+  // Bypasses the log. The message may be lost.
   void send_direct_message(NodeId destination, std::string payload);
   // Blocks for the disk. Returns the commits with mutations after `after`, at least one batch's and
   // at most through `through`. That is greater, and the sequence number of a snapshot of the

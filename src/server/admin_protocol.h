@@ -115,16 +115,10 @@ struct ReadBackupRequest {
   using Response = SharedBytes;
   std::uint64_t checkpoint_id = 0;
   std::uint64_t offset = 0;
-  // See CheckpointRead. Zero omits both fields, which releases before cluster version 4 refuse. The
-  // node then chooses the size, and reading the last bytes completes the backup.
+  // See CheckpointRead.
   std::uint64_t size = 0;
   std::uint64_t stored_size = 0;
-  void serialize(auto& archive) {
-    archive(checkpoint_id, offset);
-    if (archive.has_trailing_fields(size > 0)) {
-      archive(size, stored_size);
-    }
-  }
+  void serialize(auto& archive) { archive(checkpoint_id, offset, size, stored_size); }
 };
 
 // Keeps the checkpoint from expiring, or with is_complete releases it.
@@ -144,8 +138,7 @@ struct ReadLogRequest {
   using Response = SharedBytes;
   ClusterId cluster_id;
   SequenceNumber first_sequence_number;
-  // Of the archive's last entry. Zero omits both fields, which releases before cluster version 3
-  // refuse with InvalidArgument.
+  // Of the archive's last entry. Zero omits both fields.
   Epoch last_epoch;
   // A node keeps one log pin for each.
   std::uint64_t archive_id = 0;

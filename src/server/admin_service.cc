@@ -25,7 +25,6 @@ constexpr Duration cleanup_interval = std::chrono::seconds(10);
 constexpr Duration password_reset_timeout = std::chrono::seconds(25);
 constexpr Duration expiry_skip_timeout = std::chrono::seconds(10);
 constexpr Duration expiry_skip_interval = std::chrono::milliseconds(50);
-constexpr std::uint64_t sequential_chunk_size = std::uint64_t{4} << 20U;
 
 template <typename T>
 void send_response(AdminResponder& responder, const absl::StatusOr<T>& result) {
@@ -370,24 +369,10 @@ void AdminService::serve_request(const Request& /*request*/, const AdminConnecti
 
 void AdminService::serve_request(const ReadBackupRequest& request,
                                  const AdminConnectionToken& connection, AdminResponder responder) {
-  const bool is_sequential = request.size == 0;
-  const CheckpointRead read{request.checkpoint_id, request.offset,
-                            is_sequential ? sequential_chunk_size : request.size,
-                            is_sequential ? request.offset : request.stored_size};
   node_.replica.read_backup(
-      connection, read,
-      [this, read, is_sequential,
-       responder = std::move(responder)](absl::StatusOr<CheckpointChunk> chunk) mutable {
-        if (!chunk.ok()) {
-          responder(chunk.status());
-        } else if (is_sequential && chunk->is_last) {
-          serve_request(
-              UpdateBackupRequest{read.checkpoint_id, /*is_complete=*/true},
-              [responder = std::move(responder), response = encode(chunk->bytes)](
-                  const absl::StatusOr<std::string>&) mutable { responder(std::move(response)); });
-        } else {
-          responder(encode(chunk->bytes));
-        }
+      connection, {request.checkpoint_id, request.offset, request.size, request.stored_size},
+      [responder = std::move(responder)](const absl::StatusOr<std::string>& chunk) mutable {
+        send_response(responder, chunk);
       });
 }
 

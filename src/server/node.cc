@@ -90,9 +90,8 @@ void Node::open_data_directory() {
         "data_directory={} holds an unfinished restore or recovery; run that command again",
         node_.data_directory.string());
   }
-  if (data_directory_.needs_conversion()) {
-    refuse_unsupported_rolling_upgrade(configuration_, node_, *credentials_);
-  }
+  refuse_unsupported_rolling_upgrade(configuration_, node_, *credentials_,
+                                     data_directory_.needs_conversion());
   if (data_directory_.has_flag(DirectoryFlag::diverged)) {
     data_directory_.quarantine_storage();
     data_directory_.clear_flag(DirectoryFlag::diverged);

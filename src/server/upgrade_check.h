@@ -5,11 +5,12 @@
 
 namespace quorate {
 
-// Call before converting the data directory of an earlier release. Throws OperationError if it is
-// below min_member_cluster_version and another node still runs an earlier release: this node could
-// then neither join that node nor return to its release. Changes no file.
+// Call before opening the stores. Throws OperationError if the data directory is below
+// min_member_cluster_version and another node still runs an earlier release: this node could then
+// neither join that node nor return to its release. Changes no file. `needs_conversion` is that of
+// DataDirectory.
 void refuse_unsupported_rolling_upgrade(const Configuration& configuration,
                                         const NodeConfiguration& node,
-                                        const TlsCredentials& credentials);
+                                        const TlsCredentials& credentials, bool needs_conversion);
 
 }  // namespace quorate

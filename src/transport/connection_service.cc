@@ -345,7 +345,7 @@ class AsioConnectionService final : public ConnectionService {
           "another process runs as node {:?} at its configured address; stop the one on host {}",
           identity.name, connection.get_remote_endpoint().address().to_string()));
     }
-    return connection.encode_hello(hello_);
+    return encode(hello_);
   }
 
   asio::awaitable<void> serve_admin_calls(std::shared_ptr<TlsConnection> connection,

@@ -20,7 +20,7 @@ struct KeyAgreement {
   BootId remote_boot_id;
   SocketAddress remote_address;
   ClusterVersion remote_cluster_version = latest_cluster_version;
-  // The peer_address in the remote node's own file. Empty from an earlier release.
+  // The peer_address in the remote node's own file.
   std::string announced_address;
   // Of the remote node's Hello.
   std::string payload;

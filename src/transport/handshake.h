@@ -21,15 +21,14 @@ inline constexpr std::size_t max_hello_byte_count = 4096;
 struct Hello {
   std::uint32_t protocol_version = peer_protocol_version;
   BootId boot_id;  // Zero from an administrator.
-  // The sender's own, as its file has them. Empty unless both ends are nodes that support cluster
-  // version 3.
+  // The sender's own, as its file has them. Empty unless both ends are nodes.
   std::string peer_address;
   std::string site;
-  // From cluster version 4 on. Not zero if the connection is one of a StreamSender's, which share
+  // Not zero if the connection is one of a StreamSender's, which share
   // this identifier.
   std::uint64_t stream_group_id = 0;
   std::uint8_t stream_index = 0;
-  // See Network::set_handshake_payload(). Only to a node that supports cluster version 4.
+  // See Network::set_handshake_payload().
   std::string payload;
 
   void serialize(auto& archive) {

@@ -48,10 +48,7 @@ void MessageRouter::send_message(std::span<const NodeId> destinations, Channel c
   if (channel == Channel::stream && byte_count >= min_compressed_stream_message_size &&
       byte_count <= max_compressed_stream_message_size &&
       std::ranges::any_of(
-          peers, [&](NodeId peer) { return routes_.get_site(peer) != routes_.get_local_site(); }) &&
-      std::ranges::all_of(peers, [&](NodeId peer) {
-        return protocol_.get_session(peer).get_message_version() >= compressed_message_version;
-      })) {
+          peers, [&](NodeId peer) { return routes_.get_site(peer) != routes_.get_local_site(); })) {
     message = compress_message(std::move(message));
   }
   if (channel == Channel::stream && peers.size() > 1) {
@@ -178,12 +175,8 @@ bool MessageRouter::is_forwarding_needed(NodeId target, MonotonicTime now) const
 }
 
 bool MessageRouter::can_forward(NodeId forwarder, NodeId target, MonotonicTime now) const {
-  const auto is_supported = [&](NodeId node) {
-    return routes_.has_peer(node) &&
-           protocol_.get_session(node).get_message_version() >= forwarded_message_version;
-  };
-  return is_supported(forwarder) && is_supported(target) && routes_.get_next_hop(forwarder) &&
-         routes_.has_advertised_neighbor(forwarder, target, now);
+  return routes_.has_peer(forwarder) && routes_.has_peer(target) &&
+         routes_.get_next_hop(forwarder) && routes_.has_advertised_neighbor(forwarder, target, now);
 }
 
 NodeId MessageRouter::select_forwarder(NodeId target, std::span<const NodeId> destinations,

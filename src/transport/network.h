@@ -39,13 +39,6 @@ inline constexpr std::size_t max_queue_byte_count = std::size_t{64} << 20U;
 // Limit on one message of the control channel.
 inline constexpr std::size_t max_control_message_byte_count = std::size_t{32} << 10U;
 
-// Every release understands the messages of version 1. Nodes announce their latest version to each
-// other, so that the releases in a rolling upgrade can be mixed.
-inline constexpr std::uint32_t base_message_version = 1;
-inline constexpr std::uint32_t compressed_message_version = 2;
-inline constexpr std::uint32_t forwarded_message_version = 3;
-inline constexpr std::uint32_t latest_message_version = 4;
-
 struct PeerAddress {
   NodeId id;
   std::string name;
@@ -92,9 +85,6 @@ class Network {
   [[nodiscard]] virtual bool is_peer_silent(NodeId peer) const = 0;
   // The current delays of this host and of its routes. sync_duration is zero.
   [[nodiscard]] virtual NodeDelays get_delays() const { return {}; }
-  // The latest message version that `peer` has announced, or base_message_version. After the peer
-  // restarts, the value can briefly be that of its previous process.
-  [[nodiscard]] virtual std::uint32_t get_message_version(NodeId peer) const = 0;
 };
 
 }  // namespace quorate

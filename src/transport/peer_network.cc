@@ -162,13 +162,6 @@ class UdpPeerNetwork final : public PeerNetwork,
     return position != shared_peers_.end() && position->second.is_silent;
   }
 
-  std::uint32_t get_message_version(NodeId peer) const override {
-    const std::lock_guard lock(mutex_);
-    const auto position = shared_peers_.find(peer);
-    return position == shared_peers_.end() ? base_message_version
-                                           : position->second.message_version;
-  }
-
   NodeDelays get_delays() const override {
     const std::lock_guard lock(mutex_);
     return delays_;
@@ -193,7 +186,6 @@ class UdpPeerNetwork final : public PeerNetwork,
   };
   // What other threads may know about a peer.
   struct SharedPeer {
-    std::uint32_t message_version = base_message_version;
     bool is_silent = false;
     LinkStatistics statistics;
     std::uint64_t received_stream_byte_count = 0;
@@ -216,7 +208,7 @@ class UdpPeerNetwork final : public PeerNetwork,
     std::string last_error;
     MonotonicTime next_error_log_time;
     NodeId logged_next_hop;
-    // The process that has answered the latest dial, if it accepts streams.
+    // The process that has answered the latest dial.
     BootId stream_boot_id;
     std::uint64_t streamed_byte_count = 0;
     // The latest time with a direct route, while streams may be open.
@@ -295,10 +287,8 @@ class UdpPeerNetwork final : public PeerNetwork,
       link.announced_address = agreement.announced_address;
       link.dial_success_time = get_current_time();
       link.has_accepted_dial = true;
-      const BootId stream_boot_id = agreement.remote_cluster_version >= ClusterVersion::v4
-                                        ? agreement.remote_boot_id
-                                        : BootId{};
-      if (std::exchange(link.stream_boot_id, stream_boot_id) != stream_boot_id) {
+      if (std::exchange(link.stream_boot_id, agreement.remote_boot_id) !=
+          agreement.remote_boot_id) {
         connections_->close_streams(link.address.id);
       }
       link.keys.set_send_key(agreement, get_current_time());
@@ -561,7 +551,6 @@ class UdpPeerNetwork final : public PeerNetwork,
       if (position == shared_peers_.end()) {
         continue;
       }
-      position->second.message_version = protocol_.get_session(peer).get_message_version();
       position->second.is_silent = protocol_.get_session(peer).get_silence_detector().is_silent();
       if (is_statistics_due) {
         position->second.statistics = collect_statistics(link);
@@ -615,7 +604,7 @@ class UdpPeerNetwork final : public PeerNetwork,
   std::unique_ptr<ConnectionService> connections_;
   // Watches the socket and sends the outbox. Handshakes always use loop_.
   std::atomic<EpollLoop*> serving_loop_ = &loop_;
-  std::atomic<ClusterVersion> cluster_version_ = ClusterVersion::v1;
+  std::atomic<ClusterVersion> cluster_version_ = min_member_cluster_version;
   std::atomic<bool> is_discovery_enabled_ = false;
   std::atomic<bool> has_removal_notice_ = false;
 

@@ -104,7 +104,7 @@ std::optional<std::vector<InboundDelay>> PeerSession::handle_probe(const PacketH
     return std::nullopt;
   }
   const std::size_t byte_count = probe_overhead_byte_count + body.get_remaining().size();
-  body(inbound_.message_version);
+  std::ignore = body.read_varint();  // The message version.
   if (body.is_at_end()) {
     return std::nullopt;
   }
@@ -114,8 +114,8 @@ std::optional<std::vector<InboundDelay>> PeerSession::handle_probe(const PacketH
     return std::nullopt;
   }
   inbound_.path_mtu.record_announcement();
-  // Release 0.3.0 announces no delays. Later versions may append fields.
-  return body.is_at_end() ? std::vector<InboundDelay>() : read_inbound_delays(body);
+  // Later versions may append fields.
+  return read_inbound_delays(body);
 }
 
 void PeerSession::handle_shard(Decoder& body) {
@@ -286,8 +286,9 @@ std::optional<RouteDelay> PeerSession::get_route_delay() const {
 void PeerSession::send_announcement(const std::vector<InboundDelay>& delays, MonotonicTime now) {
   begin_header(PacketType::probe, now);
   const NodeId next_hop = next_hop_ ? next_hop_ : peer_;
-  std::string body =
-      encode(latest_message_version, inbound_.path_mtu.get_received_byte_count(), delays);
+  // Release 0.5.0 withholds the messages of later versions than a peer has announced.
+  constexpr std::uint32_t message_version = 4;
+  std::string body = encode(message_version, inbound_.path_mtu.get_received_byte_count(), delays);
   send_packet(next_hop, body);
   for (const std::size_t byte_count : inbound_.path_mtu.list_probe_byte_counts()) {
     body.resize(byte_count - probe_overhead_byte_count);

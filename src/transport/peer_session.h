@@ -70,7 +70,6 @@ class PeerSession {
   [[nodiscard]] MonotonicTime get_report_deadline() const;
   [[nodiscard]] MonotonicTime get_transmit_deadline() const;
   [[nodiscard]] std::size_t get_queued_byte_count(Channel channel) const;
-  [[nodiscard]] std::uint32_t get_message_version() const { return inbound_.message_version; }
   [[nodiscard]] const SessionCounters& get_counters() const { return counters_; }
   [[nodiscard]] std::size_t get_datagram_byte_count() const {
     return inbound_.path_mtu.get_datagram_byte_count();
@@ -92,7 +91,6 @@ class PeerSession {
     std::size_t unreported_byte_count = 0;
     bool has_outstanding_blocks = false;
     MonotonicTime latest_report_time;
-    std::uint32_t message_version = base_message_version;
     PathMtu path_mtu;
   };
 

@@ -109,22 +109,16 @@ asio::awaitable<void> TlsConnection::authenticate_node(std::string node_name, st
 
 asio::awaitable<Hello> TlsConnection::connect(std::string node_name, std::string address,
                                               Hello local_hello, HostResolver* resolver) {
-  co_await authenticate_node(std::move(node_name), std::move(address), resolver);
-  const std::string hello = encode_hello(std::move(local_hello));
+  co_await authenticate_node(node_name, std::move(address), resolver);
+  // Such a release may be unable to decode a node's Hello. An administrator's is the same in all.
+  if (local_hello.boot_id && get_common_cluster_version() < min_member_cluster_version) {
+    throw ConnectionError(absl::FailedPreconditionError(describe_outdated_release(node_name)));
+  }
+  const std::string hello = encode(local_hello);
   co_await write_frame(hello);
   const std::string reply = co_await read_frame(max_hello_byte_count);
   has_received_hello_reply_ = true;
   co_return get_value_or_throw(decode_hello(get_value_or_throw(decode_result(reply))));
-}
-
-std::string TlsConnection::encode_hello(Hello hello) {
-  if (get_common_cluster_version() < ClusterVersion::v3) {
-    hello.peer_address.clear();
-  }
-  if (get_common_cluster_version() < ClusterVersion::v4) {
-    hello.payload.clear();
-  }
-  return encode(hello);
 }
 
 asio::awaitable<Identity> TlsConnection::accept() {

@@ -71,8 +71,6 @@ class TlsConnection {
                            HostResolver* resolver);
   // True if the result of connect(), or its error, is the authenticated node's own answer.
   [[nodiscard]] bool has_received_hello_reply() const { return has_received_hello_reply_; }
-  // Omits the fields that the other end cannot decode.
-  [[nodiscard]] std::string encode_hello(Hello hello);
   // Completes the server's side of the TLS handshake and returns the client's identity.
   Awaitable<Identity> accept();
 

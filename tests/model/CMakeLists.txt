@@ -37,15 +37,6 @@ add_model_test(rollback_two_of_three_nodes restart_rule holds ${two_of_three_nod
 add_model_test(rollback_two_of_three_nodes_in_one_step restart_rule fails ${two_of_three_nodes}
                -DWITHOUT_JOINT_QUORUM)
 
-# Node 0, which is rolled back, and another node each run release 0.3.0 alone, and then together.
-foreach(mask 1 2)
-  add_model_test(rollback_old_release_${mask} restart_rule holds ${three_nodes}
-                 -DOLD_RELEASE_NODES=${mask})
-endforeach()
-add_model_test(rollback_old_release_quorum restart_rule fails ${three_nodes} -DOLD_RELEASE_NODES=3)
-add_model_test(WITHOUT_WITHHELD_VOTES restart_rule fails ${three_nodes} -DOLD_RELEASE_NODES=2
-               -DWITHOUT_WITHHELD_VOTES)
-
 add_model_test(sole_voter sole_voter holds)
 foreach(rule STOP COMPARISON CONTACT)
   add_model_test(WITHOUT_${rule} sole_voter fails -DWITHOUT_${rule})

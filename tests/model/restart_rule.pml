@@ -8,8 +8,6 @@
  *
  * Parameters: NODE_COUNT, MAX_EPOCH, MAX_LENGTH, and the bit masks OLD_NODES and NEW_NODES. If those
  * differ, epoch 1 may change the configuration from the first to the second.
- * The nodes in the mask OLD_RELEASE_NODES take any majority for a quorum. They learn of the other
- * nodes' votes only once those see a quorum under the rule, and those confirm them by the same views.
  * Each WITHOUT_ macro removes one part of the rule, and must produce a counterexample.
  */
 
@@ -54,18 +52,8 @@ hidden byte entry_index, other, prefix_length, kinds, supporters, is_complete;
     ((nodes) >> 3 & 1) + ((nodes) >> 4 & 1))
 #define is_majority(nodes, configured) (2 * count_nodes((nodes) & configured) > count_nodes(configured))
 /* The rule: the absent nodes and the unconfirmed node 0 are no majority. */
-#define satisfies_rule(nodes, configured, is_unconfirmed) (is_majority(nodes, configured) && \
+#define is_quorum(nodes, configured, is_unconfirmed) (is_majority(nodes, configured) && \
     !((is_unconfirmed) && is_majority((31 ^ (nodes)) | 1, configured)))
-#ifndef OLD_RELEASE_NODES
-#define OLD_RELEASE_NODES 0
-#endif
-#ifdef WITHOUT_WITHHELD_VOTES
-#define select_votes_for_old_release(nodes) (((nodes) & OLD_RELEASE_NODES) != 0 -> (nodes) : 0)
-#else
-#define select_votes_for_old_release(nodes) ((nodes) & OLD_RELEASE_NODES)
-#endif
-#define is_quorum(nodes, configured, is_unconfirmed) (satisfies_rule(nodes, configured, is_unconfirmed) || \
-    is_majority(select_votes_for_old_release(nodes), configured))
 #define has_kind(kind) ((kinds >> kind & 1) == 1)
 
 inline read_kinds(epoch, entry_count) {

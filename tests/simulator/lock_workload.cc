@@ -41,8 +41,7 @@ void LockWorkload::start_client(SimulatedNode& node) {
   LockRequest request{.owner_number = client.owner.number,
                       .kind = client.is_advisory ? LockKind::advisory : LockKind::statement,
                       .intervals = {KeyInterval::from_read({.key = client.get_key()})}};
-  client.has_parent = !client.is_advisory && random.draw_percent(50) &&
-                      node.get_replica().get_cluster_version() >= ClusterVersion::v4;
+  client.has_parent = !client.is_advisory && random.draw_percent(50);
   if (client.has_parent) {
     client.mode = random.draw_percent(50) ? LockMode::exclusive : LockMode::share_row_exclusive;
     request.kind = LockKind::modification;

@@ -94,15 +94,6 @@ void restore_configuration_file(Parameters& parameters) {
   parameters.replica_options.group.startup_timeout = GroupOptions().startup_timeout;
 }
 
-// A quorum of such nodes alone can lose a commit.
-void keep_minority_on_old_release(Parameters& parameters) {
-  parameters.is_seeded = false;
-  NodeSet& old_nodes = parameters.old_release_nodes;
-  for (const std::size_t index : list_node_indexes(parameters.configuration.nodes)) {
-    old_nodes[index] = !parameters.configuration.is_quorum(NodeSet(old_nodes).set(index));
-  }
-}
-
 void raise_contention(Parameters& parameters) {
   parameters.mean_fault_interval = 1200ms;
   parameters.mean_request_interval = 30ms;
@@ -141,9 +132,6 @@ const std::vector<Scenario>& list_scenarios() {
        .max_node_count = 1,
        .has_targeted_rollback = true,
        .adjust_parameters = restore_configuration_file},
-      {.name = "upgrade-rollback",
-       .has_targeted_rollback = true,
-       .adjust_parameters = keep_minority_on_old_release},
       {.name = "reconfiguration-rollback",
        .fault_kinds = {configuration_change, configuration_change, rolled_back_disk,
                        rolled_back_disk, partition, partition},

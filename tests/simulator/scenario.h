@@ -83,8 +83,6 @@ struct Parameters {
   Configuration configuration;
   // As after a restore: one node has the data, and the cluster starts without `init`.
   bool is_seeded = false;
-  // These nodes stand for release 0.3.0, which has no restart rule, until they are upgraded.
-  NodeSet old_release_nodes;
   // A sole voter's rollback includes its configuration file, and comes without a partition.
   bool restores_configuration_file = false;
   ReplicaOptions replica_options;

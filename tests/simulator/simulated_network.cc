@@ -5,8 +5,6 @@
 #include <xxhash.h>
 
 #include "common/assert.h"
-#include "common/codec.h"
-#include "replication/message_codec.h"
 #include "transport/compression.h"
 
 namespace quorate::simulation {
@@ -18,25 +16,6 @@ constexpr Duration dial_interval = std::chrono::milliseconds(250);
 // The headers of IPv4 and UDP, and the encryption.
 constexpr std::size_t datagram_overhead_byte_count = 28 + cipher_overhead_byte_count;
 
-bool has_base_message_version(const SharedBytes& message) {
-  if (Decoder(message).read_varint() != Envelope::current_format_version) {
-    return false;
-  }
-  const PeerMessage content = decode_message(message).message;
-  return !std::holds_alternative<FetchNotice>(content) &&
-         !std::holds_alternative<RelayedBatch>(content) &&
-         !std::holds_alternative<BoundedFetchRequest>(content);
-}
-
-SharedBytes mark_sender_confirmed(const SharedBytes& message) {
-  Envelope envelope = decode_message(message);
-  if (auto* heartbeat = std::get_if<Heartbeat>(std::get_if<GroupMessage>(&envelope.message))) {
-    heartbeat->status.supported_cluster_version = latest_cluster_version;
-    heartbeat->status.is_confirmed = heartbeat->has_tagged_fields = true;
-  }
-  return encode_message(envelope.sender_boot, std::move(envelope.message));
-}
-
 }  // namespace
 
 SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node_index,
@@ -44,8 +23,6 @@ SimulatedNetwork::Endpoint::Endpoint(SimulatedNetwork& network, std::size_t node
     : network_(network),
       node_index_(node_index),
       executor_(executor),
-      message_version_(network.scheduler_.get_random().draw_percent(10) ? base_message_version
-                                                                        : latest_message_version),
       next_dial_time_(network.scheduler_.get_time() + dial_interval) {
   network_.endpoints_[node_index_] = this;
   if (network.carries_packets_) {
@@ -99,12 +76,6 @@ bool SimulatedNetwork::Endpoint::is_peer_silent(NodeId peer) const {
   const auto arrival = arrival_times_.find(peer);
   return arrival != arrival_times_.end() &&
          network_.scheduler_.get_time() - arrival->second > silence_timeout;
-}
-
-std::uint32_t SimulatedNetwork::Endpoint::get_message_version(NodeId peer) const {
-  const auto version = peer_message_versions_.find(peer);
-  return version == peer_message_versions_.end() ? base_message_version
-                                                 : std::min(version->second, message_version_);
 }
 
 std::map<NodeId, std::string> SimulatedNetwork::Endpoint::take_handshake_payloads() {
@@ -182,15 +153,13 @@ void SimulatedNetwork::transmit(std::size_t sender, std::size_t receiver, Channe
       last_arrival_time = std::max(last_arrival_time, scheduler_.get_time() + delay);
       delay = last_arrival_time - scheduler_.get_time();
     }
-    scheduler_.schedule(
-        delay,
-        [this, sender, receiver, version = endpoints_[sender]->message_version_,
-         message = message]() mutable { deliver(sender, receiver, version, std::move(message)); });
+    scheduler_.schedule(delay, [this, sender, receiver, message = message]() mutable {
+      deliver(sender, receiver, std::move(message));
+    });
   }
 }
 
-void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
-                               std::uint32_t sender_message_version, SharedBytes message) {
+void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver, SharedBytes message) {
   Endpoint* endpoint = endpoints_[receiver];
   if (endpoint == nullptr || !endpoint->peers_[sender] || !endpoint->receiver_) {
     return;
@@ -204,16 +173,9 @@ void SimulatedNetwork::deliver(std::size_t sender, std::size_t receiver,
     return;
   }
   endpoint->arrival_times_[node_ids_[sender]] = scheduler_.get_time();
-  endpoint->peer_message_versions_[node_ids_[sender]] = sender_message_version;
-  if (endpoint->message_version_ == base_message_version && !has_base_message_version(message)) {
-    return;
-  }
   endpoint->executor_.dispatch(
       [endpoint, sender_id = node_ids_[sender], message = std::move(message)]() mutable {
-        message = decompress_message(std::move(message));
-        endpoint->receiver_(sender_id, endpoint->applies_restart_rule_
-                                           ? std::move(message)
-                                           : mark_sender_confirmed(message));
+        endpoint->receiver_(sender_id, decompress_message(std::move(message)));
       });
 }
 

@@ -35,8 +35,7 @@ struct LinkConditions {
 // Directed links between all nodes. A message in flight outlives both of its processes.
 class SimulatedNetwork {
  public:
-  // One process's connection to the network. Some processes act like an earlier release, which
-  // sends and understands only the messages of base_message_version.
+  // One process's connection to the network.
   class Endpoint final : public Network {
    public:
     Endpoint(SimulatedNetwork& network, std::size_t node_index, SimulatedExecutor& executor);
@@ -49,12 +48,9 @@ class SimulatedNetwork {
     [[nodiscard]] NodeDelays get_delays() const override {
       return transport_ ? transport_->get_delays() : NodeDelays();
     }
-    [[nodiscard]] std::uint32_t get_message_version(NodeId peer) const override;
     void set_handshake_payload(const std::string& payload) override { payload_ = payload; }
     // Every process that has this one as a peer dials it at intervals.
     std::map<NodeId, std::string> take_handshake_payloads() override;
-    // Makes every peer appear confirmed, so that the process takes any majority for a quorum.
-    void disable_restart_rule() { applies_restart_rule_ = false; }
 
    private:
     friend SimulatedNetwork;
@@ -65,14 +61,10 @@ class SimulatedNetwork {
     SimulatedNetwork& network_;
     std::size_t node_index_;
     SimulatedExecutor& executor_;
-    std::uint32_t message_version_;
-    // Of the process whose message arrived last, so it can be outdated.
-    std::map<NodeId, std::uint32_t> peer_message_versions_;
     std::map<NodeId, Duration> arrival_times_;
     NodeSet peers_;
     std::string payload_;
     Duration next_dial_time_;
-    bool applies_restart_rule_ = true;
     Receiver receiver_;
     // Null unless the links carry packets.
     std::unique_ptr<SimulatedTransport> transport_;
@@ -103,8 +95,7 @@ class SimulatedNetwork {
 
   void transmit(std::size_t sender, std::size_t receiver, Channel channel,
                 const SharedBytes& message);
-  void deliver(std::size_t sender, std::size_t receiver, std::uint32_t sender_message_version,
-               SharedBytes message);
+  void deliver(std::size_t sender, std::size_t receiver, SharedBytes message);
 
   Scheduler& scheduler_;
   bool carries_packets_;

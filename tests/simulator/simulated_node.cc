@@ -71,10 +71,8 @@ struct SimulatedNode::Process {
                                         node.index_, allocation_count)),
         log_executor(
             limit_syncs_per_task(*log_thread, 1, *node.disk_.log_directory, allocation_count)),
-        // Before cluster version 4, applying syncs the stable position's file and its name.
-        apply_executor(limit_syncs_per_task(
-            *apply_thread, node.environment_.parameters.old_release_nodes.any() ? 2 : 0,
-            *node.disk_.log_directory, allocation_count)),
+        apply_executor(
+            limit_syncs_per_task(*apply_thread, 0, *node.disk_.log_directory, allocation_count)),
         storage(observe_storage(
             *node.disk_.storage, node.disk_.is_storage_damaged, *flush_thread,
             [&node] {
@@ -124,7 +122,6 @@ SimulatedNode::SimulatedNode(const Environment& environment, std::size_t index)
     : environment_(environment),
       index_(index),
       transfer_error_percent_(environment.parameters.transfer_error_percent) {
-  has_old_release_ = environment.parameters.old_release_nodes[index];
   wipe_disk();
 }
 
@@ -169,16 +166,12 @@ absl::Status SimulatedNode::open_replica() {
   options.node_name = get_node_name(index_);
   options.nodes = process.configuration_file.make_descriptors();
   options.random_seed = environment_.scheduler.get_random().draw_bits();
-  if (has_old_release_) {
-    options.supported_cluster_version = ClusterVersion::v3;
-    process.endpoint.disable_restart_rule();
-  }
   auto replica = Replica::open(
       options,
       {process.clock, process.endpoint, *process.log, *process.storage, *process.protocol_thread,
        *process.log_executor, *process.apply_executor, *process.background_thread,
-       *process.protocol_thread, *process.maintenance_thread,
-       has_old_release_ ? nullptr : &runtime_directory_, fmt::to_string(reboot_count_)},
+       *process.protocol_thread, *process.maintenance_thread, &runtime_directory_,
+       fmt::to_string(reboot_count_)},
       {.handle_fatal_error = [this](const absl::Status& status) { handle_fatal_error(status); },
        .handle_state_change = [this](NodeState state) { handle_state_change(state); },
        .abandon_waits = [this] { process_->lock_client->abandon_waiting_requests(); },
@@ -201,9 +194,6 @@ absl::Status SimulatedNode::open_replica() {
   process.replica->set_forwarded_request_handler(
       make_forwarded_request_handler(*process.storage, *process.rerun_thread));
   process.replica->start();
-  if (has_old_release_) {
-    process.replica->confirm_process([](bool) {});
-  }
   return absl::OkStatus();
 }
 
@@ -248,7 +238,7 @@ void SimulatedNode::handle_state_change(NodeState state) {
   if (state != NodeState::synced) {
     return;
   }
-  must_be_confirmed_ = !has_old_release_;
+  must_be_confirmed_ = true;
   const auto snapshot = disk_.storage->get_snapshot();
   QUORATE_EXPECT(snapshot->get_sequence_number() >= process_->acknowledged_at_start, "P5",
                  "n{} is synced at entry {}, but entry {} was acknowledged before it started",
@@ -283,10 +273,7 @@ void SimulatedNode::reboot_host() {
 }
 
 void SimulatedNode::confirm_process() {
-  // The operator can confirm only an upgraded node.
-  if (std::exchange(has_old_release_, false)) {
-    crash(false);
-  } else if (is_running()) {
+  if (is_running()) {
     get_replica().confirm_process([this](bool) { must_be_confirmed_ = true; });
   }
 }

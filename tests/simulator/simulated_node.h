@@ -106,7 +106,6 @@ class SimulatedNode {
   std::uint64_t reboot_count_ = 0;
   bool is_runtime_directory_full_ = false;
   bool must_be_confirmed_ = false;
-  bool has_old_release_ = false;
   Incarnation start_incarnation_;
   Incarnation forbidden_incarnation_;
   std::unique_ptr<Process> process_;

@@ -24,11 +24,11 @@ TEST(ClusterVersionTest, RisesOnlyOnceEveryConfiguredNodeSupportsIt) {
   TestCluster cluster = make_three_site_cluster();
   cluster.set_earlier_release(4, true);
   cluster.initialize_cluster(2);
-  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
+  expect_version_on_all_nodes(cluster, min_member_cluster_version);
 
   const Duration delay = std::exchange(cluster.get_link_delay(4, 2), 1h);
   cluster.advance_time(2s);
-  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
+  expect_version_on_all_nodes(cluster, min_member_cluster_version);
 
   cluster.set_earlier_release(4, false);
   cluster.get_link_delay(4, 2) = delay;
@@ -47,7 +47,7 @@ TEST(ClusterVersionTest, EarlierReleaseIsExcludedAfterTheRise) {
   expect_version_on_all_nodes(cluster, latest_cluster_version);
 }
 
-// Node 4 runs release 0.3.0.
+// Node 4 runs the earlier release.
 class MixedClusterTest : public testing::Test {
  protected:
   MixedClusterTest() {
@@ -65,23 +65,13 @@ class MixedClusterTest : public testing::Test {
   std::vector<NodeDescriptor> nodes;
 };
 
-TEST_F(MixedClusterTest, WeightsDoNotChangeWhileTheEarlierReleaseRuns) {
-  for (std::size_t index : {0U, 4U}) {
-    std::vector proposed_nodes = nodes;
-    proposed_nodes[index].weight = 0;
-    EXPECT_TRUE(absl::IsFailedPrecondition(sequencer.propose_configuration(proposed_nodes)));
-  }
-  nodes.pop_back();
-  EXPECT_TRUE(absl::IsFailedPrecondition(sequencer.propose_configuration(nodes)));
-}
-
 TEST_F(MixedClusterTest, ChangeThatKeepsTheWeightsKeepsTheVersion) {
   nodes[0].site = "north";
   nodes.push_back({.name = "learner", .weight = 0});
   ASSERT_EQ(sequencer.propose_configuration(nodes), absl::OkStatus());
   cluster.advance_time(1s);
   EXPECT_EQ(get_view().nodes.size(), 6U);
-  expect_version_on_all_nodes(cluster, ClusterVersion::v3);
+  expect_version_on_all_nodes(cluster, min_member_cluster_version);
 }
 
 TEST_F(MixedClusterTest, WeightsChangeInTwoStepsWhileTheEarlierReleaseIsAbsent) {
@@ -91,7 +81,7 @@ TEST_F(MixedClusterTest, WeightsChangeInTwoStepsWhileTheEarlierReleaseIsAbsent) 
   ASSERT_EQ(sequencer.propose_configuration(nodes), absl::OkStatus());
   sequencer.order_view_change();
   EXPECT_EQ(get_view().previous_nodes.size(), 5U);
-  EXPECT_EQ(get_view().cluster_version, ClusterVersion::v4);
+  EXPECT_EQ(get_view().cluster_version, min_member_cluster_version);
   cluster.advance_time(1s);
   EXPECT_THAT(sequencer.get_log().get_stable_view().previous_nodes, testing::IsEmpty());
   EXPECT_EQ(sequencer.get_log().get_stable_view().nodes.size(), 4U);

@@ -36,8 +36,7 @@ class NodeTableTest : public testing::Test {
   View view;
   MemberStatus peer_status{.incarnation = incarnation,
                            .promised_epoch = position.epoch,
-                           .acknowledged_position = position,
-                           .supported_cluster_version = ClusterVersion::v4};
+                           .acknowledged_position = position};
   std::uint64_t heartbeat_count = 0;
 };
 
@@ -53,13 +52,6 @@ TEST_F(NodeTableTest, ConfirmationInLaterEpochDoesNotCoverAcknowledgement) {
   peer_status.promised_epoch = position.epoch + 2;
   peer_status.acknowledged_position = {};
   EXPECT_EQ(deliver_heartbeat(), 0);
-}
-
-TEST_F(NodeTableTest, PreviousReleaseCountsOnceThisNodeHasConfirmedIt) {
-  peer_status.supported_cluster_version = ClusterVersion::v3;
-  EXPECT_EQ(deliver_heartbeat(), 0);
-  nodes.get_peers().at(NodeId{2}).confirm_process();
-  EXPECT_EQ(deliver_heartbeat(), 100);
 }
 
 TEST_F(NodeTableTest, SoleVoterNeedsAnswersFromTheNodesOfItsOwnFile) {

@@ -81,7 +81,7 @@ class TestCluster {
   void set_silence_timeout(std::size_t index, Duration timeout) {
     nodes_[index].silence_timeout = timeout;
   }
-  // The node sends the heartbeats of release 0.3.0.
+  // The node sends the heartbeats of the earliest release that can be a member.
   void set_earlier_release(std::size_t index, bool is_earlier) {
     is_earlier_release_[get_id(index)] = is_earlier;
   }
@@ -205,8 +205,7 @@ class TestCluster {
         }
         if (auto* heartbeat = std::get_if<Heartbeat>(&message);
             heartbeat != nullptr && is_earlier_release_[member.get_identity().node]) {
-          heartbeat->has_tagged_fields = false;
-          heartbeat->status.supported_cluster_version = ClusterVersion::v3;
+          heartbeat->status.supported_cluster_version = min_member_cluster_version;
         }
         arrivals_[destination].emplace(
             now_ + get_delay(node, destination),

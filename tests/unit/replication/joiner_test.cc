@@ -34,8 +34,10 @@ class JoinerTest : public testing::Test {
     joiner.send_due_requests();
     Offsets offsets;
     for (const PeerMessage& message : std::exchange(network.messages, {})) {
-      offsets.push_back(std::get<FetchRequest>(message).first_sequence_number -
-                        first_sequence_number);
+      const auto* bounded = std::get_if<BoundedFetchRequest>(&message);
+      const FetchRequest& request =
+          bounded != nullptr ? bounded->request : std::get<FetchRequest>(message);
+      offsets.push_back(request.first_sequence_number - first_sequence_number);
     }
     return offsets;
   }

@@ -32,11 +32,7 @@ struct RecordingNetwork final : Network {
   void set_peers(std::vector<PeerAddress>) override {}
   void set_receiver(Receiver) override {}
   [[nodiscard]] bool is_peer_silent(NodeId) const override { return false; }
-  [[nodiscard]] std::uint32_t get_message_version(NodeId) const override {
-    return peer_message_version;
-  }
 
-  std::uint32_t peer_message_version = base_message_version;
   std::size_t sent_byte_count = 0;
   std::vector<PeerMessage> messages;
 };

@@ -138,12 +138,10 @@ TEST_F(SnapshotTransferTest, TheLogStaysPinnedDuringAnInstallationLongerThanTheL
   EXPECT_EQ(pinned_sequence_number, checkpoint_position.sequence_number + 1);
 }
 
-TEST_F(SnapshotTransferTest, ChunksAreCompressedForAJoinerThatCanDecompressThem) {
+TEST_F(SnapshotTransferTest, ChunksAreCompressedForAJoinerInAnotherSite) {
   run_rounds(8);
-  EXPECT_GT(std::exchange(donor_node.network.sent_byte_count, 0),
-            donor_node.counters.donated_byte_count);
+  donor_node.network.sent_byte_count = 0;
   const std::uint64_t missing_size = get_missing_size();
-  donor_node.network.peer_message_version = compressed_message_version;
   run_rounds(30);
   EXPECT_EQ(get_missing_size(), 0U);
   EXPECT_LT(donor_node.network.sent_byte_count, missing_size / 10);

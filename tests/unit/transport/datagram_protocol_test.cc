@@ -178,24 +178,6 @@ TEST(DatagramProtocolTest, OnlyInfrequentControlBlocksCarryParity) {
   EXPECT_GT(count_bytes_per_message(10ms), 2000U);
 }
 
-TEST(DatagramProtocolTest, MessageVersionIsLearnedThroughARelayAndForgottenAtARestart) {
-  Scenario scenario({"east", "west", "central"});
-  EXPECT_EQ(scenario.get_sender().get_message_version(), latest_message_version);
-  scenario.get_link(0, 1).loss_probability = scenario.get_link(1, 0).loss_probability = 1;
-  scenario.restart_node(1);
-  // Only the new process's first report reaches node 0, like that of a release without versions.
-  std::string packet;
-  Encoder encoder(packet);
-  write_packet_header(encoder, {PacketType::report, Scenario::get_id(1), Scenario::get_id(0),
-                                SessionId{7}, scenario.get_time()});
-  encoder(Report{});
-  scenario.get_protocol(0).handle_packet(Scenario::get_id(1), packet, scenario.get_time(),
-                                         scenario.get_time());
-  EXPECT_EQ(scenario.get_sender().get_message_version(), base_message_version);
-  scenario.advance_time(1s);
-  EXPECT_EQ(scenario.get_sender().get_message_version(), latest_message_version);
-}
-
 TEST(DatagramProtocolTest, RelaysThroughTheThirdSiteWithoutLosingMessages) {
   for (const auto& [is_forward_cut, is_reverse_cut] :
        {std::pair(true, true), {true, false}, {false, true}}) {

@@ -97,11 +97,6 @@ class TestNode {
   bool wait_until_connected(const PeerAddress& peer) {
     return wait_until([&] { return get_link(peer).is_connected; });
   }
-  std::uint32_t get_message_version(const PeerAddress& peer) {
-    std::uint32_t version = 0;
-    run_task([&] { version = network_->get_message_version(peer.id); });
-    return version;
-  }
   bool take_removal_notice() {
     bool has_notice = false;
     run_task([&] { has_notice = network_->take_removal_notice(); });
@@ -231,7 +226,7 @@ TEST_F(PeerNetworkTest, StreamMessagesCrossSitesCompressed) {
   for (int attempt_count = 1;; ++attempt_count) {
     const auto a = start_node(a_, {b_});
     const auto b = start_node(b_, {a_});
-    ASSERT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
+    ASSERT_TRUE(a->wait_until_connected(b_));
     const auto has_dropped_message = [&] { return a->get_link(b_).dropped_message_count > 0; };
     // Lower values are the transport's own tags.
     char fill_character = 16;
@@ -304,10 +299,8 @@ TEST_F(PeerNetworkTest, NodeWithoutAPeerListSaysThatItIsStarting) {
   const auto a = start_node(a_, {b_});
   TestNode b(get_directory(), "tevrano", b_, std::nullopt);
   EXPECT_TRUE(a->wait_for_error(b_, R"(node "b" is starting)"));
-  EXPECT_EQ(a->get_message_version(b_), base_message_version);
   b.set_peers({a_});
   EXPECT_TRUE(a->wait_until_connected(b_));
-  EXPECT_TRUE(wait_until([&] { return a->get_message_version(b_) == latest_message_version; }));
 }
 
 TEST_F(PeerNetworkTest, RefusesAnotherClusterAndNamesBoth) {
@@ -344,11 +337,18 @@ TEST_F(PeerNetworkTest, RefusesAnotherVersionAndNamesBoth) {
 
 TEST_F(PeerNetworkTest, EarlierReleaseIsRefusedOnceTheClusterVersionHasRisen) {
   const auto a = start_node(a_, {b_});
-  a->set_cluster_version(ClusterVersion::v2);
+  a->set_cluster_version(ClusterVersion::v6);
   const auto credentials =
       TlsCredentials::load(get_node_credential_files(get_directory(), "b")).value();
-  SSL_CTX_set_alpn_protos(credentials->get_peer_context().get(), nullptr, 0);
-  SSL_CTX_set_alpn_select_cb(credentials->get_peer_context().get(), nullptr, nullptr);
+  static constexpr unsigned char protocols[] = "\x09quorate/5";
+  SSL_CTX_set_alpn_protos(credentials->get_peer_context().get(), protocols, sizeof(protocols) - 1);
+  const auto select_protocol = [](SSL*, const unsigned char** selected, unsigned char* size,
+                                  const unsigned char*, unsigned, void*) {
+    *selected = protocols + 1;
+    *size = protocols[0];
+    return SSL_TLSEXT_ERR_OK;
+  };
+  SSL_CTX_set_alpn_select_cb(credentials->get_peer_context().get(), select_protocol, nullptr);
   WorkerThread thread("test-protocol");
   const auto b = PeerNetwork::start({"tevrano", b_, credentials}, thread).value();
   thread.post([&] { b->set_peers({a_}); });
