@@ -53,10 +53,7 @@ void Transaction::State::validate_certified_reads(const Snapshot& latest) const 
 }
 
 void Transaction::State::set_isolation_level(IsolationLevel level) {
-  // An earlier release's sequencer cannot lock a statement's writes.
-  const bool is_supported = level != IsolationLevel::read_committed ||
-                            services.channel->get_cluster_version() >= ClusterVersion::v4;
-  isolation_level = is_supported ? level : IsolationLevel::snapshot;
+  isolation_level = level;
   writes.hide_undone_keys(is_read_committed());
   if (is_read_committed() && !read_committed) {
     read_committed = std::make_unique<ReadCommittedState>(writes);

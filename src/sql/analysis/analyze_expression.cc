@@ -384,7 +384,7 @@ ResolvedPtr ExpressionAnalyzer::analyze_subscript(const ResolvedPtr& container,
 }
 
 ResolvedPtr ExpressionAnalyzer::analyze_array_subscripts(const ResolvedPtr& array, NodeList steps) {
-  check_dimension_count(steps.size(), {});
+  check_dimension_count(steps.size());
   const bool is_slice =
       std::ranges::any_of(steps, [](const Node* step) { return step->a_indices->is_slice != 0; });
   const Type element_type = get_element_type(array->type);

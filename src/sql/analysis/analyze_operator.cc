@@ -121,12 +121,9 @@ ResolvedPtr ExpressionAnalyzer::make_distinct_test(const ResolvedPtr& left,
     return tests.empty() ? make_resolved_constant(Value::from_bool(false), types::boolean)
                          : join_conditions(false, std::move(tests));
   }
-  // An index may store the results of a routine, which earlier releases computed field by field.
-  const bool tests_fields =
-      options_.variables != nullptr && !context_.catalog->has_version_5_rules();
   for (const auto& [operand, other] : {std::pair(left, right), std::pair(right, left)}) {
     if (other->is_constant() && other->type.is(types::unknown) && other->value.is_null() &&
-        (tests_fields ? !operand->type.is(types::record) : !is_row_type(operand->type))) {
+        !is_row_type(operand->type)) {
       return make_value_test(ValueTest::is_not_null, operand);
     }
   }

@@ -154,8 +154,7 @@ std::vector<Type> list_binding_types(const Routine& routine, const ResolvedList&
   }
   std::vector<Type> types = get_types(arguments);
   for (Type& type : types) {
-    if (!catalog.has_version_5_rules() ||
-        (has_polymorphic_null && is_not_null_domain(type, catalog))) {
+    if (has_polymorphic_null && is_not_null_domain(type, catalog)) {
       type = type.get_base_type();
     }
   }

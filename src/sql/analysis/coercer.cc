@@ -403,8 +403,7 @@ Type Coercer::coerce_to_common_type(ResolvedList& expressions, std::string_view 
 
 bool Coercer::is_subarray_type(Type type) const {
   return is_array_type(type) &&
-         (!is_domain_type(type) || context_.routine_depth > 0 || options_.variables != nullptr ||
-          !context_.catalog->has_version_5_rules());
+         (!is_domain_type(type) || context_.routine_depth > 0 || options_.variables != nullptr);
 }
 
 Type Coercer::resolve_stacked_type(Type element_type) const {

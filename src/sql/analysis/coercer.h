@@ -46,7 +46,7 @@ class Coercer {
                                                    Type right) const;
 
   // Whether an array constructor gains a dimension from such a value. A domain over an array does
-  // so before version 5, and in routines, on whose results stored expressions may depend.
+  // so only in routines, on whose results stored expressions may depend.
   [[nodiscard]] bool is_subarray_type(Type type) const;
   // As get_stacked_type(), but by the rule of is_subarray_type().
   [[nodiscard]] Type resolve_stacked_type(Type element_type) const;

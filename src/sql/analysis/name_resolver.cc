@@ -56,8 +56,7 @@ NameResolver::NameResolver(const StatementContext& context, const AnalysisOption
       stored_text_rules_(options.stored_text_rules),
       variables_(options.variables),
       bound_names_(options.bound_names),
-      name_record_(options.name_record),
-      has_row_types_(stored_text_rules_ == nullptr && has_row_types(context)) {}
+      name_record_(options.name_record) {}
 
 RangeId NameResolver::allocate_range() {
   return scope_->ranges.emplace_back(RangeId{next_range_++});
@@ -403,7 +402,7 @@ ResolvedPtr NameResolver::make_whole_row(const RangeEntry& entry) {
   if (entry.relation != nullptr) {
     // Column aliases do not rename the fields of a table's row type.
     row.relation_oid = entry.relation->oid;
-    row.type = has_row_types_ ? entry.relation->get_row_type() : types::record;
+    row.type = stored_text_rules_ == nullptr ? entry.relation->get_row_type() : types::record;
     row.record_shape = entry.relation->make_row_shape();
     row_relations_.emplace(row.record_shape, entry.relation);
   } else {

@@ -78,7 +78,6 @@ class NameResolver {
   const StatementVariables* variables_;
   const BoundNames* bound_names_;
   NameRecord* name_record_;
-  bool has_row_types_;
   Scope* scope_ = nullptr;
   std::uint32_t next_range_ = 1;
   // The relation of each whole row of a table or a view.

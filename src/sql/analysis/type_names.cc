@@ -17,12 +17,9 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
       return type;
     }
   }
-  // An extension's type belongs to any schema that has no type of that name. An index may store the
-  // results of a routine, for which release 0.4 disregarded the schema.
-  const bool is_extension_type =
-      name.name == citext_extension.name && !name.schema.empty() &&
-      ((context.routine_depth > 0 && !context.catalog->has_version_5_rules()) ||
-       !context.catalog->find_type(name, context.search_path));
+  // An extension's type belongs to any schema that has no type of that name.
+  const bool is_extension_type = name.name == citext_extension.name && !name.schema.empty() &&
+                                 !context.catalog->find_type(name, context.search_path);
   if (name.schema.empty() || name.schema == "pg_catalog" || is_extension_type) {
     if (const std::optional<Type> type = find_builtin_type(name.name)) {
       // Its values ignore the case of ASCII letters only.
@@ -49,15 +46,8 @@ std::optional<Type> find_named_type(QualifiedName name, const StatementContext& 
 
 SearchPath list_schemas_before_builtins(const StatementContext& context) {
   const auto builtins = std::ranges::find(context.search_path, "pg_catalog");
-  // An index may store the results of a routine that has such a search path.
-  return builtins != context.search_path.end() && context.catalog->has_version_5_rules()
-             ? SearchPath(context.search_path.begin(), builtins)
-             : SearchPath();
-}
-
-bool has_row_types(const StatementContext& context) {
-  return context.transaction == nullptr ||
-         context.transaction->get_cluster_version() >= ClusterVersion::v4;
+  return builtins != context.search_path.end() ? SearchPath(context.search_path.begin(), builtins)
+                                               : SearchPath();
 }
 
 Type resolve_relation_type(std::span<const std::string> relation_name, std::string_view column_name,
@@ -103,7 +93,7 @@ Type resolve_type_name(const PgQuery__TypeName& type_name, const StatementContex
   const QualifiedName name{parts.size() > 1 ? get_string(*parts[parts.size() - 2]) : "",
                            get_string(*parts.back())};
   std::optional<Type> type = find_named_type(name, context);
-  if (!type || (is_composite_type(get_scalar_type(*type)) && !has_row_types(context))) {
+  if (!type) {
     if (!name.schema.empty()) {
       std::ignore = context.catalog->resolve_schema(name.schema, context.search_path);
     }

@@ -9,9 +9,6 @@
 
 namespace quorate::sql {
 
-// False below cluster version 4, where the whole row of a table is a `record`.
-[[nodiscard]] bool has_row_types(const StatementContext& context);
-
 // The type of a routine's parameter or result, without its modifier. Accepts %TYPE, and ignores
 // SETOF.
 [[nodiscard]] Type resolve_parameter_type(const PgQuery__TypeName& type_name,

@@ -179,7 +179,7 @@ Oid Catalog::search_schemas(NameKind kind, QualifiedName name, SearchPath search
     return find_in_schema(expand_schema_alias(name.schema, search_path));
   }
   // The built-in objects come first, unless the path gives them a position.
-  Oid oid = std::ranges::count(search_path, "pg_catalog") > 0 && has_version_5_rules()
+  Oid oid = std::ranges::count(search_path, "pg_catalog") > 0
                 ? 0
                 : find_oid({kind, pg_catalog_schema_oid, name.name});
   for (std::size_t index = 0; oid == 0 && index < search_path.size(); ++index) {
@@ -348,13 +348,6 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
   static const std::set<Oid> no_oids;
   const std::set<Oid>* found = contents_->routine_oids_by_name.find_value(std::string(name.name));
   const std::set<Oid>& oids = found != nullptr ? *found : no_oids;
-  // Earlier releases write one key for all schemas, and none for a move to another schema.
-  if (observer_ != nullptr && !has_version_5_rules()) {
-    observer_->record_read(make_name_key({NameKind::routine, 0, name.name}));
-    for (const Oid oid : oids) {
-      report_descriptor_read(oid);
-    }
-  }
   std::vector<const Routine*> routines;
   std::set<std::vector<Oid>> signatures;
   const std::string named_schema(expand_schema_alias(name.schema, search_path));
@@ -374,8 +367,7 @@ std::vector<const Routine*> Catalog::list_routines(QualifiedName name,
         continue;
       }
       if (const Routine* routine = find_routine(oid);
-          routine != nullptr &&
-          signatures.insert(routine->list_input_type_oids()).second) {
+          routine != nullptr && signatures.insert(routine->list_input_type_oids()).second) {
         routines.push_back(routine);
       }
     }
@@ -494,7 +486,7 @@ std::vector<CatalogName> Catalog::list_names(Oid oid) const {
   std::vector<CatalogName> names;
   contents_->visit_names_of(oid, [&](const CatalogName& name, Oid) { names.push_back(name); });
   // list_routines() certifies this name, in place of the one for all schemas.
-  if (const Routine* routine = find_routine(oid); routine != nullptr && has_version_5_rules()) {
+  if (const Routine* routine = find_routine(oid); routine != nullptr) {
     names.push_back({NameKind::routine, routine->schema_oid, routine->name});
   }
   return names;

@@ -38,8 +38,8 @@ struct CatalogHeader {
   std::uint64_t version = 0;
   Oid next_oid = first_user_oid;
   StorageId next_storage_id{1};
-  // Whether routines and stored expressions have the results of cluster version 5. Until then they
-  // keep those of release 0.4, whose nodes may write the same indexes.
+  // False while indexes may have entries from the routines of release 0.4 without being marked as
+  // unverified. No session is admitted until it is set.
   bool has_version_5_rules = false;
   // Indexes that may have entries from before those rules. Queries must not read them.
   std::vector<Oid> unverified_index_oids;
@@ -114,7 +114,6 @@ class Catalog {
   // Equal versions mean equal contents, so it can key a plan cache.
   [[nodiscard]] std::uint64_t get_version() const { return get_header().version; }
   [[nodiscard]] const CatalogHeader& get_header() const;
-  [[nodiscard]] bool has_version_5_rules() const { return get_header().has_version_5_rules; }
   [[nodiscard]] bool is_index_unverified(Oid index_oid) const {
     return std::ranges::count(get_header().unverified_index_oids, index_oid) != 0;
   }

@@ -725,9 +725,6 @@ struct Role {
     const auto level = settings.find("default_transaction_isolation");
     return level != settings.end() && level->second.starts_with("read ");
   }
-  void default_to_repeatable_read() {
-    settings["default_transaction_isolation"] = "repeatable read";
-  }
   void serialize(auto& archive) {
     archive(oid, name, is_superuser, can_login, can_create_roles, inherits_privileges,
             scram_verifier, password_expiry, parent_role_oids);
@@ -746,7 +743,7 @@ struct Role {
                               tag_field<180>(can_create_databases),
                               tag_field<181>(bypasses_row_security));
     } else if (has_statement_snapshots) {
-      default_to_repeatable_read();
+      settings["default_transaction_isolation"] = "repeatable read";
     }
   }
 };

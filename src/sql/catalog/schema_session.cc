@@ -21,8 +21,7 @@ namespace {
 const Relation* find_relation_by_identity(const Catalog& catalog, Oid oid) {
   const Catalog uncertified(catalog, nullptr);
   const Relation* relation = uncertified.find_relation(oid);
-  if (relation == nullptr || oid < first_user_oid || !catalog.has_version_5_rules() ||
-      is_temporary_object(uncertified, oid)) {
+  if (relation == nullptr || oid < first_user_oid || is_temporary_object(uncertified, oid)) {
     return catalog.find_relation(oid);
   }
   catalog.repeat_reads(
@@ -321,11 +320,6 @@ void SchemaSession::forget_freed_sequences(Oid first_oid) {
 
 std::optional<Type> SchemaSession::find_type(Oid oid) const {
   return context_.catalog != nullptr ? context_.catalog->find_type(oid) : std::nullopt;
-}
-
-bool SchemaSession::is_below_version_4() const {
-  return context_.transaction == nullptr ||
-         context_.transaction->get_cluster_version() < ClusterVersion::v4;
 }
 
 bool SchemaSession::has_builtin_function(Oid oid) const {

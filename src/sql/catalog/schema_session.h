@@ -111,7 +111,6 @@ class SchemaSession final : public TypeCatalog, private CatalogObserver {
   void record_catalog_query() const override;
   [[nodiscard]] RecordShape find_record_shape(Oid type_oid) const override;
   void check_domain_value(const Value& value, Oid domain_oid) const override;
-  [[nodiscard]] bool is_below_version_4() const override;
   [[nodiscard]] bool has_builtin_function(Oid oid) const override;
   [[nodiscard]] std::span<const EnumLabel> get_enum_labels(Oid enum_oid) const override;
   [[nodiscard]] std::optional<std::string> find_object_name(Type reference_type,

@@ -28,13 +28,11 @@ inline constexpr std::string_view repair_position_key = "\001u";
 // Takes the place of a table's ttl while its deadlines are unverified, so that no row expires.
 inline constexpr Duration suspended_ttl = std::chrono::years(2000);
 
-// Release 0.3 would apply a new ttl to unverified deadlines, but refuses every ttl of a referenced
-// table. So a table with suspended_ttl lists itself as referencing, without a foreign key.
-inline void set_ttl_fence(Relation& table, bool is_fenced) {
+// Beside release 0.3, releases 0.4 and 0.5 made a table with suspended_ttl list itself as
+// referencing, without a foreign key, so that the former refused to change its ttl.
+inline void clear_ttl_fence(Relation& table) {
   if (std::ranges::count(table.constraints, table.oid, &Constraint::referenced_table_oid) == 0) {
     std::erase(table.referencing_table_oids, table.oid);
-    table.referencing_table_oids.insert(table.referencing_table_oids.end(), is_fenced ? 1 : 0,
-                                        table.oid);
   }
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/analysis/coercer.h"
-#include "sql/analysis/tree_codec.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/maintenance_scope.h"
@@ -185,21 +184,10 @@ bool adapt_expressions(DdlContext& ddl, const Relation& old_table, Relation& tab
 // Until the rewrite is complete, rows are checked with both the old and the new type.
 bool try_retype_online(DdlContext& ddl, Relation table, const Relation& new_table,
                        ColumnIndex index, const ResolvedExpression& conversion) {
-  const auto encode_new_meaning = [&](const StoredDefinition& definition) {
-    const LoadedDefinition loaded =
-        try_load_expression(definition, new_table, types::boolean, ddl.context);
-    return loaded.error ? std::string() : encode_canonical_tree(*loaded.expression);
-  };
   for (const Constraint& constraint : table.constraints) {
     const StoredDefinition& adapted = new_table.find_constraint(constraint.oid)->check_expression;
-    if (adapted == constraint.check_expression) {
-      continue;
-    }
-    if (!stores_definitions_as_text(ddl.context)) {
+    if (adapted != constraint.check_expression) {
       table.rewritten_checks.emplace(constraint.oid, adapted);
-    } else if (encode_new_meaning(constraint.check_expression) != encode_new_meaning(adapted)) {
-      // Release 0.3 needs one text for both types.
-      return false;
     }
   }
   return try_rewrite_column_online(ddl, table, index, new_table.columns[index], conversion);

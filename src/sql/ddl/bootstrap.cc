@@ -13,9 +13,7 @@ bool bootstrap_catalog(Transaction& transaction, std::string_view admin_password
     return false;
   }
   write_catalog_header(transaction,
-                       CatalogHeader{.version = generate_random_id(),
-                                     .has_version_5_rules =
-                                         transaction.get_cluster_version() >= ClusterVersion::v5});
+                       CatalogHeader{.version = generate_random_id(), .has_version_5_rules = true});
   transaction.put(repair_position_key, encode_end_of_repair());
   transaction.put(upgrade_prepared_key, {});
   write_descriptor(transaction, make_public_schema(public_schema_oid, default_database_oid));

@@ -376,16 +376,13 @@ void CatalogEditor::write_name_keys(Oid oid) {
     return;
   }
   // SchemaSession certifies only the name of a relation whose OID or row type is all it reads.
-  if (catalog_->has_version_5_rules()) {
-    const Relation* before = old_catalog_.find_relation(oid);
-    const Relation* after = catalog_->find_relation(oid);
-    if (before != nullptr &&
-        (after == nullptr || after->schema_oid != before->schema_oid ||
-         after->name != before->name || *after->make_row_shape() != *before->make_row_shape())) {
-      context_.transaction->put(
-          make_name_key({NameKind::relation, before->schema_oid, before->name}),
-          encode(header_.version));
-    }
+  const Relation* before = old_catalog_.find_relation(oid);
+  const Relation* after = catalog_->find_relation(oid);
+  if (before != nullptr &&
+      (after == nullptr || after->schema_oid != before->schema_oid || after->name != before->name ||
+       *after->make_row_shape() != *before->make_row_shape())) {
+    context_.transaction->put(make_name_key({NameKind::relation, before->schema_oid, before->name}),
+                              encode(header_.version));
   }
   const std::vector<CatalogName> old_names = old_catalog_.list_names(oid);
   for (const CatalogName& name : catalog_->list_names(oid)) {

@@ -55,7 +55,6 @@ bool contains_type(const Catalog& catalog, Type type, Oid defining_oid) {
 }
 
 void create_composite_type(DdlContext& ddl, const PgQuery__CompositeTypeStmt& statement) {
-  require_cluster_version_4(ddl, "a composite type");
   const QualifiedName name = get_name(*statement.typevar);
   require_unused_type_name(ddl, ddl.resolve_creation_schema(name.schema), name.name);
   Relation type = *ddl.make_relation(*statement.typevar, RelationKind::composite_type, false);

@@ -183,14 +183,13 @@ void add_check_constraint(DdlContext& ddl, const Relation& table,
   if (columns.size() == 1) {
     column_names.push_back(table.columns[columns[0]].name);
   }
-  add_checked_constraint(
-      ddl, table.oid,
-      {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
-       .kind = ConstraintKind::check,
-       .columns = columns,
-       .check_expression = store_expression(*condition, table, ddl.context),
-       .is_no_inherit = syntax.is_no_inherit != 0 && can_store_element_attributes(ddl)},
-      syntax.skip_validation != 0);
+  add_checked_constraint(ddl, table.oid,
+                         {.name = choose_constraint_name(ddl, table, syntax, column_names, "check"),
+                          .kind = ConstraintKind::check,
+                          .columns = columns,
+                          .check_expression = store_expression(*condition, table, ddl.context),
+                          .is_no_inherit = syntax.is_no_inherit != 0},
+                         syntax.skip_validation != 0);
 }
 
 ReferentialAction get_referential_action(char code) {
@@ -295,13 +294,6 @@ void enable_new_foreign_key(DdlContext& ddl, Oid table_oid, Oid constraint_oid) 
   const Relation& table = ddl.catalog.get_relation(table_oid);
   if (!table.ignores_foreign_keys) {
     return;
-  }
-  if (ddl.context.transaction->get_cluster_version() < ClusterVersion::v5) {
-    throw SqlError(SqlState::object_not_in_prerequisite_state,
-                   fmt::format("table \"{}\" has disabled foreign keys, so a new one requires "
-                               "cluster version 5",
-                               table.name))
-        .with_hint("Run ENABLE TRIGGER ALL, or upgrade every node first.");
   }
   ddl.editor.edit_relation(table_oid, [&](Relation& edited) {
     edited.enforced_foreign_key_oids.push_back(constraint_oid);

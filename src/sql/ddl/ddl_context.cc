@@ -196,7 +196,6 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
   }
   if (schema_name == temporary_schema_alias ||
       schema_name == expand_schema_alias(temporary_schema_alias, context.search_path)) {
-    require_cluster_version_4(*this, "a temporary object");
     require_privilege(catalog, context.role_oid, catalog.get_database(), Privilege::temporary);
     const std::string name = client_.reserve_temporary_schema();
     if (catalog.find_schema(name) == nullptr) {
@@ -221,11 +220,8 @@ const Schema& DdlContext::resolve_creation_schema(std::string_view schema_name) 
 std::optional<Relation> DdlContext::make_relation(const PgQuery__RangeVar& range, RelationKind kind,
                                                   bool if_not_exists) {
   const bool is_unlogged = static_cast<Persistence>(*range.relpersistence) == Persistence::unlogged;
-  if (is_unlogged) {
-    require_cluster_version_4(*this, "an unlogged relation");
-    if (kind == RelationKind::view) {
-      throw SqlError(SqlState::syntax_error, "a view cannot be unlogged");
-    }
+  if (is_unlogged && kind == RelationKind::view) {
+    throw SqlError(SqlState::syntax_error, "a view cannot be unlogged");
   }
   const QualifiedName name = get_name(range);
   const Schema& schema = resolve_creation_schema(range);

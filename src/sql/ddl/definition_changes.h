@@ -23,8 +23,4 @@ namespace quorate::sql {
                                                const ExpressionSite& site,
                                                StatementContext& context);
 
-// Replaces each definition that is still text if the statement's changes would alter its meaning.
-// Call it after the last edit.
-void preserve_text_definitions(DdlContext& ddl);
-
 }  // namespace quorate::sql

@@ -128,7 +128,6 @@ void validate_check(DdlContext& ddl, const Domain& domain, Constraint& constrain
 }  // namespace
 
 void create_domain(DdlContext& ddl, const PgQuery__CreateDomainStmt& statement) {
-  require_cluster_version_4(ddl, "a domain");
   const QualifiedName name = get_name(QUORATE_NODES(statement, domainname));
   const Schema& schema = ddl.resolve_creation_schema(name.schema);
   require_unused_type_name(ddl, schema, name.name);

@@ -154,9 +154,6 @@ void change_default_privileges(DdlContext& ddl, const PgQuery__GrantStmt& statem
   auto entry = std::ranges::find_if(entries, [&](const DefaultPrivileges& defaults) {
     return defaults.schema_oid == scope_oid && defaults.target == target;
   });
-  if (target == GrantTarget::routine) {
-    require_cluster_version_4(ddl, "a default privilege on functions");
-  }
   const AccessControl initial_access{
       role_oid, schema_oid == 0 ? list_initial_grants(target) : std::vector<Grant>()};
   if (entry == entries.end()) {

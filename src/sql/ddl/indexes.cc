@@ -95,10 +95,6 @@ void wait_for_other_index_builds(DdlContext& ddl, const Relation& table) {
 
 }  // namespace
 
-bool can_store_element_attributes(const DdlContext& ddl) {
-  return ddl.context.transaction->get_cluster_version() >= ClusterVersion::v4;
-}
-
 void require_indexable_type(Type type, const StatementContext& context) {
   if (!is_comparable_type(type)) {
     throw_sql_error(SqlState::undefined_object,
@@ -294,9 +290,6 @@ void create_index(DdlContext& ddl, const PgQuery__IndexStmt& statement) {
   add_included_columns(ddl, table, index, included_names);
   if (index.name.empty()) {
     index.name = ddl.choose_name(table, table.list_key_names(index), "idx");
-  }
-  if (!can_store_element_attributes(ddl)) {
-    std::ranges::for_each(index.keys, [](IndexKey& key) { key.name.clear(); });
   }
   index.predicate = make_index_predicate(ddl, table, statement.where_clause);
   if (ddl.skip_existing_class(table.schema_oid, index.name, statement.if_not_exists != 0)) {

@@ -70,8 +70,6 @@ LoadStorage::LoadStorage(const Relation& table, StatementContext& context)
           SchemaSession::from_context(context).get_service().get_transaction_manager()) {
   Transaction& transaction = *context.transaction;
   SchemaSession& session = SchemaSession::from_context(context);
-  require_condition(transaction.get_cluster_version() >= ClusterVersion::v4,
-                    "once every node has been upgraded");
   require_condition(!session.has_deferred_checks(), "in a transaction without deferred checks");
   // As for any schema change.
   transaction.keep_snapshot();

@@ -106,7 +106,6 @@ void set_unlogged(DdlContext& ddl, const Relation& table, bool is_unlogged) {
   if (table.is_unlogged == is_unlogged) {
     return;
   }
-  require_cluster_version_4(ddl, "an unlogged relation");
   std::vector<const Relation*> relations = ddl.list_owned_sequences(table.oid);
   relations.push_back(&table);
   for (const Relation* relation : relations) {

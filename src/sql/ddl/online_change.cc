@@ -667,13 +667,9 @@ void rewrite_rows_online(DdlContext& ddl, const Relation& table) {
                    fmt::format("could not obtain lock on relation \"{}\"", table.name))
         .with_detail("An online schema change of the table is in progress.");
   }
-  // Every table has this column, but SQL text cannot name a row identifier.
-  ColumnIndex position = table.get_clustered_index().keys[0].column.value();
-  if (stores_definitions_as_text(ddl.context) && !table.columns[position].is_visible()) {
-    position = static_cast<ColumnIndex>(std::ranges::find_if(table.columns, &Column::is_visible) -
-                                        table.columns.begin());
-  }
-  if (can_change_online(ddl, table) && position < table.columns.size()) {
+  if (can_change_online(ddl, table)) {
+    // Every table has this column.
+    const ColumnIndex position = table.get_clustered_index().keys[0].column.value();
     const Column& column = table.columns[position];
     start_column_rewrite(ddl, table, position, column,
                          *make_resolved_column(table_range, position, column.type));

@@ -104,7 +104,7 @@ void rename_column(DdlContext& ddl, const Relation& relation, std::string_view o
     edited.columns[column].name = name;
     for (Index& index : edited.indexes) {
       for (IndexKey& key : index.keys) {
-        if (key.column == column && key.name.empty() && can_store_element_attributes(ddl)) {
+        if (key.column == column && key.name.empty()) {
           key.name = old_name;
         }
       }

@@ -281,14 +281,6 @@ void alter_role_setting(DdlContext& ddl, const PgQuery__AlterRoleSetStmt& statem
     }
   }
   ddl.get_client().edit_role_settings(role.settings, *statement.setstmt);
-  if (role.defaults_to_read_committed() &&
-      ddl.context.transaction->get_cluster_version() < ClusterVersion::v4) {
-    role.default_to_repeatable_read();
-    ddl.send_notice(
-        "default_transaction_isolation is stored as \"repeatable read\" because a node has not "
-        "been upgraded",
-        SqlState::warning);
-  }
   ddl.editor.put_descriptor(std::move(role));
 }
 

@@ -118,13 +118,6 @@ std::map<std::string_view, std::string> apply_options(DdlContext& ddl, Routine& 
   for (const Node* node : options) {
     apply_option(ddl, routine, *node->def_elem);
   }
-  // Release 0.4.0 expects this setting.
-  if (routine.has_standard_body && !routine.settings.contains("search_path") &&
-      !ddl.catalog.has_version_5_rules()) {
-    ddl.get_client().edit_role_settings(
-        routine.settings,
-        *parse_statements("SET search_path FROM CURRENT")[0].node->variable_set_stmt);
-  }
   return texts;
 }
 
@@ -297,7 +290,6 @@ const Routine* assign_routine_identity(DdlContext& ddl, Routine& routine, bool m
 
 void create_routine(DdlContext& ddl, const PgQuery__CreateFunctionStmt& statement,
                     std::string_view statement_text) {
-  require_cluster_version_4(ddl, "a function or procedure");
   const QualifiedName name = get_name(QUORATE_NODES(statement, funcname));
   const Schema& schema = ddl.resolve_creation_schema(name.schema);
   Routine routine{.schema_oid = schema.oid,

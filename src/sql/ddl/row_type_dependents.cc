@@ -16,10 +16,6 @@ using Kind = DefinitionSite::Kind;
 // The relations, routines and domains that use the type or one that contains it, and the type.
 std::set<Oid> list_type_users(CatalogEditor& editor, Oid type_oid) {
   std::set<Oid> user_oids = {type_oid};
-  // No text mentions a row type.
-  if (stores_definitions_as_text(editor.get_context())) {
-    return user_oids;
-  }
   std::set<Oid> visited_oids = {type_oid};
   for (std::vector<Oid> pending_oids = {type_oid}; !pending_oids.empty();) {
     const Oid oid = pending_oids.back();
@@ -39,7 +35,7 @@ std::set<Oid> list_type_users(CatalogEditor& editor, Oid type_oid) {
 bool record_column_count(Routine& routine, const Relation& new_relation, const Catalog& catalog) {
   const std::size_t column_count = catalog.get_relation(new_relation.oid).columns.size();
   return routine.has_standard_body && !routine.has_qualified_body &&
-         catalog.has_version_5_rules() && column_count < new_relation.columns.size() &&
+         column_count < new_relation.columns.size() &&
          routine.inherited_column_counts.try_emplace(new_relation.oid, column_count).second;
 }
 

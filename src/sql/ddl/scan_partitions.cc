@@ -10,7 +10,7 @@ namespace quorate::sql {
 namespace {
 
 constexpr std::uint64_t min_partition_size = std::uint64_t{512} << 10U;
-// Releases before cluster version 4 expect exactly this many.
+// Fewer stored ones mean that the change has not been divided yet.
 constexpr std::size_t min_partition_count = 4;
 constexpr std::size_t max_partition_count = 16;
 
@@ -53,10 +53,7 @@ std::vector<ScanPartition> load_scan_partitions(StatementContext& context, const
   const Index& clustered_index = table.get_clustered_index();
   const KeyInterval keys = get_index_keys(clustered_index);
   RangeSplitter splitter = make_range_splitter(context, keys.get_range());
-  const std::size_t count_limit = !is_divisible ? 1
-                                  : transaction.get_cluster_version() < ClusterVersion::v4
-                                      ? min_partition_count
-                                      : max_partition_count;
+  const std::size_t count_limit = is_divisible ? max_partition_count : 1;
   std::vector<RangeSplitter::Part> parts = splitter.take_parts(
       std::clamp<std::size_t>(splitter.get_remaining_size() / min_partition_size, 1, count_limit));
   parts.resize(std::max(parts.size(), min_partition_count), {keys.end, keys.end});

@@ -236,10 +236,6 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
       object);
 }
 
-void require_cluster_version_4(const DdlContext& ddl, std::string_view feature) {
-  require_cluster_version(ddl, ClusterVersion::v4, feature);
-}
-
 void require_cluster_version(const DdlContext& ddl, ClusterVersion min_version,
                              std::string_view feature) {
   require_cluster_version(ddl.context.transaction->get_cluster_version(), min_version, feature);

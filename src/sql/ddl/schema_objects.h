@@ -50,7 +50,6 @@ void relocate_object(DdlContext& ddl, SchemaObject object, std::string_view sche
 // Throws 55000 while the cluster is below `min_version`, which nodes need to decode `feature`.
 void require_cluster_version(const DdlContext& ddl, ClusterVersion min_version,
                              std::string_view feature);
-void require_cluster_version_4(const DdlContext& ddl, std::string_view feature);
 
 // Throws 0A000 if a RETURN or BEGIN ATOMIC body, which is stored as text, depends on `name`.
 // `oid` is that of the object or the column's relation, or zero for a schema.

@@ -67,8 +67,6 @@ void add_included_columns(DdlContext& ddl, const Relation& table, Index& index,
 // Empty if `condition` is absent.
 [[nodiscard]] StoredDefinition make_index_predicate(DdlContext& ddl, const Relation& table,
                                                     const Node* condition);
-// False while a node may be unable to decode ElementAttributes, which must then stay empty.
-[[nodiscard]] bool can_store_element_attributes(const DdlContext& ddl);
 void require_indexable_type(Type type, const StatementContext& context);
 // Assigns the OID and storage of `index`, adds it with its `constraint`, if any, and builds it.
 void add_index(DdlContext& ddl, Oid table_oid, Index index, std::optional<Constraint> constraint);

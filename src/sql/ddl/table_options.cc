@@ -175,7 +175,7 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
     apply_options(ddl, new_table, get_list_items(*command->def),
                   command->subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_ResetRelOptions);
   }
-  set_ttl_fence(new_table, /*is_fenced=*/false);
+  clear_ttl_fence(new_table);
   derive_expiry(new_table, *ddl.context.evaluation);
   keep_unverified_expiry_suspended(ddl, table, new_table);
   const std::optional<RowExpiry> expiry = new_table.expiry;

@@ -132,7 +132,6 @@ void edit_trigger(DdlContext& ddl, const Relation& relation, std::string_view na
 }  // namespace
 
 void create_trigger(DdlContext& ddl, const PgQuery__CreateTrigStmt& statement) {
-  require_cluster_version_4(ddl, "a trigger");
   const Relation& relation =
       ddl.catalog.resolve_relation(get_name(*statement.relation), ddl.context.search_path);
   Trigger trigger{.oid = ddl.editor.allocate_oid(),
@@ -239,7 +238,6 @@ bool try_set_trigger_mode(DdlContext& ddl, const Relation& table,
   ddl.editor.edit_relation(table.oid, [&](Relation& edited) {
     std::ranges::for_each(edited.triggers, set_mode);
     if (includes_foreign_keys) {
-      require_cluster_version_4(ddl, "disabling foreign keys");
       require_rule(is_superuser(ddl.catalog, ddl.context.role_oid),
                    SqlState::insufficient_privilege,
                    "permission denied: only a superuser can disable or enable foreign keys");

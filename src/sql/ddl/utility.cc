@@ -548,7 +548,6 @@ void finish_catalog_edit(DdlContext& ddl, std::optional<WriterExclusionMode> exc
   check_row_type_changes(ddl);
   check_indexed_functions(ddl);
   check_published_tables(ddl);
-  preserve_text_definitions(ddl);
   if (exclusion_mode) {
     wait_for_table_writers(*ddl.context.transaction, ddl.editor.get_old_catalog(),
                            list_changed_tables(ddl), *exclusion_mode, conflicts_with_row_locks);

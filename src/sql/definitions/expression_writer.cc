@@ -52,10 +52,6 @@ class TableExpressionWriter final : public ExpressionWriter {
   bool names_rows_;
 };
 
-const ResolvedExpression& skip_implicit_casts(const ResolvedExpression& expression) {
-  return expression.is_implicit_cast() ? skip_implicit_casts(*expression.arguments[0]) : expression;
-}
-
 // An array constructor takes such a value for a subarray only in a routine, or below cluster
 // version 5. With a cast to the base type, its text has that meaning everywhere.
 bool is_array_domain(Type type) {
@@ -99,11 +95,11 @@ bool is_printed_as_call(const ResolvedExpression& expression) {
 ExpressionWriter::ExpressionWriter(StatementContext& context, SqlStyle style)
     : context_(context),
       style_(style),
-      search_path_(context, style >= SqlStyle::portable
+      search_path_(context, style == SqlStyle::portable
                                 ? IdentityChange{.search_path = SearchPath()}
                                 : IdentityChange{}),
       default_settings_(context.evaluation->uses_default_settings,
-                        style >= SqlStyle::portable || context.evaluation->uses_default_settings) {}
+                        style == SqlStyle::portable || context.evaluation->uses_default_settings) {}
 
 void ExpressionWriter::start_line(int offset) {
   // Deeper levels are not indented further, which keeps the size of the text linear.
@@ -278,9 +274,7 @@ void ExpressionWriter::write_operation(const ResolvedExpression& operation) {
 }
 
 void ExpressionWriter::write_array_comparison(const ResolvedExpression& comparison) {
-  const ResolvedExpression& array = style_ == SqlStyle::version_3
-                                        ? skip_implicit_casts(*comparison.arguments[1])
-                                        : *comparison.arguments[1];
+  const ResolvedExpression& array = *comparison.arguments[1];
   write_operand(comparison, 0);
   write_text(" ", comparison.get_overload().name,
              comparison.kind == ResolvedKind::any_element ? " ANY (" : " ALL (");
@@ -302,7 +296,7 @@ bool ExpressionWriter::write_literal(const ResolvedExpression& constant) {
     write_text(constant.value.get_bool() ? "true" : "false");
     return true;
   }
-  const bool prints_oid = style_ >= SqlStyle::portable && type.is(types::regclass);
+  const bool prints_oid = style_ == SqlStyle::portable && type.is(types::regclass);
   const std::string text =
       format_value(constant.value, prints_oid ? types::oid : type, *context_.evaluation);
   const bool is_number =
@@ -314,12 +308,12 @@ bool ExpressionWriter::write_literal(const ResolvedExpression& constant) {
 
 void ExpressionWriter::write_cast(const ResolvedExpression& cast, Casts casts) {
   const ResolvedExpression& operand = *cast.arguments[0];
-  if (cast.is_implicit_cast() && (casts == Casts::hidden || style_ == SqlStyle::version_3)) {
+  if (cast.is_implicit_cast() && casts == Casts::hidden) {
     return write_operand(cast, 0, Casts::hidden);
   }
   // PostgreSQL omits the literal's type even for an interval, which is then read with the modifier.
   const Type literal_type =
-      style_ >= SqlStyle::portable ? get_literal_input_type(cast.type) : cast.type.drop_typmod();
+      style_ == SqlStyle::portable ? get_literal_input_type(cast.type) : cast.type.drop_typmod();
   if (operand.is_constant() && operand.type == literal_type) {
     write_literal(operand);
   } else {

@@ -153,12 +153,10 @@ QueryPtr repair_join_aliases(const Relation& view, const Node& select, Statement
         throw_shifted_aliases();
       }
       // A correct view that was created after the drop is stored in the same way.
-      if (!stores_definitions_as_text(context)) {
-        spdlog::warn(
-            "a view keeps join aliases that an earlier release may have shifted; compare its "
-            "definition with its source: view={:?}",
-            view.name);
-      }
+      spdlog::warn(
+          "a view keeps join aliases that an earlier release may have shifted; compare its "
+          "definition with its source: view={:?}",
+          view.name);
       break;
     }
   }

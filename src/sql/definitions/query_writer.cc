@@ -70,7 +70,7 @@ void QueryWriter::start_clause(std::string_view keywords) {
 void QueryWriter::write_query(const ResolvedQuery& query, ResultNames result_names) {
   check_stack_space();
   const std::span<const Column> columns = result_names.columns;
-  if (!query.values.empty() && result_names.are_visible && style_ != SqlStyle::version_3 &&
+  if (!query.values.empty() && result_names.are_visible &&
       !std::ranges::equal(columns, query.get_columns().first(columns.size()), {}, &Column::name,
                           &NamedValue::name)) {
     return write_renamed_values(query, columns);
@@ -85,7 +85,7 @@ void QueryWriter::write_query(const ResolvedQuery& query, ResultNames result_nam
   } else if (query.set_operation) {
     const ScopedAssignment outer_indent(indent_, indent_ - level_indent);
     write_set_operation(*query.set_operation, result_names);
-  } else if (!query.values.empty() && query.column_count == 0 && style_ != SqlStyle::version_3) {
+  } else if (!query.values.empty() && query.column_count == 0) {
     // VALUES has no syntax for a row without columns.
     write_text(fmt::format(" SELECT FROM generate_series(1, {})", query.values.size()));
   } else if (!query.values.empty()) {
@@ -250,8 +250,7 @@ void QueryWriter::write_target_key(std::size_t target_index) {
   const bool is_repeated = std::ranges::any_of(
       std::span(query_->targets).first(target_index),
       [&](const NamedValue& target) { return are_equivalent(*target.value, key); });
-  if (target_index < query_->column_count &&
-      (is_repeated || query_->set_operation || style_ == SqlStyle::version_3)) {
+  if (target_index < query_->column_count && (is_repeated || query_->set_operation)) {
     return write_text(std::to_string(target_index + 1));
   }
   write_key(key);

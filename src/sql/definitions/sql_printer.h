@@ -20,8 +20,6 @@ enum class SqlStyle : std::uint8_t {
   pretty,
   // Means the same in every session.
   portable,
-  // Portable text as release 0.3 stores it: without implicit casts, and with OIDs for regclass.
-  version_3,
 };
 
 // `table` is the relation of `table_range`.

@@ -91,23 +91,14 @@ void reject_row_locators(const auto& tree) {
 
 }  // namespace
 
-bool stores_definitions_as_text(const StatementContext& context) {
-  return context.transaction->get_cluster_version() < ClusterVersion::v4;
-}
-
 AnalysisOptions make_definition_options(const StatementContext& context,
                                         std::string_view source_text) {
-  return {.source_text = source_text,
-          .literal_context = context.evaluation,
-          .uses_version_3_types = stores_definitions_as_text(context)};
+  return {.source_text = source_text, .literal_context = context.evaluation};
 }
 
 StoredDefinition store_expression(const ResolvedExpression& expression, const Relation& table,
                                   StatementContext& context) {
   reject_row_locators(expression);
-  if (stores_definitions_as_text(context)) {
-    return {write_expression_text(expression, table, context)};
-  }
   StoredDefinition definition = encode_header({collect_references(expression, table)});
   append_encoded_tree(definition.bytes, expression, context);
   return definition;
@@ -118,10 +109,6 @@ StoredDefinition store_references(std::vector<ObjectReference> references) {
 }
 
 void store_view_query(Relation& view, const ResolvedQuery& query, StatementContext& context) {
-  if (stores_definitions_as_text(context)) {
-    reject_row_locators(query);
-    return write_view_text(view, query, context);
-  }
   view.view_text_dependencies.clear();
   view.view_query = store_query(query, context);
 }

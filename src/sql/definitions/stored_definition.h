@@ -8,14 +8,10 @@
 
 namespace quorate::sql {
 
-// True below cluster version 4.
-[[nodiscard]] bool stores_definitions_as_text(const StatementContext& context);
-
 // For the analysis of a definition that context.transaction will store.
 [[nodiscard]] AnalysisOptions make_definition_options(const StatementContext& context,
                                                       std::string_view source_text);
 
-// Below cluster version 4, both store text, and throw 55000 if no text has the tree's meaning.
 [[nodiscard]] StoredDefinition store_expression(const ResolvedExpression& expression,
                                                 const Relation& table, StatementContext& context);
 // A definition without a tree, which serves only list_references().
@@ -61,7 +57,6 @@ struct LoadedDefinition {
 }
 
 // Gives `text`, which belongs to `relation`, the meaning `loaded` whatever names change later.
-// Precondition: below cluster version 4, `loaded` is not an error.
 void replace_text_definition(Relation& relation, StoredDefinition& text,
                              const LoadedDefinition& loaded, StatementContext& context);
 

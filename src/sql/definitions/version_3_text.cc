@@ -8,15 +8,11 @@
 
 #include "sql/analysis/analysis.h"
 #include "sql/analysis/bound_names.h"
-#include "sql/analysis/tree_codec.h"
-#include "sql/analysis/tree_traversal.h"
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/catalog/version_3_system_tables.h"
 #include "sql/context/identity_scope.h"
 #include "sql/definitions/join_alias_repair.h"
-#include "sql/definitions/sql_printer.h"
-#include "sql/definitions/stored_definition.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
 #include "sql/types/catalog_types.h"
@@ -207,120 +203,6 @@ const Node* unwrap_view_query(const Node* query) {
   return is_wrapper ? unwrap_view_query(source.subquery) : query;
 }
 
-bool is_version_4_function(const FunctionDefinition& function) {
-  return function.min_cluster_version >= ClusterVersion::v4 ||
-         function.name == "pg_blocking_pids" ||
-         function.name == "pg_isolation_test_session_is_blocked" ||
-         (function.name == "pg_get_ruledef" && function.parameter_types.size() == 2);
-}
-
-bool has_version_4_encoding(const ResolvedExpression& call) {
-  const std::string& name = call.get_overload().name;
-  if ((!name.starts_with("convert_") && name != "length") || call.arguments.size() != 2 ||
-      !call.arguments[1]->type.is(types::name) || !call.arguments[1]->is_constant() ||
-      call.arguments[1]->value.is_null()) {
-    return false;
-  }
-  const std::string encoding = convert_to_lower_case(call.arguments[1]->value.get_string());
-  return encoding != "utf8" && encoding != "utf-8" && encoding != "unicode";
-}
-
-bool reject_version_4_call(const ResolvedExpression& node, std::size_t /*depth*/) {
-  if (node.call != nullptr && is_version_4_function(node.get_overload())) {
-    throw_sql_error(SqlState::undefined_function, "that release lacks function {}",
-                    node.get_overload().name);
-  }
-  if (node.call != nullptr && has_version_4_encoding(node)) {
-    throw_sql_error(SqlState::undefined_object, "that release lacks encoding \"{}\"",
-                    node.arguments[1]->value.get_string());
-  }
-  if (is_array_of_arrays(node) ||
-      (node.kind == ResolvedKind::subscript && node.arguments.size() > 2) ||
-      (node.kind == ResolvedKind::slice && node.arguments.size() > 3) ||
-      (node.kind == ResolvedKind::subquery &&
-       node.get_variant<SubqueryForm>() == SubqueryForm::array &&
-       node.query->targets[0].value->type.is(node.type))) {
-    throw_sql_error(SqlState::undefined_object, "that release lacks multidimensional arrays");
-  }
-  if (get_descriptor(node.type).min_cluster_version >= ClusterVersion::v4) {
-    throw_sql_error(SqlState::undefined_object, "that release lacks type {}",
-                    format_type(node.type));
-  }
-  return true;
-}
-
-// Throws for what release 0.3 resolves differently or refuses.
-class Version4FeatureCheck final : public TreeVisitor {
- public:
-  bool visit_expression(const ResolvedExpression& node, std::size_t depth) override {
-    return reject_version_4_call(node, depth);
-  }
-  void visit_query(const ResolvedQuery& query) override {
-    if (std::ranges::any_of(query.group_by, [](const GroupingElement& element) {
-          return element.kind > GroupingElement::Kind::list;
-        })) {
-      check_keys(query, query.group_by);
-    }
-  }
-
- private:
-  static void check_keys(const ResolvedQuery& query, std::span<const GroupingElement> elements) {
-    const auto is_variable = [](const ResolvedExpression& node, std::size_t /*depth*/) {
-      return node.reads_range() || node.kind == ResolvedKind::subquery ||
-             node.kind == ResolvedKind::value_function ||
-             (node.call != nullptr &&
-              node.get_overload().options.volatility != Volatility::immutable);
-    };
-    for (const GroupingElement& element : elements) {
-      if (element.kind == GroupingElement::Kind::key &&
-          !contains_node(*query.targets[element.target_index].value, is_variable)) {
-        throw SqlError(SqlState::grouping_error,
-                       "that release lacks constant keys of grouping sets");
-      }
-      check_keys(query, element.elements);
-    }
-  }
-};
-
-SqlError make_upgrade_error(const Relation& owner) {
-  return {SqlState::object_not_in_prerequisite_state,
-          fmt::format("{} \"{}\" cannot have this definition until every node is upgraded",
-                      owner.get_kind_name(), owner.name)};
-}
-
-// `resolve_text` returns a pointer to a tree.
-void require_same_tree(const auto& tree, const auto& resolve_text, const Relation& owner,
-                       std::string_view text) {
-  std::string problem = "has another meaning";
-  try {
-    Version4FeatureCheck check;
-    walk_tree(tree, check);
-    if (encode_canonical_tree(*resolve_text()) == encode_canonical_tree(tree)) {
-      return;
-    }
-  } catch (const SqlError& error) {
-    if (!is_definition_error(error)) {
-      throw;
-    }
-    problem = "is invalid: " + error.message;
-  }
-  throw make_upgrade_error(owner).with_detail(
-      fmt::format("Release 0.3 needs it as text, but {} {}.", text, problem));
-}
-
-// Throws 55000 if release 0.3 lacks `relation`.
-ColumnIndex count_version_3_columns(const Relation& relation, const Relation& view) {
-  ColumnIndex count = 0;
-  for (std::size_t index = 0; index < relation.columns.size(); ++index) {
-    count += relation.kind != RelationKind::virtual_table || is_version_3_column(relation, index);
-  }
-  if (count == 0 && relation.kind == RelationKind::virtual_table) {
-    throw make_upgrade_error(view).with_detail(
-        fmt::format("Release 0.3 lacks relation \"{}\".", relation.name));
-  }
-  return count;
-}
-
 }  // namespace
 
 ResolvedPtr resolve_expression_text(std::string_view text, const Relation& table,
@@ -346,30 +228,6 @@ QueryPtr resolve_view_text(const Relation& view, StatementContext& context) {
                     query->column_count, view.columns.size());
   }
   return query;
-}
-
-std::string write_expression_text(const ResolvedExpression& expression, const Relation& table,
-                                  StatementContext& context) {
-  std::string text = print_expression(expression, table, context, SqlStyle::version_3);
-  require_same_tree(
-      expression, [&] { return resolve_expression_text(text, table, expression.type, context); },
-      table, text);
-  return text;
-}
-
-void write_view_text(Relation& view, const ResolvedQuery& query, StatementContext& context) {
-  view.view_query = {print_query(query, view.columns, context, SqlStyle::version_3)};
-  std::vector<ViewDependency>& dependencies = view.view_text_dependencies = {};
-  // A relation precedes its columns.
-  for (const auto& [oid, column] : collect_references(query)) {
-    if (column) {
-      dependencies.back().read_columns.push_back(*column);
-    } else if (const Relation* relation = context.catalog->find_relation(oid)) {
-      dependencies.push_back({oid, count_version_3_columns(*relation, view)});
-    }
-  }
-  require_same_tree(
-      query, [&] { return resolve_view_text(view, context); }, view, view.view_query.bytes);
 }
 
 std::vector<ObjectReference> list_unresolved_references(

@@ -1,8 +1,7 @@
 #pragma once
 
-// Definitions as SQL text. Release 0.3 reads and writes nothing else, so they are needed until the
-// cluster has reached version 4 and converted them. Relations and enums are schema-qualified in the
-// text, and regclass constants are OIDs.
+// Reads the definitions that releases up to 0.3 stored as SQL text, until they are converted.
+// Relations and enums are schema-qualified in the text, and regclass constants are OIDs.
 
 #include <span>
 #include <string>
@@ -19,11 +18,6 @@ namespace quorate::sql {
                                                   StatementContext& context);
 // Throws 42P17 if the text names other columns than its author did.
 [[nodiscard]] QueryPtr resolve_view_text(const Relation& view, StatementContext& context);
-
-// Both throw 55000 unless the text resolves to the same tree again.
-[[nodiscard]] std::string write_expression_text(const ResolvedExpression& expression,
-                                                const Relation& table, StatementContext& context);
-void write_view_text(Relation& view, const ResolvedQuery& query, StatementContext& context);
 
 // The objects of `dependencies` and of the text's regclass constants, in ascending order.
 [[nodiscard]] std::vector<ObjectReference> list_unresolved_references(

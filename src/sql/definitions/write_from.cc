@@ -52,7 +52,7 @@ void QueryWriter::write_from_item(const FromItem& item) {
 std::string QueryWriter::write_relation_name(Oid oid) {
   const Catalog& catalog = *context_.catalog;
   const Relation& relation = catalog.get_relation(oid);
-  if (style_ >= SqlStyle::portable ||
+  if (style_ == SqlStyle::portable ||
       catalog.find_class_oid({{}, relation.name}, context_.search_path) != oid ||
       std::ranges::count(common_tables_, relation.name, &CommonTableDefinition::name) > 0) {
     write_text(quote_identifier(catalog.get_schema(relation.schema_oid).name), ".");

@@ -151,7 +151,7 @@ Value SubqueryRunner::compute_value() {
     if (const Type type = subquery_.outputs[0]->type.get_base_type();
         get_stacked_type(type).is(type)) {
       std::ranges::for_each(elements, require_stackable_array);
-      return stack_arrays(elements, *instance_.get_context().evaluation);
+      return stack_arrays(elements);
     }
     return Value::from_array(std::move(elements));
   }

@@ -26,7 +26,6 @@ class UnavailableCatalog : public TypeCatalog {
                                                    std::string_view) const override {
     throw WorkerRefusalError();
   }
-  [[nodiscard]] bool is_below_version_4() const override { throw WorkerRefusalError(); }
   [[nodiscard]] bool has_builtin_function(Oid) const override { throw WorkerRefusalError(); }
 };
 

@@ -198,7 +198,7 @@ Value evaluate_element_update(const Expression& expression, Frame& frame) {
   const bool has_several = arguments[1].get_kind() == ValueKind::array;
   return replace_array_element(
       arguments[0], has_several ? arguments[1].get_elements() : std::span(&arguments[1], 1),
-      arguments[2], *frame.evaluation);
+      arguments[2]);
 }
 
 Value evaluate_array_comparison(const Expression& expression, Frame& frame) {
@@ -307,7 +307,7 @@ Value compute_operation(const Expression& expression, Frame& frame) {
     case ExpressionKind::array_constructor:
       return Value::from_array(evaluate_arguments(expression, frame));
     case ExpressionKind::array_stack:
-      return stack_arrays(evaluate_arguments(expression, frame), *frame.evaluation);
+      return stack_arrays(evaluate_arguments(expression, frame));
     case ExpressionKind::row_constructor:
       return Value::from_record(evaluate_arguments(expression, frame), expression.record_shape);
     case ExpressionKind::field_selection:

@@ -189,7 +189,7 @@ Value fill_array(const FunctionCall& call) {
           numbers.get_elements()[index++].get_integer();
     }
   }
-  check_dimension_count(dimensions.size(), call.context);
+  check_dimension_count(dimensions.size());
   return Value::from_array(std::vector<Value>(count_array_elements(dimensions), call[0]),
                            dimensions);
 }
@@ -211,13 +211,13 @@ class StackAccumulator final : public Accumulator {
  public:
   void add_row(const FunctionCall& call) override {
     require_stackable_array(call[0]);
-    check_dimension_count(call[0].list_dimensions().size() + 1, call.context);
+    check_dimension_count(call[0].list_dimensions().size() + 1);
     heap_size_ += sizeof(Value) + call[0].get_heap_size();
     check_value_size(heap_size_);
     arrays_.push_back(call[0]);
   }
   [[nodiscard]] Value get_result() const override {
-    return arrays_.empty() ? Value() : stack_arrays(arrays_, {});
+    return arrays_.empty() ? Value() : stack_arrays(arrays_);
   }
   [[nodiscard]] std::size_t get_heap_size() const override { return heap_size_; }
 

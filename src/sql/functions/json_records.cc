@@ -54,7 +54,7 @@ Value convert_array(std::string_view array, Type element_type, const EvaluationC
                            ? convert_array(child.value, element_type, context, dimension_count + 1)
                            : convert_json(child.value, element_type, {}, context));
   }
-  return is_nested ? stack_arrays(elements, context) : Value::from_array(std::move(elements));
+  return is_nested ? stack_arrays(elements) : Value::from_array(std::move(elements));
 }
 
 Value convert_json(std::string_view json, Type type, const Value& base,

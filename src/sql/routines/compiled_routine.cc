@@ -10,7 +10,6 @@
 
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/privileges.h"
-#include "sql/definitions/indexed_routines.h"
 #include "sql/expression/plan_node.h"
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/nodes.h"
@@ -114,23 +113,6 @@ bool has_handler(const Program& program, SqlState condition) {
   });
 }
 
-// Release 0.4.0 resolves the names of a standard body again at each call. Until the rules of
-// version 5 apply, so does this release for a routine whose results an index may store.
-bool is_binding_deferred(const Routine& routine, StatementContext& context) {
-  if (context.catalog->has_version_5_rules()) {
-    return false;
-  }
-  // These reads need no certification: a writer conflicts with its table's new index anyway.
-  const Catalog catalog(*context.catalog, nullptr);
-  for (const auto& [oid, table] : catalog.get_relations()) {
-    if (std::ranges::any_of(table->indexes, &Index::has_expressions)) {
-      const std::vector<const Routine*> routines = list_indexed_routines(catalog, context);
-      return std::ranges::count(routines, routine.oid, &Routine::oid) > 0;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_types,
@@ -174,10 +156,8 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
     }
     ++index;
   }
-  // Earlier releases resolve declarations in the caller's path, and an index may store the results.
   if (RoutineRuntime& runtime = RoutineRuntime::from_context(*context.evaluation);
-      routine.language == RoutineLanguage::plpgsql && runtime.host->has_own_settings(routine) &&
-      context.catalog->has_version_5_rules()) {
+      routine.language == RoutineLanguage::plpgsql && runtime.host->has_own_settings(routine)) {
     run_as_routine(runtime, routine, [&] { resolve_types(trigger, context); });
   } else {
     resolve_types(trigger, context);
@@ -255,19 +235,13 @@ void CompiledRoutine::resolve_types(const TriggerCall* trigger, StatementContext
   }
 }
 
-std::shared_ptr<const BoundNames> CompiledRoutine::find_effective_names(
-    StatementContext& context) const {
-  return bound_names != nullptr && !is_binding_deferred(routine, context) ? bound_names : nullptr;
-}
-
 const PreparedPointer& CompiledRoutine::add_prepared_fragment(FragmentIndex index,
                                                               std::span<const Value> values,
                                                               bool allows_expression,
                                                               StatementContext& context) {
   auto prepared = boost::make_local_shared<PreparedFragment>(
       program.fragments[index],
-      VariableSet{variable_types, values, program.name_conflict, &transition_tables,
-                  find_effective_names(context)},
+      VariableSet{variable_types, values, program.name_conflict, &transition_tables, bound_names},
       allows_expression, context);
   std::vector<PreparedPointer>& variants = prepared_fragments_[index];
   variants.resize(std::min(variants.size(), max_fragment_variant_count - 1));

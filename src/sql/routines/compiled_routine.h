@@ -35,9 +35,6 @@ class CompiledRoutine {
   // Parses the text of an EXECUTE, unless it equals the previous one.
   [[nodiscard]] std::shared_ptr<const Program> parse_dynamic_text(std::string_view text,
                                                                   std::size_t argument_count);
-  // bound_names, or null if a call must resolve the names again.
-  [[nodiscard]] std::shared_ptr<const BoundNames> find_effective_names(
-      StatementContext& context) const;
 
   Routine routine;
   ResolutionStamp stamp;

@@ -52,7 +52,7 @@ std::optional<AnalyzedStatement> RoutineRuntime::analyze_inlinable_body(
     return std::nullopt;
   }
   StatementVariables variables{.name_conflict = compiled.program.name_conflict,
-                               .bound_names = compiled.find_effective_names(context)};
+                               .bound_names = compiled.bound_names};
   for (const VariableUse& use : fragments[0].uses) {
     if (const auto match =
             std::ranges::find(use.matches, use.part_count, &VariableUse::Match::name_count);

@@ -188,7 +188,7 @@ void Activation::assign_part(Value& container, Type type, std::span<const Target
         position <= std::ssize(container.get_elements()) + 1) {
       container.set_element(position - 1, std::move(element));
     } else {
-      container = replace_array_element(container, positions, element, evaluation);
+      container = replace_array_element(container, positions, element);
     }
     return;
   }

@@ -45,7 +45,7 @@ struct LoginSnapshot {
 // Falls back to the last consistent prefix if the node is not synced and the request allows that.
 LoginSnapshot take_login_snapshot(Engine::State& engine, const StartupRequest& request,
                                   bool is_linearizable) try {
-  engine.upgrade_service.prepare_inherited_tables();
+  engine.upgrade_service.wait_until_prepared();
   std::optional<LoginSnapshot> snapshot;
   try {
     snapshot = {engine.transaction_manager.begin(

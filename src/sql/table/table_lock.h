@@ -63,8 +63,7 @@ inline void lock_committed_table(const StatementContext& context, const Relation
       committed_catalog ? committed_catalog->find_relation(table.oid) : nullptr;
   const bool is_table = committed != nullptr && committed->kind == RelationKind::table;
   // A schema change takes the table's key in mode `share`. lock_range() handles a new catalog.
-  if (!do_modes_conflict(mode, LockMode::share) &&
-      transaction.get_cluster_version() >= ClusterVersion::v4) {
+  if (!do_modes_conflict(mode, LockMode::share)) {
     std::ignore =
         transaction.get_locks().announce_table_use(make_referenced_table_key(table.oid), policy);
   }

@@ -45,15 +45,11 @@ void copy_selection(std::span<const Value> elements, std::span<const ArrayDimens
 
 }  // namespace
 
-void check_dimension_count(std::size_t dimension_count, const EvaluationContext& context) {
+void check_dimension_count(std::size_t dimension_count) {
   if (dimension_count > max_array_dimension_count) {
     throw_sql_error(SqlState::program_limit_exceeded,
                     "number of array dimensions ({}) exceeds the maximum allowed ({})",
                     dimension_count, max_array_dimension_count);
-  }
-  if (dimension_count > 1 && context.catalog != nullptr && context.catalog->is_below_version_4()) {
-    throw_sql_error(SqlState::object_not_in_prerequisite_state,
-                    "an array cannot have several dimensions until every node is upgraded");
   }
 }
 
@@ -86,7 +82,7 @@ std::string format_dimensions(std::span<const ArrayDimension> dimensions) {
   return text;
 }
 
-Value stack_arrays(std::span<const Value> arrays, const EvaluationContext& context) {
+Value stack_arrays(std::span<const Value> arrays) {
   std::vector<ArrayDimension> dimensions = (arrays.empty() ? Value() : arrays[0]).list_dimensions();
   if (std::ranges::any_of(
           arrays, [&](const Value& array) { return array.list_dimensions() != dimensions; })) {
@@ -97,7 +93,7 @@ Value stack_arrays(std::span<const Value> arrays, const EvaluationContext& conte
     return Value::from_array({});
   }
   dimensions.insert(dimensions.begin(), {.length = std::ssize(arrays)});
-  check_dimension_count(dimensions.size(), context);
+  check_dimension_count(dimensions.size());
   check_value_size(count_array_elements(dimensions) * sizeof(Value));
   std::vector<Value> elements;
   for (const Value& array : arrays) {
@@ -148,7 +144,7 @@ Value slice_array(const Value& array, std::span<const Value> bounds) {
 }
 
 Value replace_array_element(const Value& array, std::span<const Value> subscripts,
-                            const Value& element, const EvaluationContext& context) {
+                            const Value& element) {
   if (std::ranges::any_of(subscripts, &Value::is_null)) {
     throw SqlError(SqlState::null_value_not_allowed,
                    "array subscript in assignment must not be null");
@@ -158,7 +154,7 @@ Value replace_array_element(const Value& array, std::span<const Value> subscript
       array.is_null() ? std::span<const Value>() : array.get_elements();
   std::int64_t old_offset = 0;
   if (dimensions.empty()) {
-    check_dimension_count(subscripts.size(), context);
+    check_dimension_count(subscripts.size());
     for (const Value& subscript : subscripts) {
       dimensions.push_back({subscript.get_integer(), 1});
     }

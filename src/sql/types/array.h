@@ -13,9 +13,8 @@ namespace quorate::sql {
 inline constexpr std::size_t max_array_dimension_count = 6;
 
 // Call it before making an array with more dimensions than its sources have. Throws 54000 above
-// the limit, and 55000 above 1 while a node of release 0.3, which cannot decode one, may be sent
-// it.
-void check_dimension_count(std::size_t dimension_count, const EvaluationContext& context);
+// the limit.
+void check_dimension_count(std::size_t dimension_count);
 // Throws 54000 if there are too many elements, or if an upper bound is not below 2^31 - 1.
 [[nodiscard]] std::size_t count_array_elements(std::span<const ArrayDimension> dimensions);
 // `array` may be NULL or empty.
@@ -25,7 +24,7 @@ void require_one_dimension(const Value& array, SqlState sqlstate = SqlState::arr
 
 // The array whose first dimension has `arrays`. Throws 2202E unless they have equal dimensions,
 // counting NULL as empty.
-[[nodiscard]] Value stack_arrays(std::span<const Value> arrays, const EvaluationContext& context);
+[[nodiscard]] Value stack_arrays(std::span<const Value> arrays);
 // Throws if `array` is NULL or empty, which array_agg() and ARRAY(query) do not accept.
 void require_stackable_array(const Value& array);
 
@@ -36,7 +35,7 @@ void require_stackable_array(const Value& array);
 
 // `array` may be NULL. Only an empty or one-dimensional one grows to include `subscripts`.
 [[nodiscard]] Value replace_array_element(const Value& array, std::span<const Value> subscripts,
-                                          const Value& element, const EvaluationContext& context);
+                                          const Value& element);
 
 // Calls `append_element` for each element. Around those of each dimension it appends `brackets`,
 // and between them a comma, or `outer_separator` in the first dimension.

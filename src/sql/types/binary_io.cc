@@ -103,7 +103,7 @@ void write_numeric(std::string& output, const Value& value) {
 Value read_array(std::string_view& input, Type array_type, const EvaluationContext& context) {
   const Type element_type = get_element_type(array_type);
   const auto dimension_count = read_integer<std::int32_t>(input);
-  check_dimension_count(static_cast<std::size_t>(std::max(dimension_count, 0)), context);
+  check_dimension_count(static_cast<std::size_t>(std::max(dimension_count, 0)));
   if (dimension_count < 0 || read_integer<std::uint32_t>(input) > 1) {
     throw_invalid_binary("invalid array header");
   }

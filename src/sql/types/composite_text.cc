@@ -26,10 +26,10 @@ class ArraySplitter {
   explicit ArraySplitter(std::string_view text) : text_(text), input_(text) {}
 
   // Returns the elements as strings or NULL.
-  Value split_elements(const EvaluationContext& context) {
+  Value split_elements() {
     std::vector<ArrayDimension> dimensions;
     while (consume_token('[')) {
-      check_dimension_count(dimensions.size() + 1, context);
+      check_dimension_count(dimensions.size() + 1);
       dimensions.push_back(consume_dimension());
     }
     if (!dimensions.empty()) {
@@ -38,7 +38,7 @@ class ArraySplitter {
     require_token('{');
     if (!consume_token('}')) {
       for (lengths_.resize(1); consume_token('{'); lengths_.push_back(0)) {
-        check_dimension_count(lengths_.size() + 1, context);
+        check_dimension_count(lengths_.size() + 1);
       }
       consume_subarray(0, true);
     }
@@ -179,7 +179,7 @@ Value parse_array_text(std::string_view text, Type array_type, const EvaluationC
     }
     return Value::from_array(std::move(elements), 0);
   }
-  const Value texts = ArraySplitter(text).split_elements(context);
+  const Value texts = ArraySplitter(text).split_elements();
   elements.reserve(texts.get_elements().size());
   for (const Value& element : texts.get_elements()) {
     elements.push_back(element.is_null()

@@ -57,8 +57,6 @@ class TypeCatalog {
   [[nodiscard]] virtual std::optional<Oid> find_object_oid(Type reference_type,
                                                            std::string_view schema_name,
                                                            std::string_view name) const = 0;
-  // Whether the cluster may still have a node of release 0.3.
-  [[nodiscard]] virtual bool is_below_version_4() const = 0;
   // Whether a function of postgresql_objects.h is implemented.
   [[nodiscard]] virtual bool has_builtin_function(Oid oid) const = 0;
 };

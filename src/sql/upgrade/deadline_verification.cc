@@ -40,12 +40,11 @@ DeadlineProgress make_initial_progress(Transaction& transaction, const Relation&
               transaction.read_commit_sequence_number(make_descriptor_key(table.oid))};
 }
 
-void change_duration(CatalogEditor& editor, const Relation& table, Duration duration,
-                     bool is_fenced) {
+void change_duration(CatalogEditor& editor, const Relation& table, Duration duration) {
   editor.change_ttl(table, {.old_ttl = table.expiry->duration, .new_ttl = duration});
   editor.edit_relation(table.oid, [&](Relation& edited) {
     edited.expiry->duration = duration;
-    set_ttl_fence(edited, is_fenced);
+    clear_ttl_fence(edited);
   });
 }
 
@@ -165,7 +164,7 @@ void resume_expiry(StatementContext& context, const Relation& table) {
     return;
   }
   CatalogEditor editor(context);
-  change_duration(editor, table, ttl, /*is_fenced=*/false);
+  change_duration(editor, table, ttl);
   editor.finish();
 }
 
@@ -180,8 +179,7 @@ void suspend_expiry(StatementContext& context, CatalogEditor& editor, const Rela
   }
   context.transaction->put(make_unverified_deadlines_key(table.oid),
                            encode(make_initial_progress(*context.transaction, table)));
-  change_duration(editor, table, suspended_ttl,
-                  /*is_fenced=*/context.transaction->get_cluster_version() < ClusterVersion::v4);
+  change_duration(editor, table, suspended_ttl);
 }
 
 void commit_deadline_step(StatementContext& context, std::string_view key, CommitHistory& history) {
@@ -197,7 +195,7 @@ void commit_deadline_step(StatementContext& context, std::string_view key, Commi
     if (table != nullptr && !table->column_rewrite &&
         std::ranges::count(table->referencing_table_oids, table->oid) > 0) {
       CatalogEditor editor(context);
-      editor.edit_relation(table->oid, [](Relation& edited) { set_ttl_fence(edited, false); });
+      editor.edit_relation(table->oid, clear_ttl_fence);
       editor.finish();
     }
     transaction.commit();

@@ -2,27 +2,43 @@
 
 #include <spdlog/spdlog.h>
 
+#include "sql/catalog/schema_session.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/ddl/online_change.h"
+#include "sql/ddl/provisional_index.h"
 #include "sql/definitions/stored_definition.h"
 
 namespace quorate::sql {
 
+ConversionProgress cancel_online_change(StatementContext& context, const Relation& table) {
+  // The removal replaces context.catalog, which owns `table`.
+  const Oid table_oid = table.oid;
+  const Oid pending_oid = table.list_pending_oids().front();
+  if (table.has_provisional_index(pending_oid)) {
+    drop_abandoned_index(SchemaSession::from_context(context).get_service(), table_oid,
+                         pending_oid);
+    return ConversionProgress::waiting;
+  }
+  spdlog::warn("cancelling an online schema change for the upgrade: table={:?} oid={}", table.name,
+               pending_oid);
+  remove_online_change(context, table_oid, pending_oid);
+  return ConversionProgress::committed;
+}
+
 ConversionProgress commit_conversion_step(StatementContext& context) {
   constexpr std::size_t max_relations_per_step = 100;
   std::vector<Oid> oids;
-  bool has_pending_table = false;
   for (const auto& [oid, relation] : context.catalog->get_relations()) {
     if (oids.size() == max_relations_per_step || !has_text_definition(*relation)) {
       continue;
     }
-    if (relation->list_pending_oids().empty()) {
-      oids.push_back(oid);
-    } else {
-      has_pending_table = true;
+    if (!relation->list_pending_oids().empty()) {
+      return cancel_online_change(context, *relation);
     }
+    oids.push_back(oid);
   }
   if (oids.empty()) {
-    return has_pending_table ? ConversionProgress::waiting : ConversionProgress::complete;
+    return ConversionProgress::complete;
   }
 
   CatalogEditor editor(context);

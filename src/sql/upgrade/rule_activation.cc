@@ -6,6 +6,7 @@
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/context/identity_scope.h"
 #include "sql/ddl/catalog_editor.h"
+#include "sql/definitions/dependency_graph.h"
 #include "sql/definitions/indexed_routines.h"
 #include "sql/definitions/name_mentions.h"
 #include "sql/definitions/stored_definition.h"
@@ -14,7 +15,7 @@
 namespace quorate::sql {
 namespace {
 
-// Whether `routine` has one of the forms whose result depends on has_version_5_rules().
+// Whether `routine` has one of the forms whose result release 0.4.0 computed differently.
 bool may_change_result(const Routine& routine) {
   const auto mentions_keyword = [&](std::string_view keyword) {
     return mentions_name(routine.body, keyword);
@@ -27,6 +28,23 @@ bool may_change_result(const Routine& routine) {
          (search_path != routine.settings.end() &&
           search_path->second.find("pg_catalog", 1) != std::string::npos) ||
          std::ranges::any_of(routine.parameters, is_polymorphic_type, &RoutineParameter::type);
+}
+
+// list_indexed_routines() does not follow a call through a view or a domain.
+bool may_change_entries(const Catalog& catalog, StatementContext& context) {
+  using Kind = DefinitionSite::Kind;
+  const DependencyGraph graph(catalog, context);
+  std::vector<const Routine*> routines;
+  bool has_indirect_call = false;
+  for (const auto& [oid, routine] : catalog.get_routines()) {
+    routines.push_back(routine.get());
+    for (const DefinitionSite& site : graph.find_dependents({oid})) {
+      has_indirect_call |= site.kind == Kind::view || site.kind == Kind::domain ||
+                           site.kind == Kind::domain_constraint;
+    }
+  }
+  return std::ranges::any_of(has_indirect_call ? routines : list_indexed_routines(catalog, context),
+                             [](const Routine* routine) { return may_change_result(*routine); });
 }
 
 // Release 0.3 rounded the argument of pg_size_pretty(numeric), and release 0.4 converted its text
@@ -60,16 +78,13 @@ ConversionProgress activate_rules(StatementContext& context) {
         continue;
       }
       if (!table->list_pending_oids().empty()) {
-        return ConversionProgress::waiting;
+        return cancel_online_change(context, *table);
       }
       index_oids.push_back(encoder.get_index().oid);
     }
   }
   // Otherwise the entries are as good as before, and stay in use during their verification.
-  const bool are_entries_outdated =
-      !index_oids.empty() &&
-      std::ranges::any_of(list_indexed_routines(old_catalog, context),
-                          [](const Routine* routine) { return may_change_result(*routine); });
+  const bool are_entries_outdated = !index_oids.empty() && may_change_entries(old_catalog, context);
   CatalogEditor editor(context);
   for (const Oid index_oid : index_oids) {
     const Relation& table = *old_catalog.find_table_of_index(index_oid);
@@ -99,7 +114,7 @@ bool has_unverified_entries(StatementContext& context, Oid index_oid) {
 }  // namespace
 
 ConversionProgress commit_activation_step(StatementContext& context) {
-  if (!context.catalog->has_version_5_rules()) {
+  if (!context.catalog->get_header().has_version_5_rules) {
     return activate_rules(context);
   }
   std::vector<Oid> index_oids = context.catalog->get_header().unverified_index_oids;

@@ -1,9 +1,8 @@
 #include "sql/upgrade/upgrade_service.h"
 
-#include <condition_variable>
-#include <mutex>
+#include <algorithm>
+#include <utility>
 
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
@@ -14,6 +13,7 @@
 #include "sql/catalog/standalone_context.h"
 #include "sql/catalog/upgrade_keys.h"
 #include "sql/context/identity_scope.h"
+#include "sql/definitions/stored_definition.h"
 #include "sql/types/logged_error.h"
 #include "sql/upgrade/deadline_verification.h"
 #include "sql/upgrade/definition_conversion.h"
@@ -32,12 +32,10 @@ constexpr Duration retry_delay = std::chrono::seconds(1);
 constexpr Duration idle_delay = std::chrono::seconds(5);
 constexpr Duration error_delay = std::chrono::seconds(30);
 
-// Returns false if the thread must stop.
-bool sleep_unless_stopped(Duration duration, const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop_token, duration, [] { return false; });
-  return !stop_token.stop_requested();
+bool is_catalog_prepared(Transaction& transaction, const Catalog& catalog) {
+  return transaction.contains(upgrade_prepared_key) && catalog.get_header().has_version_5_rules &&
+         std::ranges::none_of(catalog.get_relations(),
+                              [](const auto& entry) { return has_text_definition(*entry.second); });
 }
 
 std::function<void()> make_interrupt_check(const std::stop_token& stop_token) {
@@ -72,7 +70,6 @@ void run_unless_suspended(const std::string& job_name, const StatementContext& c
 
 struct UpgradeService::CatalogJob {
   std::string name;
-  ClusterVersion min_cluster_version;
   ConversionProgress (*commit_step)(StatementContext&);
   std::string_view completion_message;
   bool is_complete = false;
@@ -81,58 +78,63 @@ struct UpgradeService::CatalogJob {
 UpgradeService::UpgradeService(SchemaService& schema_service, const FunctionRegistry& functions)
     : schema_service_(schema_service),
       functions_(functions),
-      thread_([this](const std::stop_token& stop_token) { verify_inherited_tables(stop_token); }) {}
+      thread_([this](const std::stop_token& stop_token) { run_jobs(stop_token); }) {}
 
-void UpgradeService::prepare_inherited_tables() {
-  while (!is_prepared_) {
+void UpgradeService::wait_until_prepared() {
+  for (; !is_prepared_; sleep_for(poll_interval)) {
     Transaction transaction =
         schema_service_.get_transaction_manager().begin({.allows_stale_reads = true});
-    if (transaction.contains(upgrade_prepared_key)) {
-      is_prepared_ = true;
-      return;
-    }
     if (!read_catalog_header(transaction)) {
       return;
     }
-    if (is_preparing_.exchange(true)) {
-      sleep_for(poll_interval);
-      continue;
+    if (is_catalog_prepared(transaction, *schema_service_.get_catalog(transaction))) {
+      is_prepared_ = true;
+      return;
     }
-    const absl::Cleanup end_step = [this] { is_preparing_ = false; };
-    try {
-      StandaloneContext standalone(schema_service_, nullptr);
-      standalone.context.transaction = &transaction;
-      standalone.session.refresh_catalog();
-      commit_preparation_step(standalone.context);
-    } catch (const ConflictError&) {
-      sleep_for(poll_interval);
+    transaction.check_primary();
+    // The next session makes the thread try again. This one is not authenticated yet.
+    if (has_failed_step_.exchange(false)) {
+      throw SqlError(SqlState::cannot_connect_now,
+                     "the catalog of an earlier release cannot be converted; see the node's log");
     }
+    const std::lock_guard lock(mutex_);
+    is_step_requested_ = true;
+    step_requested_.notify_one();
   }
 }
 
-void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) {
-  CatalogJob conversion{"convert-definitions", ClusterVersion::v4, commit_conversion_step,
+bool UpgradeService::sleep_between_steps(Duration duration, const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  step_requested_.wait_for(lock, stop_token, duration, [this] { return is_step_requested_; });
+  is_step_requested_ = false;
+  return !stop_token.stop_requested();
+}
+
+void UpgradeService::run_jobs(const std::stop_token& stop_token) {
+  CatalogJob conversion{"convert-definitions", commit_conversion_step,
                         "no definition is left to convert after an upgrade"};
-  CatalogJob activation{"activate-rules", ClusterVersion::v5, commit_activation_step,
+  CatalogJob activation{"activate-rules", commit_activation_step,
                         "every index follows the rules of cluster version 5"};
   set_thread_name("upgrade");
   CommitHistory history(schema_service_.get_transaction_manager());
   std::size_t failure_count = 0;
   bool has_logged_completion = false;
-  for (Duration delay = initial_delay; sleep_unless_stopped(delay, stop_token);) {
+  for (Duration delay = initial_delay; sleep_between_steps(delay, stop_token);) {
     const MonotonicTime start_time = SystemClock().get_monotonic_time();
+    has_failed_step_ = false;
     try {
-      prepare_inherited_tables();
-      if (!is_prepared_) {
+      if (Transaction transaction = schema_service_.get_transaction_manager().begin();
+          !read_catalog_header(transaction)) {
         continue;
       }
-      if (run_catalog_step(conversion, stop_token) || run_catalog_step(activation, stop_token) ||
+      if (run_preparation_step() || run_catalog_step(conversion, stop_token) ||
+          run_catalog_step(activation, stop_token) ||
           commit_verification_step(history, failure_count, stop_token)) {
         delay = std::min(SystemClock().get_monotonic_time() - start_time, retry_delay);
         continue;
       }
       // An online rewrite can make an index with duplicates unverified again.
-      delay = conversion.is_complete && activation.is_complete ? idle_delay : retry_delay;
+      delay = activation.is_complete ? idle_delay : retry_delay;
       if (!std::exchange(has_logged_completion, true)) {
         spdlog::info("no table is left to verify after an upgrade");
       }
@@ -141,10 +143,23 @@ void UpgradeService::verify_inherited_tables(const std::stop_token& stop_token) 
       delay = retry_delay;
     } catch (const std::exception& error) {
       spdlog::warn("cannot verify an inherited table: error={:?}", format_logged_error(error));
+      has_failed_step_ = true;
       ++failure_count;
       delay = error_delay;
     }
   }
+}
+
+bool UpgradeService::run_preparation_step() {
+  Transaction transaction = schema_service_.get_transaction_manager().begin();
+  if (transaction.contains(upgrade_prepared_key)) {
+    return false;
+  }
+  StandaloneContext standalone(schema_service_, nullptr);
+  standalone.context.transaction = &transaction;
+  standalone.session.refresh_catalog();
+  commit_preparation_step(standalone.context);
+  return true;
 }
 
 bool UpgradeService::run_catalog_step(CatalogJob& job, const std::stop_token& stop_token) {
@@ -152,9 +167,6 @@ bool UpgradeService::run_catalog_step(CatalogJob& job, const std::stop_token& st
     return false;
   }
   Transaction transaction = schema_service_.get_transaction_manager().begin();
-  if (transaction.get_cluster_version() < job.min_cluster_version) {
-    return false;
-  }
   StandaloneContext standalone(schema_service_, make_interrupt_check(stop_token));
   standalone.context.transaction = &transaction;
   standalone.context.functions = &functions_;

@@ -380,8 +380,7 @@ KeyInterval ImplicitLocks::find_read_interval(std::string_view key) const {
 std::vector<LockMode> ImplicitLocks::choose_interval_modes(const ConflictHistory& history) const {
   const WriteIndex& index = transaction_.writes.get_index();
   if (history.abort_count >= min_covering_abort_count ||
-      index.estimate_key_count() >= min_large_key_count ||
-      transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+      index.estimate_key_count() >= min_large_key_count) {
     return {};
   }
   std::vector<LockMode> modes;

@@ -25,8 +25,7 @@ std::size_t get_max_written_key_size(std::size_t table_size) {
 bool ReferenceLocks::submit_request(bool includes_writes) {
   // At READ COMMITTED, the statement itself locks these keys.
   if (transaction_.isolation_level == IsolationLevel::read_committed ||
-      locks_.size() >= max_request_count ||
-      transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+      locks_.size() >= max_request_count) {
     return false;
   }
   const Progress previous_progress = progress_;

@@ -651,8 +651,7 @@ void TransactionLocks::exclude_table_writers(std::vector<std::string> keys,
     return (entry != writer_exclusions_.end() && entry->second.handle != nullptr) ||
            is_uncommitted_key(key);
   });
-  // READ COMMITTED takes no locks below version 4.
-  if (keys.empty() || transaction_.services.channel->get_cluster_version() < ClusterVersion::v4) {
+  if (keys.empty()) {
     return;
   }
   std::shared_ptr<LockHandle> handle;

@@ -124,12 +124,5 @@ TEST_F(ReadCommittedTest, WriteBeforeBeginIsCertified) {
   EXPECT_THAT(client.run_query("TABLE t; COMMIT"), EndsWith("E(40001) Z(I)"));
 }
 
-TEST_F(ReadCommittedTest, ClusterOfAnEarlierVersionKeepsOneSnapshot) {
-  node.database.set_cluster_version(ClusterVersion::v3);
-  client.run_query("BEGIN; SELECT 1");
-  commit_change("DELETE FROM t");
-  EXPECT_EQ(client.run_query("SELECT count(*) FROM t"), "T D(2) C(SELECT 1) Z(T)");
-}
-
 }  // namespace
 }  // namespace quorate::pgwire
