@@ -12,8 +12,9 @@ from outcomes import poll_until
 from sql_workloads import load_keyed_rows
 
 # The oldest release whose nodes can run beside those of this one.
-PREVIOUS_RELEASE = 3
-COMPATIBLE_RELEASES = [PREVIOUS_RELEASE, 4]
+PREVIOUS_RELEASE = 5
+# The last release that stores definitions as SQL text.
+LAST_TEXT_RELEASE = 3
 LATEST_CLUSTER_VERSION = 6
 MAX_LOAD_COUNT = 8
 
@@ -24,9 +25,16 @@ def start_stopped_nodes(cluster, release=None):
     command = [binary_directory / "quorate", "dev", "up", "--directory", cluster.directory]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 0, result.stdout + result.stderr
-    # The precondition of a rolling upgrade.
-    if release in COMPATIBLE_RELEASES:
+    # Earlier releases do not always report or raise the version.
+    if release is not None and release >= LAST_TEXT_RELEASE:
         wait_for_version(cluster, release)
+
+
+def back_up_with_release(cluster, release, directory, node=0):
+    command = [get_release_directory(release) / "quorate", "backup", "--directory", directory]
+    command += ["--config", cluster.config_path, "--node", cluster.nodes[node]["name"]]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def start_release(start_cluster, release, **options):
@@ -51,7 +59,7 @@ def wait_for_latest_version(cluster):
 
 
 def upgrade_nodes(cluster, nodes):
-    """Restarts `nodes` of one of COMPATIBLE_RELEASES on this release, one at a time."""
+    """Restarts `nodes` of PREVIOUS_RELEASE on this release, one at a time."""
     for node in nodes:
         restart_until_synced(cluster, node)
     if len(nodes) == len(cluster.nodes):
@@ -76,7 +84,7 @@ def wait_for_log_message(cluster, node, message):
 
 
 def wait_until_verified(cluster, node=0):
-    """Also accepts the message with which PREVIOUS_RELEASE ends its own pass."""
+    """Also accepts the message with which release 0.3.0 ends its own pass."""
     wait_for_log_message(cluster, node, "no table is left")
 
 

@@ -20,7 +20,7 @@ from node_operations import (
     wait_until_synced,
 )
 from outcomes import SUCCESS, fetch_value, poll_until
-from release_upgrades import PREVIOUS_RELEASE, start_release, start_stopped_nodes
+from release_upgrades import LAST_TEXT_RELEASE, start_release, start_stopped_nodes
 
 PROGRAM = BINARY_DIRECTORY / "quorate"
 
@@ -86,7 +86,7 @@ def test_resumed_backup_is_incomplete_until_it_has_caught_up(start_cluster, tmp_
 
 
 def test_declined_salvage_keeps_directory_of_earlier_release(start_cluster, tmp_path):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, node_count=1)
     cluster.execute_setup("CREATE TABLE t AS SELECT 1 id")
     cluster.run_dev("down")
     options = ["--node", "east-1", "--confirm", "no", "--salvage", tmp_path / "report"]
@@ -94,7 +94,7 @@ def test_declined_salvage_keeps_directory_of_earlier_release(start_cluster, tmp_
     result = run_command(cluster, "recover", *options, check=False)
 
     assert "nothing was changed" in result.stderr
-    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    start_stopped_nodes(cluster, LAST_TEXT_RELEASE)
     assert fetch_value(cluster.open_connection(), "TABLE t") == 1
 
 

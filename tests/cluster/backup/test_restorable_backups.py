@@ -20,7 +20,7 @@ from node_operations import (
     wait_for_state,
 )
 from outcomes import SUCCESS, fetch_value, poll_until
-from release_upgrades import start_release
+from release_upgrades import back_up_with_release, start_release, upgrade_with_full_stop
 from sql_workloads import create_wide_table, insert_wide_rows, load_keyed_rows
 
 
@@ -139,11 +139,12 @@ def test_archiver_continues_or_exits_after_authority_replacement(
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1
 
 
-def test_archiver_reads_from_nodes_of_the_first_release(start_cluster, tmp_path):
+def test_archiver_continues_a_backup_of_the_first_release(start_cluster, tmp_path):
     cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup("CREATE TABLE probe (id int PRIMARY KEY)")
-    run_command(cluster, "backup", "--directory", tmp_path / "backup")
+    back_up_with_release(cluster, 1, tmp_path / "backup")
     cluster.execute_setup("INSERT INTO probe VALUES (1)")
+    upgrade_with_full_stop(cluster)
     run_command(cluster, "archive", "--once", "--directory", tmp_path / "backup")
     restore_backup(cluster, tmp_path / "backup")
     assert fetch_value(cluster.open_connection(), "SELECT count(*) FROM probe") == 1

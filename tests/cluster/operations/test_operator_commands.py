@@ -128,7 +128,7 @@ def test_certs_create_reports_an_incomplete_certificate(start_cluster):
     run_command(cluster, "status")
 
 
-@pytest.mark.parametrize("release", [1, 2, 3, 4])
+@pytest.mark.parametrize("release", [1, 2, 3, 4, 5])
 def test_node_add_refuses_an_outdated_release(start_cluster, release):
     binary_directory = get_release_directory(release)
     cluster = start_cluster(memory_budget_mib=256)

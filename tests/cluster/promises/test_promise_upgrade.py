@@ -7,7 +7,7 @@ import promise_checks as checks
 import pytest
 from cluster import get_release_directory
 from promise_run import CLUSTER_SIZE, FEATURE_CHECKS, FEATURE_WORKLOADS, record_run
-from release_upgrades import COMPATIBLE_RELEASES
+from release_upgrades import PREVIOUS_RELEASE
 
 MINORITY_FAULT_NAMES = ["pause_minority", "kill_minority"]
 FAULT_NAMES = [
@@ -27,14 +27,13 @@ CHECKS = [
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the network emulator needs root")
-@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
-def test_features_hold_during_and_after_rolling_upgrade(tmp_path: Path, release: int) -> None:
+def test_features_hold_during_and_after_rolling_upgrade(tmp_path: Path) -> None:
     record = record_run(
         tmp_path,
         FAULT_NAMES,
         seed=1,
         is_long=True,
-        initial_binary_directory=get_release_directory(release),
+        initial_binary_directory=get_release_directory(PREVIOUS_RELEASE),
         workloads=[*FEATURE_WORKLOADS, "counter"],
     )
     violations = [violation for check in CHECKS for violation in list(check(record))[:5]]

@@ -4,7 +4,13 @@ import pytest
 from definition_samples import fetch_sorted_rows
 from outcomes import fetch_value
 from query_generator import QueryGenerator
-from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes, wait_until_converted
+from release_upgrades import (
+    LAST_TEXT_RELEASE,
+    PREVIOUS_RELEASE,
+    start_release,
+    upgrade_nodes,
+    upgrade_with_full_stop,
+)
 from sql_workloads import SET_LINEARIZABLE
 
 VIEWS_PER_SEED = 60
@@ -54,5 +60,13 @@ def test_views_keep_their_rows_in_a_rolling_upgrade(start_cluster):
     check_views(new, views)
     check_views(old, views)
     upgrade_nodes(cluster, [1, 2])
-    wait_until_converted(cluster)
     check_views(new, views)
+
+
+def test_views_keep_their_rows_when_their_text_is_converted(start_cluster):
+    generator = QueryGenerator(100)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, node_count=1)
+    connection = cluster.execute_setup(";".join(generator.generate_schema()))
+    views = create_random_views(connection, generator, "v")
+    upgrade_with_full_stop(cluster)
+    check_views(cluster.execute_setup(RENAMES), views)

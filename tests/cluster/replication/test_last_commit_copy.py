@@ -177,6 +177,7 @@ def test_rollback_is_detected_during_upgrade(start_cluster, tmp_path, is_log_evi
     drop_runtime_record(data_directory)
     for node in (0, 1):
         start_node(cluster, node, get_release_directory(PREVIOUS_RELEASE))
+        confirm_node(cluster, node)
     assert wait_until_synced(cluster, [0, 1], 60), cluster.get_states()
     if is_log_evicted:
         connection = cluster.open_connection(0)

@@ -85,13 +85,7 @@ def test_runtime_record_follows_its_node(create_cluster, tmp_path, tmpfs_directo
     [
         pytest.param([0], id="old_rolled_back_node"),
         pytest.param([1], id="old_stale_node"),
-        pytest.param(
-            [0, 1],
-            id="old_quorum",
-            marks=pytest.mark.known_bug(
-                "nodes of release 0.3.0 that are a quorum ask no other", strict=False
-            ),
-        ),
+        pytest.param([0, 1], id="old_quorum"),
     ],
 )
 def test_commit_survives_rollback_during_upgrade(start_cluster, tmp_path, old_nodes):

@@ -3,7 +3,7 @@
 import pytest
 from cluster import wait_until
 from outcomes import SUCCESS, fetch_value, try_execute
-from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes, wait_for_latest_version
+from release_upgrades import LAST_TEXT_RELEASE, start_release, upgrade_with_full_stop
 
 BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED"
 # A change through another node, a statement that must reflect it, and that statement's rows.
@@ -75,18 +75,11 @@ def test_upgrade_converts_role_defaults(start_cluster):
         return fetch_value(cluster.open_connection(), "SHOW default_transaction_isolation")
 
     set_default = "ALTER ROLE admin SET default_transaction_isolation = 'read committed'"
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE)
     cluster.execute_setup(set_default)
     assert read_default_level() == "read committed"
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     assert read_default_level() == "repeatable read"
-    # The other nodes must still be able to decode the role.
-    cluster.execute_setup(set_default)
-    assert (
-        fetch_value(cluster.open_connection(1), "SHOW transaction_isolation") == "repeatable read"
-    )
-    upgrade_nodes(cluster, [1, 2])
-    wait_for_latest_version(cluster)
     cluster.execute_setup("ALTER ROLE admin SET lock_timeout = '1min'")
     assert read_default_level() == "repeatable read"
     cluster.execute_setup(set_default)

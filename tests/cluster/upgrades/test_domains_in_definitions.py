@@ -1,14 +1,14 @@
-"""What release 0.4.0 stored keeps its result, and new calls change theirs only with version 5."""
+"""What release 0.4.0 stored keeps its result, although new calls have another."""
 
 from outcomes import fetch_value, try_execute
-from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
+from release_upgrades import start_release, upgrade_with_full_stop, wait_for_version_5_rules
 
 CALLS = "SELECT get_type_name(1::digit) || ' ' || array_ndims(ARRAY['{1}'::route]::text[])"
 FORMATTED_ROUTE = "[[1],[1]][[1]][[1]]1"
 WRITES = "UPDATE trips SET stops = '{2}'; DELETE FROM trips; INSERT INTO trips VALUES ('{1}')"
 
 
-def test_domain_rules_start_with_version_5(start_cluster):
+def test_stored_definitions_keep_their_domain_rules(start_cluster):
     cluster = start_release(start_cluster, 4)
     cluster.execute_setup(
         "CREATE DOMAIN digit AS int CHECK (VALUE < 10)",
@@ -24,12 +24,7 @@ def test_domain_rules_start_with_version_5(start_cluster):
         "CREATE INDEX ON trips (format_route(stops))",
         "INSERT INTO trips VALUES ('{1}')",
     )
-    upgrade_nodes(cluster, [0])
-    cluster.open_connection().execute(WRITES)
-    assert fetch_value(cluster.open_connection(), "SELECT format_route('{1}')") == FORMATTED_ROUTE
-    assert fetch_value(cluster.open_connection(), CALLS) == "integer 2"
-
-    upgrade_nodes(cluster, [1, 2])
+    upgrade_with_full_stop(cluster)
     wait_for_version_5_rules(cluster)
     connection = cluster.open_connection()
     connection.execute(WRITES)

@@ -3,13 +3,13 @@
 import pytest
 from node_operations import get_log_path, run_command
 from outcomes import SUCCESS, poll_until, try_execute
-from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
+from release_upgrades import start_release, upgrade_with_full_stop, wait_for_version_5_rules
 
 ROW_COUNT = 2000
 LOOKUP = "SELECT id FROM parcels WHERE compute_code(id) = 70"
 
 
-def start_with_outdated_entries(start_cluster, new_factor):
+def start_with_outdated_entries(start_cluster, new_factor, row_count=ROW_COUNT):
     """The function is falsely IMMUTABLE, which stands in for a result that a release changes."""
     cluster = start_release(start_cluster, 4, memory_budget_mib=256)
     cluster.execute_setup(
@@ -18,7 +18,7 @@ def start_with_outdated_entries(start_cluster, new_factor):
            AS 'BEGIN RETURN id * (SELECT factor FROM public.factors); END'""",
         "CREATE TABLE parcels (id int PRIMARY KEY)",
         "CREATE UNIQUE INDEX codes ON parcels (compute_code(id))",
-        f"INSERT INTO parcels SELECT generate_series(1, {ROW_COUNT})",
+        f"INSERT INTO parcels SELECT generate_series(1, {row_count})",
         f"UPDATE factors SET factor = {new_factor}",
     )
     assert uses_index(cluster)
@@ -30,9 +30,9 @@ def uses_index(cluster):
     return "codes" in str(cluster.try_execute(0, f"EXPLAIN {LOOKUP}").rows)
 
 
-def test_entries_are_corrected_once_every_node_is_upgraded(start_cluster):
+def test_entries_are_corrected_after_the_upgrade(start_cluster):
     cluster = start_with_outdated_entries(start_cluster, new_factor=10)
-    upgrade_nodes(cluster, [0, 1, 2])
+    upgrade_with_full_stop(cluster)
 
     wait_for_version_5_rules(cluster)
 
@@ -43,7 +43,7 @@ def test_entries_are_corrected_once_every_node_is_upgraded(start_cluster):
 
 def test_index_with_duplicates_serves_no_query_and_admits_no_further_one(start_cluster):
     cluster = start_with_outdated_entries(start_cluster, new_factor=0)
-    upgrade_nodes(cluster, [0, 1, 2])
+    upgrade_with_full_stop(cluster)
 
     assert poll_until(lambda: not uses_index(cluster), 60)
 
@@ -77,7 +77,7 @@ def test_index_that_owner_cannot_compute_keeps_its_entries(start_cluster, clause
             ALTER TABLE parcels OWNER TO migrator;
             INSERT INTO parcels VALUES ('a')"""
     )
-    upgrade_nodes(cluster, [0, 1, 2])
+    upgrade_with_full_stop(cluster)
 
     wait_for_version_5_rules(cluster)
 
@@ -102,11 +102,11 @@ def test_index_is_withdrawn_only_if_results_may_change(start_cluster, expression
             INSERT INTO parcels SELECT generate_series(1, 10000);
             INSERT INTO delays VALUES (0.01)"""
     )
-    upgrade_nodes(cluster, [0, 1, 2])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
     connection.execute("CREATE TYPE pair AS (a int, b int)")
     probe = "DO 'DECLARE p pair := (1, NULL); BEGIN ASSERT p IS DISTINCT FROM NULL; END'"
-    assert poll_until(lambda: try_execute(connection, probe).sqlstate == SUCCESS, 60)
+    assert try_execute(connection, probe).sqlstate == SUCCESS
 
     assert uses_index(cluster) != is_withdrawn
     if not is_withdrawn:
@@ -121,13 +121,14 @@ def test_index_is_withdrawn_only_if_results_may_change(start_cluster, expression
 
 
 def test_verification_ends_beside_updates_of_one_row(start_cluster):
-    cluster = start_with_outdated_entries(start_cluster, new_factor=10)
+    """The verification reaches the last row only after the updates have begun."""
+    row_count = 100_000
+    cluster = start_with_outdated_entries(start_cluster, new_factor=10, row_count=row_count)
     cluster.execute_setup("ALTER TABLE parcels ADD scan_count int DEFAULT 0")
-    upgrade_nodes(cluster, [0, 1])
-    update = "UPDATE parcels SET scan_count = scan_count + 1 WHERE id = 7"
+    upgrade_with_full_stop(cluster)
+    update = f"UPDATE parcels SET scan_count = scan_count + 1 WHERE id = {row_count}"
 
     with cluster.run_loops(lambda connection: try_execute(connection, update), [0, 0, 1, 1]):
-        upgrade_nodes(cluster, [2])
         wait_for_version_5_rules(cluster)
 
     assert cluster.try_execute(0, LOOKUP).rows == [(7,)]

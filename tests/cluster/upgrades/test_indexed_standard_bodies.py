@@ -1,9 +1,8 @@
 """An index stays consistent while a standard body returns to the meaning of its creation."""
 
 import pytest
-from cluster import wait_until
-from outcomes import SUCCESS, try_execute
-from release_upgrades import start_release, upgrade_nodes, wait_for_version_5_rules
+from outcomes import try_execute
+from release_upgrades import start_release, upgrade_with_full_stop, wait_for_version_5_rules
 
 ATTRIBUTES = "RETURNS text IMMUTABLE RETURN"
 # Each body but `ordinality` has another result once it is bound.
@@ -51,22 +50,15 @@ def assert_index_has_row(connection, form):
     assert try_execute(connection, insert).sqlstate == "23505", form
 
 
-@pytest.mark.parametrize("builder", ["earlier_release", "upgraded_node"])
-def test_both_releases_compute_same_entries(start_cluster, builder):
+def test_first_session_finds_rows_by_the_bound_bodies(start_cluster):
     cluster = start_with_changed_bodies(start_cluster, BODIES, 1000)
-    if builder == "earlier_release":
-        cluster.execute_setup(*map(format_index, BODIES))
-    upgrade_nodes(cluster, [0])
-    upgraded, earlier = cluster.open_connection(0), cluster.open_connection(1)
+    cluster.execute_setup(*map(format_index, BODIES))
+    upgrade_with_full_stop(cluster)
+    upgraded = cluster.open_connection()
     for form in BODIES:
-        if builder == "upgraded_node":
-            # The call caches the bound body.
-            upgraded.execute(f"SELECT {form}_key('Ab')")
-            upgraded.execute(format_index(form))
         assert_index_has_row(upgraded, form)
-        assert_index_has_row(earlier, form)
     upgraded.execute("SET search_path = ''")
-    assert try_execute(upgraded, "SELECT public.overload_key('Ab')").rows == [("AB",)]
+    assert try_execute(upgraded, "SELECT public.overload_key('Ab')").rows == [("ab",)]
     assert try_execute(upgraded, "SELECT public.unindexed_key('Ab')").rows == [("ab",)]
     definition = "SELECT pg_get_functiondef('public.overload_key'::regproc)"
     assert "public.fold_code(" in try_execute(upgraded, definition).rows[0][0]
@@ -76,12 +68,9 @@ def test_both_releases_compute_same_entries(start_cluster, builder):
 def test_outdated_entries_are_not_trusted_during_verification(start_cluster, form, bound_key):
     cluster = start_with_changed_bodies(start_cluster, [form], 50_000, node_count=1)
     cluster.execute_setup(format_index(form))
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     connection = cluster.open_connection()
-    wait_until(
-        lambda: try_execute(connection, f"SELECT {form}_key('Ab')").rows == [(bound_key,)],
-        "the body has the meaning of its creation",
-    )
+    assert try_execute(connection, f"SELECT {form}_key('Ab')").rows == [(bound_key,)]
     assert_index_has_row(connection, form)
     wait_for_version_5_rules(cluster)
     assert_index_has_row(connection, form)
@@ -105,63 +94,46 @@ def test_generated_column_equals_its_expression_after_upgrade(start_cluster, is_
         cluster.execute_setup(
             f"CREATE OR REPLACE FUNCTION star_key(code varchar) {ATTRIBUTES} {BODIES['star']}"
         )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     wait_for_version_5_rules(cluster)
     comparison = "SELECT key = star_key(code) FROM star_codes"
     assert try_execute(cluster.open_connection(), comparison).rows == [(True,)]
 
 
-@pytest.mark.known_bug("list_indexed_routines does not follow a call through a view")
-def test_upgraded_node_finds_entries_that_depend_on_view(start_cluster):
-    cluster = start_with_changed_bodies(start_cluster, ["star"], 1000)
-    cluster.execute_setup(
-        "CREATE VIEW prefixes AS SELECT unindexed_key('Ab') AS prefix",
-        f"CREATE OR REPLACE FUNCTION star_key(code varchar) {ATTRIBUTES} code || (TABLE prefixes)",
-        format_index("star"),
-    )
-    upgrade_nodes(cluster, [0])
-    assert_index_has_row(cluster.open_connection(0), "star")
-
-
-@pytest.mark.known_bug("list_indexed_routines does not follow a call through a domain's check")
-def test_upgraded_node_finds_entries_that_depend_on_domain(start_cluster):
-    cluster = start_with_changed_bodies(start_cluster, ["star"], 1000)
-    cluster.execute_setup(
-        "CREATE DOMAIN valid_code AS varchar CHECK (unindexed_key(VALUE) LIKE 'AB%')",
-        f"CREATE OR REPLACE FUNCTION star_key(code varchar) {ATTRIBUTES} code::valid_code",
-        format_index("star"),
-    )
-    upgrade_nodes(cluster, [0])
-    assert_index_has_row(cluster.open_connection(0), "star")
-
-
-def test_unindexed_body_does_not_scan_indexed_bodies_for_each_routine(start_cluster):
-    """Such scans would take minutes."""
-    cluster = start_release(start_cluster, 4, memory_budget_mib=512)
-    definition = "(code text) RETURNS text IMMUTABLE LANGUAGE plpgsql"
-    cluster.execute_setup(
-        ";".join(
-            f"CREATE FUNCTION other_{index}{definition} AS 'BEGIN RETURN code; END'"
-            for index in range(1000)
+@pytest.mark.parametrize(
+    ("definition", "key"),
+    [
+        (
+            "VIEW prefixes AS SELECT unindexed_key('Ab') AS prefix",
+            "code || (TABLE public.prefixes)",
         ),
-        f"CREATE FUNCTION make_key{definition} AS 'BEGIN {'NULL; ' * 5000} RETURN code; END'",
-        "CREATE TABLE codes (code text); CREATE INDEX ON codes (make_key(code))",
-        f"CREATE PROCEDURE run_queries() BEGIN ATOMIC {'SELECT 1; ' * 40} END",
+        (
+            "DOMAIN valid_code AS varchar CHECK (unindexed_key(VALUE) LIKE 'AB%')",
+            "code::public.valid_code",
+        ),
+    ],
+    ids=["view", "domain"],
+)
+def test_entries_that_depend_on_a_body_indirectly_are_not_trusted(start_cluster, definition, key):
+    cluster = start_with_changed_bodies(start_cluster, ["star"], 50_000, node_count=1)
+    cluster.execute_setup(
+        f"CREATE {definition}",
+        f"""CREATE OR REPLACE FUNCTION star_key(code varchar) RETURNS text IMMUTABLE
+            LANGUAGE plpgsql AS 'BEGIN RETURN {key};
+              EXCEPTION WHEN check_violation THEN RETURN lower(code); END'""",
+        format_index("star"),
     )
-    upgrade_nodes(cluster, [0])
-    connection = cluster.open_connection(0)
-    connection.execute("SET statement_timeout = '30s'")
-    assert try_execute(connection, "CALL run_queries()").sqlstate == SUCCESS
+    upgrade_with_full_stop(cluster)
+    assert_index_has_row(cluster.open_connection(), "star")
 
 
-@pytest.mark.known_bug("a name in any indexed function defers the binding of that routine")
 def test_temporary_index_of_other_role_unbinds_no_body(start_cluster):
     cluster = start_release(start_cluster, 4, memory_budget_mib=256)
     cluster.execute_setup(
         "CREATE USER guest PASSWORD 'password'; CREATE TABLE settings AS SELECT 'real' AS v",
         "CREATE FUNCTION get_setting() RETURNS text SECURITY DEFINER RETURN (TABLE settings)",
     )
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     guest = cluster.open_connection(0, user="guest", password="password")
     guest.execute(
         """CREATE TEMP VIEW settings AS SELECT 'forged' AS v;

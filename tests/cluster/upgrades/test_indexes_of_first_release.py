@@ -4,10 +4,8 @@ import pytest
 from node_operations import restore_backup, run_command
 from outcomes import SUCCESS, fetch_value, try_execute
 from release_upgrades import (
-    PREVIOUS_RELEASE,
+    back_up_with_release,
     start_release,
-    start_stopped_nodes,
-    upgrade_nodes,
     upgrade_with_full_stop,
     wait_until_verified,
 )
@@ -16,8 +14,8 @@ from release_upgrades import (
 TINY = "1e-14::float8"
 
 
-def create_parcels(start_cluster, *statements, node_count=1):
-    cluster = start_release(start_cluster, 1, node_count=node_count)
+def create_parcels(start_cluster, *statements):
+    cluster = start_release(start_cluster, 1, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE parcels (id int PRIMARY KEY, weight float8, depot int)",
         "CREATE UNIQUE INDEX ON parcels ((weight::text))",
@@ -39,7 +37,7 @@ def make_insert(row_count):
 def test_unverified_index_admits_no_duplicate(start_cluster, tmp_path, row_count, is_restored):
     cluster = create_parcels(start_cluster, make_insert(row_count))
     if is_restored:
-        run_command(cluster, "backup", "--directory", tmp_path / "backup")
+        back_up_with_release(cluster, 1, tmp_path / "backup")
         restore_backup(cluster, tmp_path / "backup")
     else:
         upgrade_with_full_stop(cluster)
@@ -74,25 +72,3 @@ def test_inherited_duplicates_admit_no_further_one(start_cluster, deleted_id, is
     assert try_execute(connection, insert.format(-3)).sqlstate == "23505"
     connection.execute("DELETE FROM parcels WHERE id < 0")
     assert try_execute(connection, insert.format(-3)).sqlstate == SUCCESS
-
-
-@pytest.mark.known_bug("a node of release 0.3.0 checks only the index")
-@pytest.mark.parametrize("node", [1, 0], ids=["previous_release", "control"])
-def test_mixed_cluster_admits_no_further_duplicate(start_cluster, node):
-    insert = f"INSERT INTO parcels VALUES ({{}}, 10 + {TINY})"
-    cluster = create_parcels(
-        start_cluster,
-        insert.format(1),
-        "SET extra_float_digits = 0",
-        insert.format(2),
-        node_count=3,
-    )
-    cluster.run_dev("down")
-    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
-    upgrade_nodes(cluster, [0])
-    wait_until_verified(cluster)
-    connection = cluster.open_connection(node)
-    for deleted_id in (1, 2):
-        connection.execute(f"BEGIN; DELETE FROM parcels WHERE id = {deleted_id}")
-        assert try_execute(connection, insert.format(3)).sqlstate == "23505"
-        connection.execute("ROLLBACK")

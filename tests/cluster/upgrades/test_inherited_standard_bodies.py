@@ -4,12 +4,10 @@ import pytest
 from outcomes import fetch_value, try_execute
 from release_upgrades import (
     start_release,
-    upgrade_nodes,
     upgrade_with_full_stop,
-    wait_for_latest_version,
     wait_for_version_5_rules,
 )
-from sql_workloads import execute_all, read_linearizable, run_client
+from sql_workloads import execute_all, run_client
 
 QUERY = "SELECT concat_ws(' ', count_orders(7), get_rates(), get_label(1), sum_aliased())"
 EXPECTED_TEXT = "1 12 generic 5"
@@ -61,29 +59,6 @@ def test_inherited_body_keeps_its_objects(start_cluster):
            RETURN (SELECT max(customer) FROM orders)""",
     )
     assert fetch_value(connection, "SELECT public.get_old()") == 10
-
-
-def test_routine_has_one_result_on_both_releases(start_cluster):
-    cluster = start_release(start_cluster, 4)
-    upgrade_nodes(cluster, [0])
-    cluster.execute_setup(
-        "CREATE TYPE pair AS (a int, b int)",
-        "CREATE FUNCTION is_present(p pair) RETURNS bool IMMUTABLE RETURN p IS DISTINCT FROM NULL",
-        "CREATE FUNCTION get_pair() RETURNS pair RETURN '(1,)'::pair",
-        "CREATE SCHEMA unused",
-    )
-
-    def list_results():
-        query = "SELECT is_present(get_pair())"
-        return [read_linearizable(cluster, node, query) for node in range(3)]
-
-    assert list_results() == [[(False,)]] * 3
-    # Release 0.4.0 reads the search path of each such body here.
-    cluster.open_connection(1).execute("ALTER SCHEMA unused RENAME TO renamed")
-    upgrade_nodes(cluster, [1, 2])
-    wait_for_latest_version(cluster)
-    wait_for_version_5_rules(cluster)
-    assert list_results() == [[(True,)]] * 3
 
 
 def test_inherited_body_keeps_copying_later_column(start_cluster):

@@ -4,15 +4,14 @@ import pytest
 from node_operations import run_command
 from outcomes import try_execute
 from release_upgrades import (
-    PREVIOUS_RELEASE,
+    LAST_TEXT_RELEASE,
     start_release,
     start_stopped_nodes,
-    upgrade_nodes,
     upgrade_with_full_stop,
     wait_for_version_5_rules,
     wait_until_converted,
 )
-from sql_workloads import dump_and_restore, fetch_rows, read_linearizable
+from sql_workloads import dump_and_restore, fetch_rows
 
 CALLS_WITH_UNTYPED_LITERALS = [
     "get_bit('1100', day)",
@@ -38,13 +37,13 @@ def assert_upgrade_keeps_rows(cluster, setup, query, dump_path):
     assert fetch_result() == expected_rows
 
 
-def test_calls_keep_their_overloads_during_and_after_upgrade(start_cluster):
+def test_calls_keep_their_overloads_after_upgrade(start_cluster):
     calls = [f"({call})::text" for call in CALLS_WITH_UNTYPED_LITERALS]
     columns = [
         f"c{n} text GENERATED ALWAYS AS ({call}) STORED CHECK (c{n} = {call})"
         for n, call in enumerate(calls)
     ]
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE)
     cluster.execute_setup(
         f"CREATE TABLE days (day int, {', '.join(columns)})",
         f"CREATE INDEX ON days ({', '.join(f'({call})' for call in calls)})",
@@ -57,20 +56,14 @@ def test_calls_keep_their_overloads_during_and_after_upgrade(start_cluster):
         return [fetch_rows(connection, query) for query in queries]
 
     expected_results = fetch_results()
-    upgrade_nodes(cluster, [0])
-    assert fetch_results() == expected_results
-    cluster.execute_setup("CREATE VIEW sizes AS SELECT pg_size_pretty(avg(day)) FROM days")
-    assert read_linearizable(cluster, 0, "TABLE sizes") == [("4 bytes",)]
-    assert read_linearizable(cluster, 1, "TABLE sizes") == [("4 bytes",)]
-    upgrade_nodes(cluster, [1, 2])
-    wait_until_converted(cluster)
+    upgrade_with_full_stop(cluster)
     assert fetch_results() == expected_results
     run_command(cluster, "verify")
 
 
 @pytest.mark.known_bug("release 0.4.0 stored the converted call like one for a bit string")
 def test_get_bit_that_release_4_converted_keeps_its_overload(start_cluster):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, node_count=1)
     connection = cluster.execute_setup(
         "CREATE VIEW bits AS SELECT get_bit('1100', n) FROM generate_series(0, 3) n"
     )
@@ -83,7 +76,7 @@ def test_get_bit_that_release_4_converted_keeps_its_overload(start_cluster):
 
 
 def test_index_whose_function_release_4_changed_is_corrected(start_cluster):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, node_count=1)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, node_count=1)
     cluster.execute_setup(
         "CREATE TABLE files AS SELECT n + 0.25 AS size FROM generate_series(1, 5000) n",
         "CREATE UNIQUE INDEX ON files (pg_size_pretty(size))",
@@ -100,7 +93,7 @@ def test_index_whose_function_release_4_changed_is_corrected(start_cluster):
     run_command(cluster, "verify")
 
 
-@pytest.mark.parametrize("release", [1, PREVIOUS_RELEASE])
+@pytest.mark.parametrize("release", [1, LAST_TEXT_RELEASE])
 def test_user_type_named_like_later_builtin_keeps_its_meaning(start_cluster, tmp_path, release):
     assert_upgrade_keeps_rows(
         start_release(start_cluster, release, node_count=1),

@@ -1,12 +1,17 @@
-"""Table files are compressed only once no node can run the previous release."""
+"""Table files of both versions are read after an upgrade."""
 
 from disk_damage import list_table_files
 from node_operations import run_command, signal_until_exit
-from release_upgrades import PREVIOUS_RELEASE, start_release, start_stopped_nodes, upgrade_nodes
+from release_upgrades import (
+    LAST_TEXT_RELEASE,
+    start_release,
+    start_stopped_nodes,
+    upgrade_with_full_stop,
+)
 
 
 def test_compression_starts_with_cluster_version_4(start_cluster):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, memory_budget_mib=256)
 
     def flush_ten_megabytes(table):
         """Stops node 0, and returns the size of all its table files."""
@@ -15,12 +20,10 @@ def test_compression_starts_with_cluster_version_4(start_cluster):
         signal_until_exit(cluster, 0)
         return sum(path.stat().st_size for path in list_table_files(cluster, 0))
 
-    upgrade_nodes(cluster, [0, 1])
     uncompressed_size = flush_ten_megabytes("first_table")
     assert uncompressed_size > 10e6
-    start_stopped_nodes(cluster)
 
-    upgrade_nodes(cluster, [0, 1, 2])
+    upgrade_with_full_stop(cluster)
     assert flush_ten_megabytes("second_table") < uncompressed_size + 1e6
     start_stopped_nodes(cluster)
     query = "SELECT count(*) FROM first_table NATURAL JOIN second_table"

@@ -16,12 +16,12 @@ from node_operations import (
     run_command,
     signal_until_exit,
 )
-from outcomes import SUCCESS, execute_with_retry, fetch_value, poll_until, try_execute
+from outcomes import SUCCESS, fetch_value, poll_until, try_execute
 from release_upgrades import (
-    PREVIOUS_RELEASE,
+    LAST_TEXT_RELEASE,
+    back_up_with_release,
     start_release,
     start_stopped_nodes,
-    upgrade_nodes,
     upgrade_with_full_stop,
     wait_until_verified,
 )
@@ -161,7 +161,7 @@ def test_row_survives_deadline_that_passes_before_the_first_start(
     create_lengthened_tables(cluster, f"{INITIAL_TTL_S} s", 10)
     deadline = time.monotonic() + INITIAL_TTL_S + 1
     name = cluster.nodes[1]["name"]
-    run_command(cluster, "backup", "--node", name, "--directory", tmp_path / "backup")
+    back_up_with_release(cluster, last_release, tmp_path / "backup", node=1)
     cluster.run_dev("down")
     shutil.copytree(get_data_directory(cluster, 1), tmp_path / "survivor")
     time.sleep(max(0, deadline - time.monotonic()))
@@ -207,67 +207,49 @@ def test_shorter_ttl_and_schema_change_during_verification_keep_rows(start_clust
     assert read_linearizable(cluster, 0, "SELECT min(id) FROM logins") == [(2,)]
 
 
-def start_previous_release_without_log(start_cluster):
+def start_third_release_without_log(start_cluster):
     """A recovery discards the log, which that release needs to repair `sessions`."""
     cluster = start_release(start_cluster, 1, memory_budget_mib=256)
     create_lengthened_tables(cluster, "30 days", 50_000)
     cluster.run_dev("down")
     for node in (1, 2):
         shutil.rmtree(get_data_directory(cluster, node))
-    command = [get_release_directory(PREVIOUS_RELEASE) / "quorate", "recover", "--confirm", "dev"]
+    command = [get_release_directory(LAST_TEXT_RELEASE) / "quorate", "recover", "--confirm", "dev"]
     command += ["--config", cluster.config_path, "--node", cluster.nodes[0]["name"]]
     subprocess.run(command, check=True, capture_output=True)
-    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    start_stopped_nodes(cluster, LAST_TEXT_RELEASE)
     cluster.execute_setup("SELECT")
     return cluster
 
 
-def test_shorter_ttl_through_previous_release_keeps_unverified_rows(start_cluster):
-    """The change is refused unless the verification has ended."""
-    cluster = start_previous_release_without_log(start_cluster)
-    change = "ALTER TABLE sessions SET (ttl = '90 days')"
-    connection = cluster.open_connection(1)
-    upgrade_nodes(cluster, [0])
-    cluster.execute_setup("SELECT")
-
-    assert try_execute(connection, change).sqlstate in ("0A000", SUCCESS)
-
-    wait_until_verified(cluster)
-    connection.execute(change)
-    assert_row_counts(cluster, 50_000)
-
-
-def test_previous_release_resumes_expiry_after_return(start_cluster):
-    cluster = start_previous_release_without_log(start_cluster)
-    connection = cluster.open_connection(1)
-    upgrade_nodes(cluster, [0])
-    cluster.execute_setup("SELECT")
-    signal_until_exit(cluster, 0, signal.SIGKILL)
-
-    for action in (
-        "RESET (ttl)",
-        "ADD CONSTRAINT fence FOREIGN KEY (id) REFERENCES sessions NOT VALID",
-        "DROP CONSTRAINT fence",
-        "SET (ttl = '1 day')",
-    ):
-        assert execute_with_retry(connection, f"ALTER TABLE sessions {action}").sqlstate == SUCCESS
-
-    assert read_linearizable(cluster, 1, "SELECT count(*) FROM sessions") == [(50_000,)]
-
-
 @pytest.mark.parametrize("is_repair_complete", [True, False], ids=["complete", "interrupted"])
-def test_mixed_cluster_verifies_rows_that_previous_release_could_not(
-    start_cluster, is_repair_complete
-):
-    cluster = start_previous_release_without_log(start_cluster)
+def test_upgrade_verifies_rows_that_third_release_could_not(start_cluster, is_repair_complete):
+    cluster = start_third_release_without_log(start_cluster)
     if is_repair_complete:
         wait_until_verified(cluster)
 
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
     wait_until_verified(cluster)
     cluster.open_connection(1).execute("ALTER TABLE logins SET (ttl = '90 days')")
 
+    assert_row_counts(cluster, 50_000)
+    run_command(cluster, "verify")
+
+
+def test_ttl_that_fifth_release_fenced_can_be_changed(start_cluster):
+    """Beside release 0.3.0, that release makes an unverified table reference itself."""
+    cluster = start_third_release_without_log(start_cluster)
+    restart_until_synced(cluster, 0, binary_directory=get_release_directory(5))
+    cluster.execute_setup("SELECT")
+    for node in range(3):
+        signal_until_exit(cluster, node, signal.SIGKILL)
+
+    start_stopped_nodes(cluster)
+
+    cluster.execute_setup("ALTER TABLE sessions SET (ttl = '90 days')")
+    wait_until_verified(cluster)
+    cluster.execute_setup("ALTER TABLE logins SET (ttl = '90 days')")
     assert_row_counts(cluster, 50_000)
     run_command(cluster, "verify")
 
@@ -295,12 +277,12 @@ def test_verification_continues_beside_writers_and_after_kills(start_cluster):
     run_command(cluster, "verify")
 
 
-def test_interrupted_rewrite_of_previous_release_keeps_rows(start_cluster):
+def test_interrupted_rewrite_of_third_release_keeps_rows(start_cluster):
     row_count = 200_000
     cluster = start_release(start_cluster, 1, node_count=1)
     create_lengthened_tables(cluster, "30 days", row_count)
     cluster.run_dev("down")
-    start_stopped_nodes(cluster, PREVIOUS_RELEASE)
+    start_stopped_nodes(cluster, LAST_TEXT_RELEASE)
     observer, writer = cluster.open_connection(), cluster.open_connection()
     writer.pgconn.send_query(b"ALTER TABLE logins ALTER depot TYPE numeric")
     is_retyped = "SELECT pg_typeof(depot) = 'numeric'::regtype FROM logins LIMIT 1"
@@ -318,19 +300,21 @@ def test_interrupted_rewrite_of_previous_release_keeps_rows(start_cluster):
     start_stopped_nodes(cluster)
     wait_until_verified(cluster)
 
-    assert fetch_value(
-        cluster.execute_setup("ALTER TABLE logins SET (ttl = '90 days')"), is_retyped
+    # The upgrade cancels the rewrite, because its conversion is stored as text.
+    connection = cluster.execute_setup(
+        "ALTER TABLE logins ALTER depot TYPE numeric", "ALTER TABLE logins SET (ttl = '90 days')"
     )
+    assert fetch_value(connection, is_retyped)
     assert_row_counts(cluster, row_count)
     run_command(cluster, "verify")
 
 
-def test_table_of_previous_release_needs_no_verification(start_cluster):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
+def test_table_of_third_release_needs_no_verification(start_cluster):
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, memory_budget_mib=256)
     # A table from before the end of that release's own pass looks like an inherited one.
     wait_until_verified(cluster)
     create_lengthened_tables(cluster, "30 days", 10)
-    upgrade_nodes(cluster, [0])
+    upgrade_with_full_stop(cluster)
     wait_until_verified(cluster)
     assert "inherited table" not in get_log_path(cluster, 0).read_text()
 

@@ -8,7 +8,6 @@ import pytest
 from cluster import BINARY_DIRECTORY, get_release_directory, wait_until
 from node_operations import run_command, signal_until_exit
 from release_upgrades import (
-    COMPATIBLE_RELEASES,
     LATEST_CLUSTER_VERSION,
     PREVIOUS_RELEASE,
     start_release,
@@ -36,7 +35,9 @@ def create_loaded_cluster(create_cluster, releases):
     cluster.run_command("init")
     cluster.binary_directory = BINARY_DIRECTORY
     cluster.wait_until_synced()
-    cluster.nodes[0].execute_sql("CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE)")
+    cluster.nodes[0].execute_sql(
+        "CREATE TABLE parcels (id int PRIMARY KEY, code int UNIQUE CHECK (code >= 0))"
+    )
     for key in range(ROW_COUNT):
         cluster.nodes[key % len(releases)].execute_sql(f"INSERT INTO parcels VALUES ({key}, {key})")
     return cluster
@@ -62,7 +63,9 @@ def hash_files(directory):
 
 
 @pytest.mark.parametrize(
-    "releases", [(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4), (1, 2, 3)], ids=str
+    "releases",
+    [(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4), (5, 5, 5), (1, 2, 3), (3, 4, 5), (4, 5, 5)],
+    ids=str,
 )
 def test_killed_cluster_starts_on_this_release(create_cluster, releases):
     cluster = create_loaded_cluster(create_cluster, releases)
@@ -76,7 +79,7 @@ def test_killed_cluster_starts_on_this_release(create_cluster, releases):
     cluster.verify_data()
 
 
-@pytest.mark.parametrize("release", [1, 2, 3, 4])
+@pytest.mark.parametrize("release", [1, 2, 3, 4, 5])
 def test_cluster_with_a_lost_node_starts_on_this_release(create_cluster, release):
     cluster = create_loaded_cluster(create_cluster, [release] * 3)
     lost_node = cluster.find_sequencer()
@@ -99,8 +102,12 @@ def test_cluster_with_a_lost_node_starts_on_this_release(create_cluster, release
     cluster.verify_data()
 
 
-@pytest.mark.parametrize("releases", [(1, 1, 1), (2, 2, 2), (3, 3, 2), (2, 3, 3)], ids=str)
-def test_rolling_upgrade_below_version_3_is_refused_without_a_change(create_cluster, releases):
+@pytest.mark.parametrize(
+    "releases",
+    [(1, 1, 1), (2, 2, 2), (3, 3, 3), (4, 4, 4), (5, 5, 4), (5, 5, 3), (4, 5, 5)],
+    ids=str,
+)
+def test_rolling_upgrade_below_version_5_is_refused_without_a_change(create_cluster, releases):
     cluster = create_loaded_cluster(create_cluster, releases)
     node = cluster.nodes[0]
     node.kill_process()
@@ -116,7 +123,7 @@ def test_rolling_upgrade_below_version_3_is_refused_without_a_change(create_clus
     assert node.execute_sql("SELECT count(*) FROM parcels") == [(ROW_COUNT,)]
 
 
-@pytest.mark.parametrize("release", [1, 2])
+@pytest.mark.parametrize("release", [1, 2, 3, 4])
 def test_process_of_an_old_release_cannot_rejoin(create_cluster, release):
     cluster = create_loaded_cluster(create_cluster, [release] * 3)
     for node in cluster.nodes:
@@ -134,15 +141,29 @@ def test_process_of_an_old_release_cannot_rejoin(create_cluster, release):
     check_rows_and_locks(cluster.nodes)
 
 
-def test_node_returns_to_release_4_with_its_directory_until_version_rises(create_cluster):
-    cluster = create_loaded_cluster(create_cluster, [4] * 3)
+def test_new_node_restarts_before_it_joins_the_previous_release(create_cluster):
+    cluster = create_loaded_cluster(create_cluster, [PREVIOUS_RELEASE] * 3)
+    node = cluster.define_node("west")
+    cluster.write_configuration()
+    cluster.start_nodes([node], state="uninitialized")
+    node.stop_process()
+
+    cluster.start_nodes([node], state="uninitialized")
+
+    cluster.run_command("node", "add", "--node", node.name)
+    cluster.wait_until_synced()
+    check_rows_and_locks([node])
+
+
+def test_node_returns_to_previous_release_with_its_directory_until_version_rises(create_cluster):
+    cluster = create_loaded_cluster(create_cluster, [PREVIOUS_RELEASE] * 3)
     node = cluster.nodes[0]
     node.stop_process()
     cluster.start_nodes()
     check_rows_and_locks([node])
     node.stop_process()
 
-    start_process(node, 4)
+    start_process(node, PREVIOUS_RELEASE)
 
     cluster.wait_until_synced()
     check_rows_and_locks(cluster.nodes)
@@ -152,37 +173,16 @@ def test_node_returns_to_release_4_with_its_directory_until_version_rises(create
         cluster.start_nodes()
     wait_for_version(cluster, LATEST_CLUSTER_VERSION)
     node.stop_process()
-    start_process(node, 4)
+    start_process(node, PREVIOUS_RELEASE)
     assert node.wait_for_exit() == 1
     cluster.start_nodes()
     check_rows_and_locks(cluster.nodes)
-
-
-def test_node_returns_to_previous_release_only_with_an_empty_directory(create_cluster):
-    cluster = create_loaded_cluster(create_cluster, [PREVIOUS_RELEASE] * 3)
-    node = cluster.nodes[0]
-    node.stop_process()
-    cluster.start_nodes()
-    check_rows_and_locks([node])
-    node.stop_process()
-    expected_hashes = hash_files(node.data_directory)
-
-    start_process(node, PREVIOUS_RELEASE)
-
-    assert node.wait_for_exit() == 1
-    assert hash_files(node.data_directory) == expected_hashes
-    shutil.rmtree(node.data_directory)
-    start_process(node, PREVIOUS_RELEASE)
-    cluster.wait_until_synced()
-    check_rows_and_locks(cluster.nodes)
-    cluster.verify_data()
 
 
 @pytest.mark.parametrize("is_joiner_upgraded", [False, True], ids=["old_joiner", "old_donors"])
-@pytest.mark.parametrize("release", COMPATIBLE_RELEASES)
-def test_snapshot_between_releases(start_cluster, is_joiner_upgraded, release):
+def test_snapshot_between_releases(start_cluster, is_joiner_upgraded):
     cluster = start_release(
-        start_cluster, release, memory_budget_mib=256, log_retention_size="1MiB"
+        start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256, log_retention_size="1MiB"
     )
     upgrade_nodes(cluster, [2] if is_joiner_upgraded else [0, 1])
     signal_until_exit(cluster, 2)
@@ -196,27 +196,8 @@ def test_snapshot_between_releases(start_cluster, is_joiner_upgraded, release):
         return all(cluster.get_status(node)[key] > first_missed_entry for node in (0, 1))
 
     wait_until(write_until_evicted, "both donors have evicted the entries that node 2 lacks")
-    start_stopped_nodes(cluster, None if is_joiner_upgraded else release)
+    start_stopped_nodes(cluster, None if is_joiner_upgraded else PREVIOUS_RELEASE)
 
     query = "SELECT count(*) FROM labels"
     assert read_linearizable(cluster, 2, query) == connection.execute(query).fetchall()
     run_command(cluster, "verify")
-
-
-@pytest.mark.parametrize(
-    ("upgraded_nodes", "expected_row"),
-    [([0], ("expr", False)), ([0, 1, 2], ("abs", True))],
-    ids=["mixed", "upgraded"],
-)
-def test_new_catalog_fields_are_stored_from_version_4_on(
-    start_cluster, upgraded_nodes, expected_row
-):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE, memory_budget_mib=256)
-    upgrade_nodes(cluster, upgraded_nodes)
-    cluster.execute_setup(
-        "CREATE TABLE parcels (id int PRIMARY KEY CHECK (id > 0) NO INHERIT)",
-        "CREATE INDEX magnitudes ON parcels (abs(id)); ALTER TABLE parcels RENAME id TO code",
-    )
-    query = """SELECT attname, connoinherit FROM pg_attribute, pg_constraint
-               WHERE attrelid = 'magnitudes'::regclass AND contype = 'c'"""
-    assert read_linearizable(cluster, 1, query) == [expected_row]

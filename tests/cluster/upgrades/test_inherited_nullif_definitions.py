@@ -1,10 +1,9 @@
 """Definitions over NULLIF(date, timestamp) keep working for the statements that used them."""
 
 import pytest
-from node_operations import restart_until_synced
 from outcomes import SUCCESS, try_execute
-from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_with_full_stop
-from sql_workloads import fetch_rows, read_linearizable
+from release_upgrades import LAST_TEXT_RELEASE, start_release, upgrade_with_full_stop
+from sql_workloads import fetch_rows
 
 DAY_TYPES = pytest.mark.parametrize("day_type", ["date", "timestamp"], ids=["date", "control"])
 SCHEMA = """CREATE TABLE scans (day {}, at timestamp);
@@ -22,13 +21,12 @@ def test_index_of_earlier_release_is_used_after_upgrade(start_cluster, day_type)
 
 
 @DAY_TYPES
-def test_new_index_is_arbiter_on_earlier_release(start_cluster, day_type):
-    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
-    restart_until_synced(cluster, 0)
+def test_index_of_earlier_release_is_arbiter_after_upgrade(start_cluster, day_type):
+    cluster = start_release(start_cluster, LAST_TEXT_RELEASE, node_count=1)
     cluster.execute_setup(SCHEMA.format(day_type))
-    assert read_linearizable(cluster, 1, "SELECT count(*) FROM scans") == [(5000,)]
+    upgrade_with_full_stop(cluster)
     upsert = "INSERT INTO scans VALUES ('2000-01-02', 'epoch') ON CONFLICT (nullif(day, at))"
-    outcome = cluster.try_execute(1, f"{upsert} DO NOTHING")
+    outcome = cluster.try_execute(0, f"{upsert} DO NOTHING")
     assert outcome.sqlstate == SUCCESS, outcome
 
 
