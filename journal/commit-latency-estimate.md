@@ -67,8 +67,10 @@ Single runs on a machine with a load average of 20 to 80, with data on tmpfs.
 ## What remains
 
 - A link at its limit, on which one message in twenty is retransmitted, can have a better median than the relay and a worse p95. The estimate follows means, and may keep it.
-- Seeds 191, 389 and 1578 still fail, and a test expects that. In the first two, central's links carry just under three times the log. In 191 an origin's queue is charged only to the sequencer, so the role goes
+- Seeds 191, 389 and 1578 failed in 747c404c. In the first two, central's links carry just under three times the log. In 191 an origin's queue is charged only to the sequencer, so the role goes
   to its neighbor behind the same link. In 389 a congested relay counts as stalled, and the sequencer has no route to one node for 3 s. Neither was fixed.
+  Any change of the event order moves such seeds. With the fixes of 0.5.0 those three pass, and 25 minutes of CPU time found no other, so no test expects the failure.
+  `quorate-simulator --scenario slow-parts --expect latency --count 10000` searches for it.
 - Each retry of a link or sequencer that is still limited costs about 2 s of slow commits.
 - The congestion window's minimum of 128 KiB per flow overfills links of a few Mbit/s, which then lose heartbeats too.
 - A sequencer of release 0.3.0 keeps the role in a congested site. Its followers ignore the request for an election, so a new sequencer needed two attempts, 4.6 s apart.

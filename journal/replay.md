@@ -114,7 +114,7 @@ one total (one run of 7 s each, shared machine):
 I first let each release decline the other's requests, and took a slower hot row during an upgrade for
 harmless. It was not: under 15,000 writes a second, counters reached a p99 of 4 s and 634 transactions
 failed, and with large data that phase lasts hours. `legacy_forwarding.cc` now converts in both
-directions.
+directions. That conversion was later deleted; [a list of portable statements](replay-between-releases.md) replaced it.
 
 ## A large transaction that loses
 

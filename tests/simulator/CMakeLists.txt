@@ -30,12 +30,6 @@ foreach(scenario IN ITEMS datagrams slow-parts slow-failover noise)
   set_tests_properties(simulator.${scenario} PROPERTIES PROCESSORS 4)
 endforeach()
 
-# An expected failure; see docs/known-issues.md. It fails once the bug is fixed. The first seed
-# shows it, and the others keep an unrelated change of the event order from hiding it.
-add_test(NAME simulator.known-bug-link-at-limit COMMAND quorate-simulator --scenario slow-parts
-         --seed 191 --expect latency --count 10000 --jobs 4)
-set_tests_properties(simulator.known-bug-link-at-limit PROPERTIES PROCESSORS 4)
-
 function(add_planted_bug_test name scenario expected_properties)
   add_test(NAME simulator.${name} COMMAND quorate-simulator-mutated --scenario ${scenario}
            --expect ${expected_properties} --count 100000 --jobs 2)
