@@ -102,6 +102,40 @@ std::deque<Candidate> list_candidates(const std::vector<const Routine*>& routine
   return candidates;
 }
 
+// The best matches for arguments of `types`. A built-in function hides a candidate with its
+// parameters, unless the search path has that one first.
+Overloads select_candidates(std::span<const FunctionDefinition* const> builtins,
+                            const std::deque<Candidate>& candidates, std::span<const Type> types,
+                            const StatementContext& context) {
+  Overloads overloads(builtins.begin(), builtins.end());
+  for (const Candidate& candidate : candidates) {
+    const FunctionDefinition* builtin =
+        find_exact_overload(builtins, candidate.signature.parameter_types);
+    if (builtin == nullptr ||
+        std::ranges::count(list_schemas_before_builtins(context),
+                           context.catalog->get_schema(candidate.routine->schema_oid).name) > 0) {
+      std::erase(overloads, builtin);
+      // The first exact match wins, and a domain matches its base type too.
+      overloads.insert(have_same_declared_types(candidate.signature.parameter_types, types)
+                           ? overloads.begin()
+                           : overloads.end(),
+                       &candidate.signature);
+    }
+  }
+  return select_overloads(overloads, types);
+}
+
+// Whether `match` is a user's routine, which release 0.5.0 could call with arguments of `types`.
+bool may_precede_version_6(const FunctionDefinition& match, std::span<const Type> types,
+                           const Catalog& catalog) {
+  const auto is_earlier_type = [](Type type) {
+    return get_descriptor(type).min_cluster_version < ClusterVersion::v6;
+  };
+  return match.routine_oid != 0 && std::ranges::all_of(types, is_earlier_type) &&
+         std::ranges::all_of(match.parameter_types, is_earlier_type) &&
+         is_earlier_type(catalog.resolve_routine(match.routine_oid).result_type);
+}
+
 void require_argument_order(const PgQuery__FuncCall& call) {
   std::vector<std::string_view> names;
   for (const Node* argument : QUORATE_NODES(call, args)) {
@@ -276,22 +310,16 @@ ExpressionAnalyzer::RoutineCall ExpressionAnalyzer::analyze_routine_call(
   ResolvedList arguments = analyze_argument_values(call);
   const std::vector<Type> types = get_types(arguments);
   builtins = builtins.first(is_positional_call(call) && name.schema.empty() ? builtins.size() : 0);
-  Overloads overloads(builtins.begin(), builtins.end());
-  for (const Candidate& candidate : candidates) {
-    const FunctionDefinition* builtin =
-        find_exact_overload(builtins, candidate.signature.parameter_types);
-    if (builtin == nullptr ||
-        std::ranges::count(list_schemas_before_builtins(context_),
-                           catalog.get_schema(candidate.routine->schema_oid).name) > 0) {
-      std::erase(overloads, builtin);
-      // The first exact match wins, and a domain matches its base type too.
-      overloads.insert(have_same_declared_types(candidate.signature.parameter_types, types)
-                           ? overloads.begin()
-                           : overloads.end(),
-                       &candidate.signature);
-    }
+  // A later release's built-in function must not change the meaning of a call that resolved before.
+  Overloads earlier_builtins;
+  std::ranges::remove_copy_if(
+      builtins, std::back_inserter(earlier_builtins),
+      [](const FunctionDefinition* builtin) { return yields_to_routines(*builtin); });
+  Overloads matches = select_candidates(earlier_builtins, candidates, types, context_);
+  if (earlier_builtins.size() < builtins.size() &&
+      !(matches.size() == 1 && may_precede_version_6(*matches[0], types, catalog))) {
+    matches = select_candidates(builtins, candidates, types, context_);
   }
-  const Overloads matches = select_overloads(overloads, types);
   const auto chosen = std::ranges::find_if(candidates, [&](const Candidate& candidate) {
     return matches.size() == 1 && &candidate.signature == matches[0];
   });

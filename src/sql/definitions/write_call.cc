@@ -5,6 +5,7 @@
 #include "sql/catalog/catalog.h"
 #include "sql/catalog/routine.h"
 #include "sql/definitions/expression_writer.h"
+#include "sql/functions/overload_resolution.h"
 #include "sql/functions/registry.h"
 #include "sql/types/text.h"
 
@@ -126,7 +127,9 @@ void ExpressionWriter::write_call(const ResolvedExpression& call) {
   } else {
     const bool is_hidden =
         !context_.catalog
-             ->list_routines({{}, overload.name}, list_schemas_before_builtins(context_))
+             ->list_routines({{}, overload.name}, yields_to_routines(overload)
+                                                      ? context_.search_path
+                                                      : list_schemas_before_builtins(context_))
              .empty();
     write_text(overload.name == "_pg_expandarray" ? "information_schema."
                : is_hidden                        ? "pg_catalog."

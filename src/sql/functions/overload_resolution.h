@@ -20,6 +20,11 @@ using Overloads = std::vector<const FunctionDefinition*>;
 [[nodiscard]] Overloads select_overloads(std::span<const FunctionDefinition* const> overloads,
                                          std::span<const Type> argument_types);
 
+// Whether a user's routine may have had the name of this built-in function first, and so hides it.
+[[nodiscard]] inline bool yields_to_routines(const FunctionDefinition& builtin) {
+  return builtin.min_cluster_version >= ClusterVersion::v6;
+}
+
 // Replaces polymorphic types. Precondition: `definition` accepts the arguments.
 [[nodiscard]] ResolvedFunction instantiate_function(const FunctionDefinition& definition,
                                                     std::span<const Type> argument_types);
