@@ -26,3 +26,11 @@ rows of two integers:
 | 1,000 | 0.31, 0.25, 0.27 | 52, 82, 29 | 153, 98, 100 |
 
 Only planning grows with the partitions, because a generic plan has a scan for each.
+
+## Where the difference of descriptors was wrong
+
+Independent testing (a model) found three kinds of error in that choice.
+
+- A partition may have its own default, `NOT NULL` or trigger mode. A command that left the parent unchanged did not reach it, and any other change of the parent's element overwrote it. Those commands now visit the partitions themselves.
+- No privilege was checked on a partition. The parent's owner could add a `CHECK` whose function ran as the partition's owner. Changes of columns and checks now need that ownership, as in PostgreSQL. So does an index with an expression, which PostgreSQL accepts.
+- The final check covered only changed descriptors, so an attached subtree brought a `ttl` below a foreign key. It now covers that subtree.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
@@ -97,7 +98,9 @@ void alter_tree_column_types(DdlContext& ddl, const Relation& root,
     throw_sql_error(SqlState::invalid_table_definition, "cannot alter inherited column \"{}\"",
                     commands[0]->name);
   }
-  for (const Relation* member : list_partition_tree(ddl.catalog, root)) {
+  const std::vector<const Relation*> tree = list_partition_tree(ddl.catalog, root);
+  std::ranges::for_each(tree, [&](const Relation* member) { ddl.require_owner(*member); });
+  for (const Relation* member : tree) {
     for (const Command* command : commands) {
       reject_partition_key_column(ddl, *member, resolve_column(*member, command->name));
     }
@@ -230,6 +233,43 @@ void run_table_command(DdlContext& ddl, const Relation& table, const Command& co
   }
 }
 
+// For the properties in which a partition may differ from `root`, which precedes the command.
+void repeat_in_partitions(DdlContext& ddl, const Relation& root, const Command& command) {
+  switch (command.subtype) {
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableAlwaysTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableReplicaTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrig:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigUser:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigUser:
+      return propagate_trigger_modes(ddl, ddl.catalog.get_relation(root.oid), command.name, false);
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_EnableTrigAll:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DisableTrigAll:
+      return propagate_trigger_modes(ddl, ddl.catalog.get_relation(root.oid), {},
+                                     is_superuser(ddl.catalog, ddl.context.role_oid));
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropNotNull:
+      // That change follows the removal of the partitions' primary keys.
+      if (root.columns[resolve_column(root, command.name)].is_not_null) {
+        return;
+      }
+      break;
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_ColumnDefault:
+    case PG_QUERY__ALTER_TABLE_TYPE__AT_DropExpression:
+      break;
+    default:
+      return;
+  }
+  const std::vector<const Relation*> tree = list_partition_tree(ddl.catalog, root);
+  for (const Relation* member : std::span(tree).subspan(1)) {
+    ddl.check_limits();
+    ddl.require_owner(*member);
+    // A column that the statement adds is copied later.
+    if (member->find_column(command.name)) {
+      run_table_command(ddl, *member, command);
+    }
+  }
+}
+
 }  // namespace
 
 std::multimap<int, const Command*> order_commands(const PgQuery__AlterTableStmt& statement) {
@@ -314,6 +354,9 @@ void alter_table(DdlContext& ddl, const PgQuery__AlterTableStmt& statement) {
         }
       } else {
         run_table_command(ddl, relation, *command);
+        if (relation.partitioning && statement.relation->inh != 0) {
+          repeat_in_partitions(ddl, relation, *command);
+        }
       }
     }
   }

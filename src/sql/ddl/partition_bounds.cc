@@ -11,6 +11,7 @@
 #include "sql/ddl/partitioning.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/definitions/definition_text.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_text_rules.h"
 #include "sql/table/partition_hash.h"
@@ -208,9 +209,25 @@ void require_attachable_table(const DdlContext& ddl, const Relation& parent,
       require_rule(type.domain_oid == column.type.domain_oid, datatype_mismatch,
                    fmt::format(R"(child table "{}" has different type for column "{}")", table.name,
                                column.name));
+      const auto format_generation = [&](const Relation& owner, const Column& generated) {
+        return format_expression(owner, generated.default_expression, generated.type, ddl.context,
+                                 /*is_pretty=*/false);
+      };
+      require_rule(
+          column.generation != ColumnGeneration::stored ||
+              format_generation(parent, column) == format_generation(table, table.columns[*index]),
+          datatype_mismatch,
+          fmt::format(R"(child table "{}" generates column "{}" with another expression)",
+                      table.name, column.name));
       require_rule(type.collation == column.type.collation, collation_mismatch,
                    fmt::format(R"(child table "{}" has different collation for column "{}")",
                                table.name, column.name));
+    }
+  }
+  // The functions of those keys will run as the owner of each partition.
+  if (std::ranges::any_of(list_ancestors(ddl.catalog, parent), &Relation::has_key_expressions)) {
+    for (const Relation* member : list_partition_tree(ddl.catalog, table)) {
+      ddl.require_owner(*member);
     }
   }
   for (const Constraint& constraint : parent.constraints) {
@@ -356,11 +373,14 @@ void run_partition_command(DdlContext& ddl, const Relation& parent,
                fmt::format("table \"{}\" is not partitioned", parent.name));
   require_rule(syntax.concurrent == 0 || ddl.allows_online_change, active_sql_transaction,
                "DETACH CONCURRENTLY cannot run inside a transaction block");
-  const Relation& table = ddl.resolve_owned_table(*syntax.name);
+  const bool is_detached = command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition;
+  const Relation& table =
+      is_detached ? ddl.catalog.resolve_relation(get_name(*syntax.name), ddl.context.search_path)
+                  : ddl.resolve_owned_table(*syntax.name);
   for (const Relation* member : list_partition_tree(ddl.catalog, table)) {
     SchemaSession::from_context(ddl.context).run_deferred_checks(member->oid);
   }
-  if (command.subtype == PG_QUERY__ALTER_TABLE_TYPE__AT_DetachPartition) {
+  if (is_detached) {
     return detach_partition(ddl, parent, table);
   }
   require_attachable_table(ddl, parent, table);

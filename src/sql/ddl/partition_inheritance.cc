@@ -1,8 +1,10 @@
 // A statement changes a partitioned table like an empty ordinary one. The difference between its
-// old and new descriptor is then applied to each partition.
+// old and new descriptor is then applied to each partition. A command whose property may differ
+// between them, such as a default, visits the partitions itself.
 
 #include <algorithm>
 
+#include "sql/catalog/privileges.h"
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
@@ -50,22 +52,32 @@ bool are_equivalent_indexes(DdlContext& ddl, const Relation& parent, const Index
          describe_index(parent, parent_index) == describe_index(table, index);
 }
 
+// What of the statement concerns its partitions.
+struct Propagation {
+  // A cascade or an attachment needs no privilege on them.
+  bool requires_ownership = false;
+  bool creates_trigger = false;
+  // For CREATE OR REPLACE TRIGGER, whose copy replaces a partition's own trigger of that name.
+  bool replaces_triggers = false;
+};
+
 // Applies the changes from `old_parent` to `parent` to one partition, and to its descendants.
 class PartitionUpdater {
  public:
   PartitionUpdater(DdlContext& ddl, const Relation& old_parent, const Relation& parent,
-                   Oid partition_oid, bool replaces_triggers = false)
+                   Oid partition_oid, Propagation propagation = {})
       : ddl_(ddl),
         old_parent_(old_parent),
         parent_(parent),
         oid_(partition_oid),
-        replaces_triggers_(replaces_triggers) {}
+        propagation_(propagation) {}
 
   void update_partition() {
     ddl_.check_limits();
     // A failed online change could not be undone in the other partitions.
     ddl_.allows_online_change = false;
     const Relation& old_table = get_table();
+    require_privileges();
     drop_orphans();
     update_columns();
     for (const Index& index : parent_.indexes) {
@@ -85,8 +97,7 @@ class PartitionUpdater {
     }
     if (const Relation& table = get_table(); table.partitioning && &table != &old_table) {
       for (const PartitionScheme::Partition& partition : table.partitioning->partitions) {
-        PartitionUpdater(ddl_, old_table, table, partition.oid, replaces_triggers_)
-            .update_partition();
+        PartitionUpdater(ddl_, old_table, table, partition.oid, propagation_).update_partition();
       }
     }
   }
@@ -106,6 +117,10 @@ class PartitionUpdater {
             oid_, [&](Relation& edited) { edited.indexes[position].parent_oid = original.oid; });
         return;
       }
+    }
+    // Its functions will run as the partition's owner.
+    if (original.has_expressions()) {
+      ddl_.require_owner(table);
     }
     Index index = original;
     index.parent_oid = original.oid;
@@ -179,6 +194,22 @@ class PartitionUpdater {
     }
   }
 
+  void require_privileges() const {
+    const auto encode_columns_and_checks = [](Relation version) {
+      std::erase_if(version.constraints, [](const Constraint& constraint) {
+        return constraint.kind != ConstraintKind::check;
+      });
+      return encode(version.columns, version.constraints);
+    };
+    if (propagation_.requires_ownership &&
+        encode_columns_and_checks(old_parent_) != encode_columns_and_checks(parent_)) {
+      ddl_.require_owner(get_table());
+    }
+    if (propagation_.creates_trigger) {
+      require_privilege(ddl_.catalog, ddl_.context.role_oid, get_table(), Privilege::trigger);
+    }
+  }
+
   void drop_orphans() {
     ObjectDropper dropper(ddl_, ddl_.drop_behavior);
     const Relation& table = get_table();
@@ -235,18 +266,6 @@ class PartitionUpdater {
   void update_column(const Column& old_column, const Column& column) {
     if (column.name != old_column.name) {
       rename_column(ddl_, get_table(), old_column.name, column.name);
-    }
-    const auto edit_column = [&](const auto& edit) {
-      ddl_.editor.edit_relation(oid_, [&](Relation& edited) {
-        edit(edited.columns[resolve_column(edited, column.name)]);
-      });
-    };
-    if (column.default_expression != old_column.default_expression && !column.is_identity() &&
-        !old_column.is_identity()) {
-      edit_column([&](Column& edited) {
-        edited.generation = column.generation;
-        map_definition(edited.default_expression = column.default_expression);
-      });
     }
     if (old_column.is_not_null && !column.is_not_null) {
       drop_not_null(ddl_, get_table(), {.name = const_cast<char*>(column.name.c_str())});
@@ -318,7 +337,7 @@ class PartitionUpdater {
 
   void update_trigger(const Trigger& original) {
     const Trigger* old_copy = find_by_oid(get_table().triggers, original.oid, &Trigger::parent_oid);
-    if (old_copy == nullptr && replaces_triggers_) {
+    if (old_copy == nullptr && propagation_.replaces_triggers) {
       const auto& triggers = get_table().triggers;
       const auto own = std::ranges::find(triggers, original.name, &Trigger::name);
       old_copy =
@@ -328,6 +347,7 @@ class PartitionUpdater {
     copy.oid = old_copy != nullptr ? old_copy->oid : ddl_.editor.allocate_oid();
     copy.parent_oid = original.oid;
     copy.comment = old_copy != nullptr ? old_copy->comment : "";
+    copy.mode = old_copy != nullptr && !propagation_.creates_trigger ? old_copy->mode : copy.mode;
     map_column_list(copy.columns);
     map_definition(copy.condition);
     ddl_.editor.edit_relation(oid_, [&](Relation& edited) {
@@ -346,8 +366,7 @@ class PartitionUpdater {
   const Relation& old_parent_;
   const Relation& parent_;
   Oid oid_;
-  // For CREATE OR REPLACE TRIGGER, whose copy replaces a partition's own trigger of that name.
-  bool replaces_triggers_;
+  Propagation propagation_;
 };
 
 // False also for the changes of constraints that reach the partitions in spite of ONLY.
@@ -498,10 +517,69 @@ void attach_partition_index(DdlContext& ddl, const PgQuery__RangeVar& parent_nam
   ddl.editor.put_descriptor(std::move(edited));
 }
 
+void propagate_trigger_modes(DdlContext& ddl, const Relation& root, std::string_view trigger_name,
+                             bool includes_foreign_keys) {
+  // By the OID of each selected trigger of `root`, and of its copies.
+  std::map<Oid, TriggerMode> modes;
+  for (const Trigger& trigger : root.triggers) {
+    if (trigger_name.empty() || trigger.name == trigger_name) {
+      modes[trigger.oid] = trigger.mode;
+    }
+  }
+  std::set<Oid> inherited_key_oids;
+  for (const Constraint& constraint : root.constraints) {
+    inherited_key_oids.insert(constraint.oid);
+  }
+  for (const ForeignKey& key : list_incoming_foreign_keys(ddl.catalog, root)) {
+    inherited_key_oids.insert(key.constraint->oid);
+  }
+  const std::vector<const Relation*> tree = list_partition_tree(ddl.catalog, root);
+  for (const Relation* member : std::span(tree).subspan(1)) {
+    ddl.check_limits();
+    // The partition's own foreign keys keep their state.
+    std::vector<Oid> enforced_oids;
+    const auto add_key = [&](const Constraint& key) {
+      if (inherited_key_oids.contains(key.parent_oid)) {
+        inherited_key_oids.insert(key.oid);
+      }
+      if (inherited_key_oids.contains(key.oid)
+              ? !root.ignores_foreign_keys
+              : !member->ignores_foreign_keys ||
+                    std::ranges::count(member->enforced_foreign_key_oids, key.oid) != 0) {
+        enforced_oids.push_back(key.oid);
+      }
+    };
+    std::size_t key_count = 0;
+    for (const auto& keys : {list_outgoing_foreign_keys(ddl.catalog, *member),
+                             list_incoming_foreign_keys(ddl.catalog, *member)}) {
+      key_count += keys.size();
+      std::ranges::for_each(keys, [&](const ForeignKey& key) { add_key(*key.constraint); });
+    }
+    ddl.editor.edit_relation(member->oid, [&](Relation& edited) {
+      for (Trigger& trigger : edited.triggers) {
+        if (const auto mode = modes.find(trigger.parent_oid); mode != modes.end()) {
+          modes[trigger.oid] = trigger.mode = mode->second;
+        }
+      }
+      if (includes_foreign_keys) {
+        edited.ignores_foreign_keys = enforced_oids.size() < key_count;
+        edited.enforced_foreign_key_oids =
+            edited.ignores_foreign_keys ? enforced_oids : std::vector<Oid>();
+      }
+    });
+  }
+}
+
 void propagate_to_partitions(DdlContext& ddl, const Node& statement) {
   const Catalog& old_catalog = ddl.editor.get_old_catalog();
-  const bool replaces_triggers = statement.node_case == PG_QUERY__NODE__NODE_CREATE_TRIG_STMT &&
-                                 statement.create_trig_stmt->replace != 0;
+  const bool creates_trigger = statement.node_case == PG_QUERY__NODE__NODE_CREATE_TRIG_STMT;
+  const Propagation propagation{
+      .requires_ownership =
+          (statement.node_case == PG_QUERY__NODE__NODE_ALTER_TABLE_STMT &&
+           statement.alter_table_stmt->objtype == PG_QUERY__OBJECT_TYPE__OBJECT_TABLE) ||
+          statement.node_case == PG_QUERY__NODE__NODE_RENAME_STMT,
+      .creates_trigger = creates_trigger && statement.create_trig_stmt->row != 0,
+      .replaces_triggers = creates_trigger && statement.create_trig_stmt->replace != 0};
   std::set<Oid> checked_oids;
   for (const Oid oid : std::set(ddl.editor.get_changed_oids())) {
     const Relation* old_table = old_catalog.find_relation(oid);
@@ -509,6 +587,11 @@ void propagate_to_partitions(DdlContext& ddl, const Node& statement) {
     const auto encode_elements = [](const Relation& version) {
       return encode(version.columns, version.indexes, version.constraints, version.triggers);
     };
+    // The tables below an attached one have new ancestors.
+    if (table != nullptr && old_table != nullptr && table->parent_oid != old_table->parent_oid) {
+      std::ranges::transform(list_partition_tree(ddl.catalog, *table),
+                             std::inserter(checked_oids, checked_oids.end()), &Relation::oid);
+    }
     if (table == nullptr || !table->partitioning || old_table == nullptr ||
         encode_elements(*table) == encode_elements(*old_table)) {
       continue;
@@ -517,8 +600,7 @@ void propagate_to_partitions(DdlContext& ddl, const Node& statement) {
     for (const PartitionScheme::Partition& partition : table->partitioning->partitions) {
       checked_oids.insert(partition.oid);
       if (!excludes_partitions(statement)) {
-        PartitionUpdater(ddl, *old_table, *table, partition.oid, replaces_triggers)
-            .update_partition();
+        PartitionUpdater(ddl, *old_table, *table, partition.oid, propagation).update_partition();
       }
     }
   }

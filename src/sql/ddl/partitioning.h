@@ -31,6 +31,9 @@ void inherit_all_elements(DdlContext& ddl, const Relation& parent, Oid partition
 void inherit_columns(DdlContext& ddl, const Relation& parent, Relation& partition);
 void attach_partition_index(DdlContext& ddl, const PgQuery__RangeVar& parent_name,
                             const PgQuery__RangeVar& name);
+// Gives the partitions' copies the mode of that trigger of `root`, or of each if the name is empty.
+void propagate_trigger_modes(DdlContext& ddl, const Relation& root, std::string_view trigger_name,
+                             bool includes_foreign_keys);
 // Repeats the statement's changes of partitioned tables in their partitions, and throws if a
 // partition then differs from its parent. Call it after the last other edit.
 void propagate_to_partitions(DdlContext& ddl, const Node& statement);
