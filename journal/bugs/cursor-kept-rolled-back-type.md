@@ -25,6 +25,6 @@
 
 Further testing (a model) added a field to a cursor's composite type after `DECLARE`. After a rollback, its value was read as the type that took the OID, which could be stored or crash the node. Such a field now counts like a new label, so its rollback closes the cursor.
 
-Without a rollback, a routine that fetches the row stores NULL in that field. That cause was not traced, and no fix was tried. `test_cursors_of_changed_row_types.py` has both cases, the second as an expected failure.
+Without a rollback, a routine that fetched the row stored NULL in that field. It gave each row the fields of the cursor's catalog, so as to identify the columns of stored rows. A row that already identifies its columns now keeps them. `test_cursors_of_changed_row_types.py` has both cases.
 
 That count includes a table which the undone fetch has itself created and altered, so such a cursor is closed without cause. This regression stays, with an expected failure, because the crash was worse.

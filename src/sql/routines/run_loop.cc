@@ -59,7 +59,8 @@ void Activation::execute(const instructions::StartQueryLoop& loop) {
   });
 }
 
-// The columns of the query match the fields that the types had at the start of the loop.
+// The columns of the query match the fields that the types had at the start of the loop. A
+// function of the query may return a later version.
 void Activation::assign_loop_row(const Scope& loop, const TargetList& targets, RowView row) {
   if (loop.catalog == nullptr || loop.catalog->get_version() == context_->catalog->get_version() ||
       row.values.empty()) {
@@ -71,7 +72,7 @@ void Activation::assign_loop_row(const Scope& loop, const TargetList& targets, R
   };
   const EvaluationContext& evaluation = *context_->evaluation;
   Value record =
-      RowConformer(evaluation, find_shape).conform_value(row.make_record(), types::record);
+      RowConformer(evaluation, find_shape).identify_columns(row.make_record(), types::record);
   if (const Type type = routine_->variable_types[targets[0].variable];
       targets.size() == 1 && targets[0].steps.empty() && is_composite_type(type)) {
     if (const RecordShape shape = find_shape(type.oid)) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/types/cast.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/user_types.h"
 
 namespace quorate::sql {
@@ -59,7 +60,18 @@ Value RowConformer::conform_value(const Value& value, Type type) {
     entry->second =
         find_shape_ ? find_shape_(type.oid) : context_.catalog->find_record_shape(type.oid);
   }
-  return entry->second != nullptr ? conform_row(value, entry->second) : value;
+  if (entry->second == nullptr) {
+    return value;
+  }
+  const RecordShape& own_shape = value.get_record_shape();
+  return conform_row(value, keeps_versions_ && are_versions_of_one_type(*own_shape, *entry->second)
+                                ? own_shape
+                                : entry->second);
+}
+
+Value RowConformer::identify_columns(const Value& value, Type type) {
+  const ScopedAssignment keeps_versions(keeps_versions_, true);
+  return conform_value(value, type);
 }
 
 Value RowConformer::conform_row(const Value& row, const RecordShape& shape) {

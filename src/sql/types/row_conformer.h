@@ -38,6 +38,8 @@ class RowConformer {
 
   // Conforms every composite value within `value`, except those of a type that no longer exists.
   [[nodiscard]] Value conform_value(const Value& value, Type type);
+  // Likewise, but a row that already identifies its columns keeps them, whatever their version.
+  [[nodiscard]] Value identify_columns(const Value& value, Type type);
   // Precondition: `row` is not NULL.
   [[nodiscard]] Value conform_row(const Value& row, const RecordShape& shape);
 
@@ -47,6 +49,7 @@ class RowConformer {
   const EvaluationContext& context_;
   ShapeFinder find_shape_;
   std::map<Oid, RecordShape> shapes_;
+  bool keeps_versions_ = false;
 };
 
 }  // namespace quorate::sql

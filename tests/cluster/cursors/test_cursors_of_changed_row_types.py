@@ -27,7 +27,6 @@ def test_field_keeps_its_label(connection, end):
     assert outcome.sqlstate != SUCCESS or outcome.rows == [("(1,q)",)], outcome
 
 
-@pytest.mark.known_bug("a routine's FETCH loses a field that is newer than the cursor")
 @pytest.mark.parametrize(
     "statements",
     [
