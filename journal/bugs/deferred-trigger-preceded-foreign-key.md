@@ -4,8 +4,15 @@
 
 **Symptom.** A transaction points a child at a parent, and then deletes that parent. The child's deferred trigger inserts the parent again. PostgreSQL gives 23503, and Quorate commits rows that satisfy the key.
 
-**Cause.** By reading, a reference that holds at its statement queues no check. The deletion queues one, but after the trigger.
+**Cause.** A reference that holds at its statement queues no check. The deletion queues one, but after the trigger.
 
-**Not tried.** Queueing every deferred check, which would keep an entry for each child row until the commit.
+**Failed attempt.** Queueing every deferred check makes the test pass, but keeps an entry for each child row until the commit, outside the memory budget. An insert of 2 million children on one node with a budget of 512 MiB, twice each on a busy host:
+
+| | Time | Peak resident memory |
+|---|---|---|
+| Before | 6.3 and 8.0 s | 344 and 353 MiB |
+| With the attempt | 12.0 and 12.3 s | 694 and 696 MiB |
+
+That is too much for an error in place of a commit whose rows satisfy the key. Queueing only in statements that defer a trigger misses one that a later statement defers. The queue of deferred checks would first have to move to temporary files.
 
 **Test.** `tests/cluster/routines/test_deferred_event_order.py`, an expected failure.
