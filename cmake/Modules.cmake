@@ -9,18 +9,26 @@ endfunction()
 
 # Builds the current directory as the library quorate_<path below src>, such as quorate_sql_types,
 # linked to the arguments.
-# Its include path holds only a link to the directory itself, so including a header of a module
+# The arguments after SIBLINGS name directories beside it that are part of the same library.
+# Its include path holds only links to those directories, so including a header of a module
 # that is not a dependency fails to compile. main.cc, tests, benchmarks and fuzzers are excluded.
 function(quorate_add_module)
+  cmake_parse_arguments(PARSE_ARGV 0 module "" "" SIBLINGS)
   file(RELATIVE_PATH project_path ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
   string(REGEX REPLACE "^[^/]+/(.*)" "\\1" include_prefix ${project_path})
   string(REPLACE "/" "_" name ${include_prefix})
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-  list(FILTER sources EXCLUDE REGEX "(/main|_test|_benchmark|_fuzzer)\\.cc$")
   set(include_directory ${PROJECT_BINARY_DIR}/module_include/${name})
   get_filename_component(link_directory ${include_directory}/${include_prefix} DIRECTORY)
   file(MAKE_DIRECTORY ${link_directory})
-  file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${include_directory}/${include_prefix} SYMBOLIC)
+  get_filename_component(parent_directory ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
+  get_filename_component(own_name ${CMAKE_CURRENT_SOURCE_DIR} NAME)
+  set(sources)
+  foreach(directory_name IN LISTS own_name module_SIBLINGS)
+    file(GLOB_RECURSE directory_sources CONFIGURE_DEPENDS ${parent_directory}/${directory_name}/*.cc)
+    list(APPEND sources ${directory_sources})
+    file(CREATE_LINK ${parent_directory}/${directory_name} ${link_directory}/${directory_name} SYMBOLIC)
+  endforeach()
+  list(FILTER sources EXCLUDE REGEX "(/main|_test|_benchmark|_fuzzer)\\.cc$")
   if(sources)
     add_library(quorate_${name} STATIC ${sources})
     set(scope PUBLIC)
@@ -29,7 +37,7 @@ function(quorate_add_module)
     set(scope INTERFACE)
   endif()
   target_include_directories(quorate_${name} ${scope} ${include_directory})
-  target_link_libraries(quorate_${name} ${scope} ${ARGN})
+  target_link_libraries(quorate_${name} ${scope} ${module_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the current directory's *_test.cc files as <directory>_test, linked to the arguments.

@@ -1,9 +1,6 @@
 find_package(CLI11 REQUIRED)
-find_package(CURL REQUIRED)
-find_package(OpenSSL REQUIRED)
-find_package(pugixml REQUIRED)
 
-quorate_add_module(quorate_server quorate_sql_salvage CURL::libcurl OpenSSL::Crypto pugixml::pugixml)
+quorate_add_module(quorate_backup quorate_sql_salvage)
 
 add_executable(quorate main.cc)
 target_link_libraries(quorate PRIVATE quorate_cli CLI11::CLI11)

@@ -6,15 +6,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "cli/archiver.h"
-#include "cli/backup_directory.h"
-#include "cli/backup_writer.h"
-#include "cli/checkpoint_fetcher.h"
-#include "cli/cluster_client.h"
-#include "cli/copy_progress.h"
-#include "cli/output.h"
+#include "backup/archiver.h"
+#include "backup/backup_directory.h"
+#include "backup/backup_writer.h"
+#include "backup/checkpoint_fetcher.h"
+#include "backup/copy_progress.h"
 #include "common/status_macros.h"
+#include "server/cluster_client.h"
 #include "server/errors.h"
+#include "server/output.h"
 
 namespace quorate {
 namespace {

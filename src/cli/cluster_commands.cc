@@ -8,12 +8,12 @@
 #include <fmt/ranges.h>
 #include <openssl/rand.h>
 
-#include "cli/cluster_client.h"
-#include "cli/output.h"
 #include "cli/recovery_commands.h"
 #include "common/random.h"
 #include "group/quorum.h"
+#include "server/cluster_client.h"
 #include "server/errors.h"
+#include "server/output.h"
 
 namespace quorate {
 namespace {

@@ -6,9 +6,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
-#include "cli/cluster_client.h"
 #include "cli/cluster_commands.h"
 #include "cli/process.h"
+#include "server/cluster_client.h"
 #include "server/errors.h"
 #include "server/resources.h"
 

@@ -14,7 +14,7 @@
 #include "cli/maintenance_commands.h"
 #include "cli/membership_commands.h"
 #include "cli/recovery_commands.h"
-#include "cli/repository/repository_commands.h"
+#include "cli/repository_commands.h"
 #include "runtime/fiber.h"
 #include "server/errors.h"
 #include "server/node_process.h"

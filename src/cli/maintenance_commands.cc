@@ -1,8 +1,8 @@
 #include "cli/maintenance_commands.h"
 
-#include "cli/cluster_client.h"
-#include "cli/output.h"
+#include "server/cluster_client.h"
 #include "server/errors.h"
+#include "server/output.h"
 
 namespace quorate {
 

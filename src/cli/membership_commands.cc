@@ -1,7 +1,7 @@
 #include "cli/membership_commands.h"
 
-#include "cli/cluster_client.h"
 #include "group/quorum.h"
+#include "server/cluster_client.h"
 #include "server/errors.h"
 
 namespace quorate {

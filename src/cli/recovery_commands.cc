@@ -5,18 +5,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 
-#include "cli/cluster_client.h"
-#include "cli/output.h"
 #include "common/codec.h"
 #include "common/random.h"
 #include "replication/expiry_clock.h"
-#include "replication/offline_recovery.h"
+#include "replication/recovery/offline_recovery.h"
+#include "server/cluster_client.h"
 #include "server/data_directory.h"
 #include "server/errors.h"
+#include "server/output.h"
 #include "server/shell_quoting.h"
 #include "server/small_files.h"
-#include "sql/ddl/change_supervisor.h"
 #include "sql/salvage/table_repair.h"
+#include "sql/schema_change/change_supervisor.h"
 #include "storage/checkpoint_files.h"
 #include "storage/expiry_history.h"
 

@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "cli/cluster_client.h"
-#include "cli/restore_point.h"
+#include "backup/restore_point.h"
+#include "server/cluster_client.h"
 #include "server/configuration.h"
 #include "sql/salvage/table_script.h"
 

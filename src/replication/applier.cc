@@ -4,7 +4,7 @@
 
 #include "common/status_macros.h"
 #include "replication/commit_tracer.h"
-#include "replication/origin.h"
+#include "replication/ordering/origin.h"
 
 namespace quorate {
 namespace {

@@ -7,12 +7,12 @@
 #include "log/log.h"
 #include "replication/absence_tracker.h"
 #include "replication/batch_cache.h"
-#include "replication/batch_replay.h"
 #include "replication/lag_meter.h"
 #include "replication/options.h"
+#include "replication/ordering/batch_replay.h"
 #include "replication/protocol_thread.h"
+#include "replication/recovery/storage_replacement.h"
 #include "replication/status.h"
-#include "replication/storage_replacement.h"
 #include "storage/storage.h"
 
 namespace quorate {

@@ -3,12 +3,12 @@
 #include <atomic>
 
 #include "group/group_member.h"
-#include "replication/joiner.h"
 #include "replication/lag_meter.h"
 #include "replication/options.h"
-#include "replication/origin.h"
+#include "replication/ordering/origin.h"
 #include "replication/protocol_thread.h"
 #include "replication/status_publisher.h"
+#include "replication/transfer/joiner.h"
 
 namespace quorate {
 

@@ -9,11 +9,11 @@
 #include <absl/status/statusor.h>
 
 #include "common/executor.h"
-#include "replication/checkpoint_read.h"
 #include "replication/cluster_load.h"
 #include "replication/options.h"
 #include "replication/status.h"
 #include "replication/submission.h"
+#include "replication/transfer/checkpoint_read.h"
 
 namespace quorate {
 

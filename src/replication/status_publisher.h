@@ -11,7 +11,7 @@
 #include "replication/options.h"
 #include "replication/protocol_thread.h"
 #include "replication/status.h"
-#include "replication/transfer_progress.h"
+#include "replication/transfer/transfer_progress.h"
 
 namespace quorate {
 

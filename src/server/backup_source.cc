@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/recovery.h"
+#include "replication/recovery/recovery.h"
 
 namespace quorate {
 namespace {

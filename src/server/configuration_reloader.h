@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "server/configuration.h"
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 #include "transport/tls_credentials.h"
 
 namespace quorate {

@@ -7,7 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/read_error.h"
-#include "replication/batch_replay.h"
+#include "replication/ordering/batch_replay.h"
 #include "server/allocator.h"
 #include "server/errors.h"
 #include "server/shell_quoting.h"

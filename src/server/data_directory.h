@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "log/log.h"
-#include "replication/offline_recovery.h"
+#include "replication/recovery/offline_recovery.h"
 #include "server/log_location.h"
 #include "server/resources.h"
 #include "storage/lost_ranges.h"

@@ -7,7 +7,7 @@
 #include "replication/status.h"
 #include "server/backup_source.h"
 #include "server/verifier.h"
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 #include "transaction/admission/admission_queue.h"
 #include "transaction/transaction_manager.h"
 #include "transport/peer_network.h"

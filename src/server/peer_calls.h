@@ -10,7 +10,7 @@
 #include "common/random.h"
 #include "replication/replica.h"
 #include "runtime/worker_thread.h"
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 
 namespace quorate {
 

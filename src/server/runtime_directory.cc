@@ -12,7 +12,7 @@
 #include <xxhash.h>
 
 #include "common/codec.h"
-#include "replication/runtime_record.h"
+#include "replication/recovery/runtime_record.h"
 #include "server/errors.h"
 #include "storage/checkpoint_files.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "common/status_macros.h"
-#include "replication/batch_replay.h"
+#include "replication/ordering/batch_replay.h"
 
 namespace quorate {
 namespace {

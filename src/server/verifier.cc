@@ -10,7 +10,7 @@
 #include "server/data_check.h"
 #include "server/errors.h"
 #include "server/small_files.h"
-#include "sql/ddl/node_schema_service.h"
+#include "sql/schema_change/node_schema_service.h"
 
 namespace quorate {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "replication/batch_replay.h"
+#include "replication/ordering/batch_replay.h"
 #include "runtime/fiber.h"
 #include "transaction/barrier.h"
 #include "transaction/interruptible_wait.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
-#include "replication/offline_recovery.h"
+#include "replication/recovery/offline_recovery.h"
 
 namespace quorate::simulation {
 

@@ -4,7 +4,7 @@
 
 #include "group/durable_state.h"
 #include "log/segment.h"
-#include "replication/recovery.h"
+#include "replication/recovery/recovery.h"
 #include "violation.h"
 
 namespace quorate::simulation {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/batch_replay.h"
+#include "replication/ordering/batch_replay.h"
 #include "violation.h"
 
 namespace quorate::simulation {

@@ -5,8 +5,8 @@
 #include "common/assert.h"
 #include "common/codec.h"
 #include "replication/batch_cache.h"
-#include "replication/batch_replay.h"
 #include "replication/message_codec.h"
+#include "replication/ordering/batch_replay.h"
 #include "support/memory_storage.h"
 
 namespace quorate {

@@ -7,7 +7,7 @@
 
 #include "common/assert.h"
 #include "locking/lock_service.h"
-#include "replication/entry_orderer.h"
+#include "replication/ordering/entry_orderer.h"
 #include "runtime/worker_thread.h"
 #include "support/memory_storage.h"
 #include "transaction/commit_channel.h"

@@ -1,1 +1,1 @@
-quorate_add_module(quorate_sql_executor quorate_sql_system)
+quorate_add_module(quorate_sql_executor quorate_sql_system SIBLINGS copy schema_change)

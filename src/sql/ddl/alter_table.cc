@@ -5,11 +5,11 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/partitioning.h"
 #include "sql/ddl/publications.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {

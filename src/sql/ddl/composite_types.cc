@@ -2,11 +2,11 @@
 
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
-#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/existing_rows.h"
 #include "sql/table/row_mirror.h"
 #include "sql/types/row_conformer.h"
 

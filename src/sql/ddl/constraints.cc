@@ -3,9 +3,9 @@
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/definition_changes.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {

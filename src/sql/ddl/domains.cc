@@ -3,11 +3,11 @@
 #include "sql/analysis/type_names.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/ddl/definition_changes.h"
-#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/expression/stored_expression.h"
+#include "sql/schema_change/existing_rows.h"
 #include "sql/table/check_condition.h"
 #include "sql/table/index_cursor.h"
 

@@ -5,13 +5,13 @@
 #include <absl/strings/ascii.h>
 
 #include "sql/catalog/schema_session.h"
-#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/partitioning.h"
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/dependency_graph.h"
+#include "sql/schema_change/existing_rows.h"
 #include "sql/table/partitions.h"
 #include "sql/table/row_codec.h"
 #include "sql/types/scoped_assignment.h"

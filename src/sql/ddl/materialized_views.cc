@@ -6,12 +6,12 @@
 
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/temporary_schema.h"
-#include "sql/ddl/existing_rows.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
+#include "sql/schema_change/existing_rows.h"
 
 namespace quorate::sql {
 namespace {

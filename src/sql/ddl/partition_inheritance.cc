@@ -8,12 +8,12 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/alter_column.h"
 #include "sql/ddl/drop.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/partitioning.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/foreign_keys.h"
 #include "sql/table/partitions.h"
 

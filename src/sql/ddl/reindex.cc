@@ -1,10 +1,10 @@
 #include <algorithm>
 
 #include "sql/catalog/temporary_schema.h"
-#include "sql/ddl/existing_rows.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/existing_rows.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/index_text_rules.h"
 
 namespace quorate::sql {

@@ -3,10 +3,10 @@
 
 #include "sql/catalog/published_tables.h"
 #include "sql/catalog/upgrade_keys.h"
-#include "sql/ddl/existing_rows.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/schema_change/existing_rows.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/row_expiry.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/value_io.h"

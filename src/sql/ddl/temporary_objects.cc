@@ -8,7 +8,7 @@
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/catalog_edit_checks.h"
 #include "sql/ddl/drop.h"
-#include "sql/ddl/step_client.h"
+#include "sql/schema_change/step_client.h"
 #include "sql/table/row_codec.h"
 #include "sql/table/table_lock.h"
 #include "sql/types/evaluation_scope.h"

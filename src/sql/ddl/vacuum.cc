@@ -6,8 +6,8 @@
 
 #include "sql/catalog/privileges.h"
 #include "sql/catalog/temporary_schema.h"
-#include "sql/ddl/online_change.h"
 #include "sql/ddl/statements.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/statistics/statistics_service.h"
 #include "sql/table/partitions.h"
 

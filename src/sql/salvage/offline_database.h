@@ -6,8 +6,8 @@
 #include <string>
 
 #include "sql/catalog/standalone_context.h"
-#include "sql/ddl/node_schema_service.h"
-#include "sql/session/engine.h"
+#include "sql/schema_change/node_schema_service.h"
+#include "sql/session/engine/engine.h"
 #include "storage/storage.h"
 #include "transaction/transaction_manager.h"
 

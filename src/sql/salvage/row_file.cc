@@ -3,7 +3,7 @@
 #include <cerrno>
 #include <system_error>
 
-#include "sql/ddl/copy_format.h"
+#include "sql/copy/copy_format.h"
 #include "sql/types/value_io.h"
 
 namespace quorate::sql {

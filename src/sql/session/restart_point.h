@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/session/portal.h"
+#include "sql/session/portals/portal.h"
 #include "sql/session/prepared/prepared_statements.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"

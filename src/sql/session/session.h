@@ -12,7 +12,7 @@
 
 #include "sql/session/client_channel.h"
 #include "sql/session/credentials.h"
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 #include "transaction/errors.h"
 
 namespace quorate::sql {

@@ -12,7 +12,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "sql/session/monitoring/statement_monitor.h"
-#include "sql/session/portal.h"
+#include "sql/session/portals/portal.h"
 #include "sql/session/prepared/described_catalog.h"
 #include "sql/session/prepared/prepared_statements.h"
 #include "sql/session/replay/replay_log.h"
@@ -21,7 +21,7 @@
 #include "sql/session/routines/routine_snapshots.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "sql/session/subtransaction.h"
 
 namespace quorate::sql {

@@ -11,7 +11,7 @@
 
 #include "sql/session/credentials.h"
 #include "sql/session/settings/transaction_settings.h"
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "transaction/locks/transaction_locks.h"
 #include "transaction/transaction_manager.h"
 

@@ -3,7 +3,7 @@
 #include "common/random.h"
 #include "runtime/background_tasks.h"
 #include "runtime/progress.h"
-#include "sql/ddl/copy_row_parser.h"
+#include "sql/copy/copy_row_parser.h"
 #include "sql/ddl/subscriptions.h"
 #include "sql/definitions/definition_text.h"
 #include "sql/feed/source_connection.h"

@@ -4,9 +4,9 @@
 
 #include "sql/catalog/schema_session.h"
 #include "sql/ddl/catalog_editor.h"
-#include "sql/ddl/online_change.h"
-#include "sql/ddl/provisional_index.h"
 #include "sql/definitions/stored_definition.h"
+#include "sql/schema_change/online_change.h"
+#include "sql/schema_change/provisional_index.h"
 
 namespace quorate::sql {
 

@@ -1,4 +1,4 @@
-#include "replication/catch_up_priority.h"
+#include "replication/transfer/catch_up_priority.h"
 
 #include <gtest/gtest.h>
 

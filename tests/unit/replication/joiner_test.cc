@@ -1,13 +1,13 @@
 // A joiner that lacks 40 entries, and gets its donor's messages by hand.
 
-#include "replication/joiner.h"
+#include "replication/transfer/joiner.h"
 
 #include <gtest/gtest.h>
 
 #include "log/log.h"
 #include "manual_runtime.h"
 #include "replication/commit_tracer.h"
-#include "replication/origin.h"
+#include "replication/ordering/origin.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
 #include "unit/group/test_cluster.h"

@@ -1,4 +1,4 @@
-#include "replication/offline_recovery.h"
+#include "replication/recovery/offline_recovery.h"
 
 #include <gtest/gtest.h>
 

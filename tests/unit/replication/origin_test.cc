@@ -1,4 +1,4 @@
-#include "replication/origin.h"
+#include "replication/ordering/origin.h"
 
 #include <array>
 #include <atomic>

@@ -1,4 +1,4 @@
-#include "replication/runtime_record.h"
+#include "replication/recovery/runtime_record.h"
 
 #include <gtest/gtest.h>
 

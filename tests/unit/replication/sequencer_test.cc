@@ -1,6 +1,6 @@
 // When a sequencer starts forwarded requests, and which batch their entries join.
 
-#include "replication/sequencer.h"
+#include "replication/ordering/sequencer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,13 +1,13 @@
 // How much of its log a node without storage gives up while it receives a snapshot.
 
-#include "replication/snapshot_scheduler.h"
+#include "replication/transfer/snapshot_scheduler.h"
 
 #include <gtest/gtest.h>
 
 #include "log/log.h"
 #include "manual_runtime.h"
 #include "replication/commit_tracer.h"
-#include "replication/origin.h"
+#include "replication/ordering/origin.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
 #include "unit/group/test_cluster.h"

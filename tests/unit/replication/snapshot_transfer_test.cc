@@ -5,9 +5,9 @@
 #include "log/log.h"
 #include "manual_runtime.h"
 #include "replication/commit_tracer.h"
-#include "replication/donor.h"
-#include "replication/origin.h"
-#include "replication/snapshot_receiver.h"
+#include "replication/ordering/origin.h"
+#include "replication/transfer/donor.h"
+#include "replication/transfer/snapshot_receiver.h"
 #include "simulated_file_system.h"
 #include "support/memory_storage.h"
 

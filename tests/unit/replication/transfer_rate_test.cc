@@ -1,4 +1,4 @@
-#include "replication/transfer_rate.h"
+#include "replication/transfer/transfer_rate.h"
 
 #include <algorithm>
 #include <functional>

@@ -12,7 +12,7 @@
 #include "sql/catalog/schema_session.h"
 #include "sql/definitions/sql_printer.h"
 #include "sql/functions/registry.h"
-#include "sql/session/engine_state.h"
+#include "sql/session/engine/engine_state.h"
 #include "test_database.h"
 
 namespace quorate::sql {

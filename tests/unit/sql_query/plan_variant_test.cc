@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/standalone_context.h"
-#include "sql/ddl/node_schema_service.h"
 #include "sql/parser/parser.h"
 #include "sql/planner/plan_body.h"
+#include "sql/schema_change/node_schema_service.h"
 #include "test_database.h"
 
 namespace quorate::sql {

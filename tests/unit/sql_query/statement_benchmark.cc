@@ -3,11 +3,11 @@
 #include <benchmark/benchmark.h>
 
 #include "sql/catalog/schema_session.h"
-#include "sql/ddl/node_schema_service.h"
 #include "sql/executor/execution.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/parser.h"
-#include "sql/session/engine.h"
+#include "sql/schema_change/node_schema_service.h"
+#include "sql/session/engine/engine.h"
 #include "test_database.h"
 #include "transaction/statement_frame.h"
 

@@ -11,7 +11,7 @@
 
 #include "sql/ddl/bootstrap.h"
 #include "sql/session/client_channel.h"
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 #include "sql/session/session.h"
 #include "sql/types/value_io.h"
 #include "support/local_database.h"

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/catalog_store.h"
-#include "sql/ddl/node_schema_service.h"
+#include "sql/schema_change/node_schema_service.h"
 #include "test_client.h"
 #include "transaction/transaction_manager.h"
 

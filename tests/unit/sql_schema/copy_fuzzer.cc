@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "common/assert.h"
-#include "sql/ddl/copy_binary.h"
+#include "sql/copy/copy_binary.h"
 #include "sql/types/sql_error.h"
 
 namespace quorate::sql {

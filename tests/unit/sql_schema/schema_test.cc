@@ -5,10 +5,10 @@
 #include <gmock/gmock.h>
 
 #include "sql/catalog/standalone_context.h"
-#include "sql/ddl/copy_format.h"
-#include "sql/ddl/node_schema_service.h"
-#include "sql/ddl/online_change.h"
+#include "sql/copy/copy_format.h"
 #include "sql/ddl/utility.h"
+#include "sql/schema_change/node_schema_service.h"
+#include "sql/schema_change/online_change.h"
 #include "sql/table/row_codec.h"
 #include "storage/expiry_history.h"
 #include "test_client.h"

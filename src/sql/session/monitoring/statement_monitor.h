@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "sql/session/monitoring/session_registry.h"
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "transaction/transaction_client.h"
 
 namespace quorate::sql {

@@ -2,9 +2,9 @@
 
 #include "sql/functions/registry.h"
 #include "sql/functions/row_list.h"
-#include "sql/session/frame_runner.h"
 #include "sql/session/notifications/session_listener.h"
 #include "sql/session/session_state.h"
+#include "sql/session/statements/frame_runner.h"
 #include "transaction/workspace/log_record.h"
 
 namespace quorate::sql {

@@ -7,7 +7,7 @@
 #include "sql/planner/standalone_expression.h"
 #include "sql/routines/write_classification.h"
 #include "sql/session/prepared/statement_types.h"
-#include "sql/session/statement_runner.h"
+#include "sql/session/statements/statement_runner.h"
 
 namespace quorate::sql {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "sql/planner/plan_body.h"
 #include "sql/session/error_mapping.h"
-#include "sql/session/statement_runner.h"
+#include "sql/session/statements/statement_runner.h"
 
 namespace quorate::sql {
 namespace {

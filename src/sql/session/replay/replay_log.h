@@ -10,9 +10,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "sql/session/client_channel.h"
-#include "sql/session/portal.h"
+#include "sql/session/portals/portal.h"
 #include "sql/session/replay/replayed_statement.h"
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "transaction/options.h"
 
 namespace quorate::sql {

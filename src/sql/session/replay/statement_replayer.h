@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "transaction/replay/replay_executor.h"
 
 namespace quorate::sql {

@@ -7,7 +7,7 @@
 #include "sql/feed/wire_fields.h"
 #include "sql/session/monitoring/activity_views.h"
 #include "sql/session/replication/peer_log.h"
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 #include "sql/system/system_tables.h"
 #include "sql/system/virtual_table.h"
 #include "sql/types/log_position.h"

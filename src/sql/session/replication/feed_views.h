@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "sql/session/engine.h"
+#include "sql/session/engine/engine.h"
 
 namespace quorate::sql {
 

@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "sql/session/statement_environment.h"
+#include "sql/session/statements/statement_environment.h"
 
 namespace quorate::sql {
 

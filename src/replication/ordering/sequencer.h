@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "group/group_member.h"
+#include "replication/absence_tracker.h"
+#include "replication/lag_meter.h"
+#include "replication/options.h"
+#include "replication/ordering/entry_orderer.h"
+#include "replication/protocol_thread.h"
+#include "storage/storage.h"
+
+namespace quorate {
+
+// Admits submissions for one epoch: exactly once, in each origin's order, paced, and no faster than
+// a quorum makes them stable and applies them. Only a forwarded request may pass an earlier
+// write-set. Exists while this node is the sequencer.
+class Sequencer {
+ public:
+  struct Dependencies {
+    const ReplicaOptions& options;
+    const ProtocolThread& thread;
+    GroupMember& group;
+    Storage& storage;
+    Executor& apply_executor;
+    const LagMeter& lag_meter;
+    const AbsenceTracker& absences;
+  };
+
+  // `handle_forwarded_requests` may be empty, and outlives the sequencer.
+  Sequencer(const Dependencies& dependencies, ForwardedRequestHandler& handle_forwarded_requests);
+  ~Sequencer();
+  Sequencer(const Sequencer&) = delete;
+  Sequencer& operator=(const Sequencer&) = delete;
+
+  // Returns the reply if earlier submissions are missing.
+  [[nodiscard]] std::optional<SubmissionGap> accept_batch(NodeId sender, BootId boot,
+                                                          SubmissionBatch batch);
+  // Orders what is due. Returns the time of the next call if work waits only for the pacing.
+  [[nodiscard]] std::optional<MonotonicTime> order_submissions(const StorageState& applied_state,
+                                                               Duration batch_interval);
+
+  [[nodiscard]] Epoch get_epoch() const { return opening_position_.epoch; }
+  // True if every quorum has a peer that lags too much to be synced.
+  [[nodiscard]] bool is_blocked_by_peers() const;
+
+ private:
+  struct UnstableFlush {
+    SequenceNumber last_sequence_number;
+    std::size_t byte_count = 0;
+  };
+
+  // What the orderer needs from the storage.
+  struct OpeningState {
+    StoredLocks locks;
+    bool is_timestamp_frozen = false;
+  };
+
+  // Starts to read it at the first call. Precondition: the opening entry is applied.
+  [[nodiscard]] bool has_read_opening_state();
+  [[nodiscard]] bool has_capacity();
+  void start_forwarded_requests();
+  void flush(bool may_admit);
+
+  Dependencies parts_;
+  ForwardedRequestHandler& handle_forwarded_requests_;
+  LogPosition opening_position_;
+  // Null until the opening entry is applied. No origin submits earlier, and from then on the
+  // storage holds all that earlier epochs committed, so the conflict index needs nothing from the
+  // log.
+  std::shared_ptr<EntryOrderer> orderer_;
+  // Shared with the task that reads it, which may outlive the sequencer.
+  std::shared_ptr<std::optional<OpeningState>> opening_state_;
+  std::map<std::pair<NodeId, BootId>, std::uint64_t> expected_counters_;
+  // Bounded by the origins' max_outstanding_byte_count.
+  std::deque<AcceptedSubmission> accepted_;
+  // accepted_ has a forwarded request that start_forwarded_requests() has not examined.
+  bool has_new_request_ = false;
+  std::deque<UnstableFlush> unstable_flushes_;
+  std::size_t unstable_byte_count_ = 0;
+  MonotonicTime opening_time_ = parts_.thread.current_time;
+  MonotonicTime first_batch_time_;
+  MonotonicTime last_batch_time_;
+  MonotonicTime last_flush_time_;
+};
+
+}  // namespace quorate
