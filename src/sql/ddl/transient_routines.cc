@@ -24,7 +24,8 @@ bool is_transient_descriptor(const Mutation& write, const CatalogHeader& old_hea
   }
   const std::string name(expand_schema_alias(temporary_schema_alias, context.search_path));
   return write.kind == MutationKind::remove ||
-         write.value == encode(StoredDescriptor(make_temporary_schema(oid, name, context.database_oid)));
+         write.value ==
+             encode(StoredDescriptor(make_temporary_schema(oid, name, context.database_oid)));
 }
 
 }  // namespace

@@ -65,12 +65,11 @@ TEST_F(ReacquiredLockTest, NextQuerySeesTheOtherHolder) {
   EXPECT_EQ(client.run_query("COMMIT"), "C(COMMIT) Z(I)");
 }
 
-TEST_F(ReacquiredLockTest, PortalThatWasBoundEarlierFailsTheCommit) {
+TEST_F(ReacquiredLockTest, PortalThatWasBoundEarlierReturnsNoRow) {
   client.exchange(make_parse("", count_children) + make_bind("", {}) + flush_message);
   insert_child_under_lost_lock();
-  EXPECT_THAT(client.exchange(make_execute() + sync_message), HasSubstr("D(0)"));
-  client.run_query("INSERT INTO counts VALUES (0)");
-  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_EQ(client.exchange(make_execute() + sync_message), "E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
 
 TEST_F(ReacquiredLockTest, WriteThatWasBoundEarlierSeesTheOtherHolder) {
@@ -81,12 +80,12 @@ TEST_F(ReacquiredLockTest, WriteThatWasBoundEarlierSeesTheOtherHolder) {
   EXPECT_THAT(client.run_query("COMMIT; TABLE counts"), HasSubstr("D(1)"));
 }
 
-TEST_F(ReacquiredLockTest, CursorThatWasDeclaredEarlierFailsTheCommit) {
+TEST_F(ReacquiredLockTest, CursorThatWasDeclaredEarlierReturnsNoRow) {
   client.run_query("DECLARE c CURSOR FOR " + count_children);
   insert_child_under_lost_lock();
   client.run_query("SELECT 1");
-  EXPECT_THAT(client.run_query("FETCH c"), HasSubstr("D(0)"));
-  EXPECT_EQ(client.run_query("COMMIT"), "E(40001) Z(I)");
+  EXPECT_EQ(client.run_query("FETCH c"), "T E(40001) Z(E)");
+  EXPECT_EQ(client.run_query("COMMIT"), "C(ROLLBACK) Z(I)");
 }
 
 TEST_F(LockTest, UncontendedLockDoesNotValidateEarlierQueriesAtRepeatableRead) {
