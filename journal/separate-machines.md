@@ -146,3 +146,5 @@ Afterwards all five were killed at the peak and their page caches dropped. The d
 **Question.** Where does the time go at 33 GB, in the tree that has both the restored speed work and the fixes of 0.5.0? The redesigns for slow hosts, CPU and storage need that baseline.
 
 One machine cannot answer that: its disk serves fewer reads than five full-size nodes need, and it has no separate hosts that can be slow. The smallest cluster that can is five servers of 8 cores, and a client machine of 4 for each.
+
+**Answer.** [Where the time goes](where-the-time-goes.md) has the table.

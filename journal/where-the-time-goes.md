@@ -1,0 +1,47 @@
+# Where the time goes
+
+One table for each big change, of `evening-sort` at 60,000 writes a second with ten times more data than memory. [The manual](../docs/benchmark.md#where-the-time-goes) has the scripts.
+
+## Release 0.6.0 before its redesigns (d2f2b603)
+
+**The write p99 is 173 ms against a target of 50, and the p50 is 38 ms.** Each node's p50 is 1.4 to 1.7 times its floor. Its p99 is 1.6 to 2.4 times the floor on four nodes, and 4.9 times on the fifth. No write failed, the longest gap between commits was 60 ms, and the data check passed.
+
+**Method.** One run of 10 minutes. Five virtual machines of 8 cores, and a client machine of 4 for each; 12, 20 and 30 ms between sites, with 0.1% loss. 44 million parcels with 12 events each are 33 GB of rows, a twelfth of 400 GB and about as much as these disks hold. Each node was capped at 3.3 GB, page cache included, and kept 2 GiB of log. The release build had the profile that was recorded before the fixes of 0.5.0. The hosts are shared, and packets cross user-space tunnels. Loading took 138 s for the parcels and 376 s for the events.
+
+**The limit** is the floor, from UDP and `fdatasync` probes that ran beside the database. It is the client's round trips (four for a reroute), plus the round trip and sync of the second-fastest peer, all drawn from the same second. It assumes no sequencer and no processor time. On idle machines with instant syncs it would be 12, 12 and 20 ms.
+
+| | east-1 | east-2 | central-1 | central-2 | west-1 |
+|---|---|---|---|---|---|
+| **Write p50 / p99, ms** | 28 / **348** | 28 / 83 | 30 / 137 | 53 / 168 | 54 / 195 |
+| **Floor** | 18 / 70 | 17 / 37 | 18 / 58 | 31 / 107 | 37 / 119 |
+| A default read, which needs no peer | 4.6 / **250** | 3.8 / 22 | 5.1 / 60 | **25** / 96 | 14 / 119 |
+| Share of the time as sequencer | 18% | 0 | 43% | 28% | 10% |
+| Cores: the server computes | 2.6 | 2.4 | 2.7 | 3.1 | 2.8 |
+| Of those, the SQL loops | 1.7 | 1.7 | 1.7 | 2.0 | 1.9 |
+| Protocol, network, log, apply and replay | 0.6 | 0.5 | 0.8 | 0.8 | 0.7 |
+| Flush and merge | 0.2 | 0.2 | 0.2 | 0.3 | 0.2 |
+| Tunnel, probes and other system work | 1.3 | 1.2 | 1.2 | 1.1 | 1.0 |
+| Idle, or waiting for the disk | 3.5 | 3.6 | 3.0 | 2.9 | 3.2 |
+| Withheld by the host; its worst minute | 0.6; 1.3 | 0.7; 1.3 | 1.0; 1.5 | 0.8; 1.4 | 0.9; 2.5 |
+| The server's threads wait for a core | 0.6 | 0.4 | 0.9 | 0.8 | 0.6 |
+| Withheld from its client machine, of 4 | 0.4 | 0.4 | 0.4 | **2.2** | **1.2** |
+| Disk reads a second; ms each | 15,500; 0.3 | 15,500; 0.3 | 15,500; 0.4 | 15,500; 0.6 | 15,500; 0.7 |
+| Log syncs a second; ms each | 520; 0.9 | 530; 0.8 | 540; 1.1 | 470; 1.4 | 390; 1.3 |
+| Sent to peers, MB/s | 11 | 13 | 14 | 18 | 8 |
+| Mean commit, ms: submission | 0.4 | 0.6 | 0.5 | 0.6 | 0.4 |
+| Ordering and quorum | 23.0 | 23.5 | 20.1 | 20.9 | 33.9 |
+| Log write and apply | 1.9 | 1.7 | 2.6 | 3.2 | 2.9 |
+| Slowest 1% of commits: ordering and quorum | 54 | 51 | 47 | 53 | 71 |
+| Their other stages | 6.1 | 3.7 | 8.6 | 8.0 | 6.1 |
+| Longest pause of a 5 ms timer | 107 | 22 | 33 | 23 | 39 |
+
+The five servers used 226 µs of processor time for each write, 149 of them in the SQL loops, and 1.3 disk reads. Of the 600 seconds, a tenth had a p99 under 109 ms, half under 152 and nine tenths under 258; the worst had 913 ms. Each second's figure is that of its slowest node.
+
+### Why the last ones were last
+
+1. **The tail is outside the commit.** The slowest 1% of commits took 55 to 77 ms on every node, while the write p99 was 83 to 348. Default reads have that rest of the tail too, node by node. So it lies in the client machine, the path to its node, or the wait before the submission, which no metric covered in this run.
+2. **Two client machines were starved.** Those of central-2 and west-1 lost 55% and 30% of their processor time. That raised the floor itself to a p99 of 107 and 119 ms, and no change of the servers can remove it.
+3. **East-1 is the one node far above its floor.** Its host withheld little on average, and its disk was fast, but it had the longest pauses. I did not trace it further. Nothing moved its clients to east-2, whose p99 was a quarter of its own.
+4. **The sequencer moved three times,** and spent a minute in west. The first of those handovers cited an estimate of 171 ms.
+
+Every server had three idle cores, so the machines were not busy: the work to do is on the tail. An earlier run of 0.5.0 on other hosts had 227 µs for each write, so the restored speed work shows no gain at this size. The stale profile may be part of that; two single runs on different hosts cannot tell.
