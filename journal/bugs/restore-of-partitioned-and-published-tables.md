@@ -11,6 +11,7 @@
 - **Found by 18 restores** of a schema with nested partitions, with 4 to 14 jobs. Neither lost rows:
   - A foreign key of the root got 40001 in 7. It locks each partition, and lost those locks whenever it had waited for another change. Only its statement now runs again.
   - A table was added to a publication before that existed, in 4 of the 6 from Quorate's dump. `pg_depend` lacked those rows.
+- **Found by** further independent testing, with 40 partitions and 8 jobs: in 2 of 6 restores, an index of the root lost 32 times to those of its partitions. Its implicit lock on the catalog does not help, because it then waits for tables whose holders need that lock. Such a loss now counts a 32nd. No limit at all would let a statement that conflicts with its own separate commit run for ever.
 - **Rejected.** Dependencies in `pg_depend` order only Quorate's own dumps. One lock for all loads would serialize them with every index build. A request that does not wait for its grant leaves a window in which a restore starts its jobs. A lock for every `COPY` adds a round trip to small ones.
 - **Cost.** One round trip for such a `COPY`, and schema changes wait for it.
 - **Tests.** `test_changes_beside_loads.py`.

@@ -5,6 +5,7 @@
 
 #include "sql/session/session_state.h"
 #include "sql/session/transaction_commands.h"
+#include "transaction/schema_keys.h"
 
 namespace quorate::sql {
 
@@ -12,7 +13,7 @@ bool RestartPoint::advance_point(std::size_t statement_index) {
   SessionTransaction& transaction = session_.transaction;
   if (!transaction.is_active()) {
     has_point_ = true;
-    restart_count_ = 0;
+    restart_count_ = schema_loss_count_ = 0;
     session_.monitor.end_restart();
   } else if (!has_point_ || transaction.has_used_snapshot || is_output_buffered()) {
     return false;
@@ -77,8 +78,16 @@ bool RestartPoint::is_attempt_linearizable() const {
   return restart_count_ > 0 && is_output_buffered();
 }
 
-void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number, bool was_staged) {
-  restart_count_ += was_staged ? staged_restart_weight : 1;
+void RestartPoint::restart_transaction(const ConflictError* conflict) {
+  // In PostgreSQL, a schema change waits for any number of others, as in a parallel restore.
+  constexpr int schema_losses_per_restart = 32;
+  if (conflict != nullptr && conflict->was_staged) {
+    restart_count_ += staged_restart_weight;
+  } else if (conflict == nullptr || !is_schema_key(conflict->key) ||
+             !session_.effects.contains(Effect::schema_change) ||
+             schema_loss_count_++ % schema_losses_per_restart == 0) {
+    ++restart_count_;
+  }
   session_.environment.get_shard().local_rerun_count.fetch_add(1, std::memory_order_relaxed);
   const bool has_several_statements =
       session_.has_multiple_statements || session_.statement_count > 1;
@@ -101,7 +110,8 @@ void RestartPoint::restart_transaction(SequenceNumber barrier_sequence_number, b
   session_.effects = {};
   session_.transaction.get_settings().restore_checkpoint(settings_);
   session_.environment.get_evaluation().variables = variables_;
-  session_.transaction.begin_rerun(barrier_sequence_number);
+  session_.transaction.begin_rerun(conflict != nullptr ? conflict->barrier_sequence_number
+                                                       : SequenceNumber());
   session_.monitor.begin_restart(has_several_statements);
 }
 

@@ -14,6 +14,7 @@
 #include "sql/session/prepared/prepared_statements.h"
 #include "sql/session/session.h"
 #include "sql/session/session_transaction.h"
+#include "transaction/errors.h"
 
 namespace quorate::sql {
 
@@ -45,8 +46,8 @@ class RestartPoint {
   // Whether there is a point, and the client has received nothing since.
   [[nodiscard]] bool is_valid() const { return has_point_ && is_output_buffered(); }
   // Undoes everything since the point, the output included. The next attempt reads a linearizable
-  // snapshot. Precondition: is_valid().
-  void restart_transaction(SequenceNumber barrier_sequence_number, bool was_staged);
+  // snapshot. `conflict` is null for a RetryRequest. Precondition: is_valid().
+  void restart_transaction(const ConflictError* conflict);
 
   [[nodiscard]] int get_restart_count() const { return restart_count_; }
   // Whether the snapshot was taken after a restart and the client has received nothing since.
@@ -76,6 +77,8 @@ class RestartPoint {
   Session::State& session_;
   bool has_point_ = false;
   int restart_count_ = 0;
+  // The attempts of a schema change that lost to another one.
+  int schema_loss_count_ = 0;
   std::size_t statement_index_ = 0;
   std::uint64_t output_position_ = 0;
   TransactionSettings::Checkpoint settings_;

@@ -179,15 +179,14 @@ bool Session::try_restart_transaction() {
   try {
     throw;
   } catch (const RetryRequest&) {
-    state_->restart_point.restart_transaction({}, /*was_staged=*/false);
+    state_->restart_point.restart_transaction(nullptr);
     return true;
   } catch (const ConflictError& conflict) {
     if (!can_restart()) {
       return false;
     }
     state_->transaction.mark_searches_lost();
-    state_->restart_point.restart_transaction(conflict.barrier_sequence_number,
-                                              conflict.was_staged);
+    state_->restart_point.restart_transaction(&conflict);
     return true;
   } catch (...) {
     return false;

@@ -100,6 +100,26 @@ def test_validation_of_partitions_follows_change_that_came_first(sessions):
     assert try_execute(connection, "INSERT INTO events VALUES (2, 1)").sqlstate == "23503"
 
 
+def test_change_outlasts_many_other_changes(sessions):
+    """Each attempt waits for a block that changes its table, and then loses to it."""
+    sessions.create_schema("CREATE TABLE parcels (id int)")
+    connection = sessions.open_connection(0)
+    holders = [sessions.open_connection(0) for _ in range(2)]
+    holders[0].execute("BEGIN; SELECT pg_advisory_xact_lock(1)")
+    statements = "ALTER TABLE parcels ADD note text; SELECT pg_advisory_xact_lock(1)"
+    change = sessions.start_blocked_statement(connection, statements, holders[0])
+    for index in range(40):
+        holder, successor = holders[index % 2], holders[1 - index % 2]
+        sessions.wait_until_blocked(change, connection, holder)
+        turn = sessions.start_blocked_statement(
+            successor, "BEGIN; SELECT pg_advisory_xact_lock(1)", holder
+        )
+        holder.execute(f"COMMENT ON TABLE parcels IS 'version {index}'; COMMIT")
+        assert turn.result().sqlstate == SUCCESS
+    holders[0].execute("COMMIT")
+    assert change.result().sqlstate == SUCCESS
+
+
 def test_new_partition_waits_for_writer_of_another(sessions):
     sessions.create_schema(SCHEMA)
     writer = sessions.begin_block(0, "INSERT INTO events VALUES (1, 1)")
