@@ -1,9 +1,7 @@
 """Two-node Clusters in which a chosen release is the sequencer."""
 
 from cluster import BINARY_DIRECTORY, get_release_directory, wait_until
-from release_upgrades import LATEST_CLUSTER_VERSION
-
-PREVIOUS_RELEASE = LATEST_CLUSTER_VERSION - 1
+from release_upgrades import PREVIOUS_RELEASE
 
 
 def start_sequencer_and_learner(cluster, is_sequencer_upgraded):

@@ -2,7 +2,7 @@
 
 import pytest
 from outcomes import SUCCESS, fetch_value, try_execute
-from release_upgrades import start_release, upgrade_nodes
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 from sql_workloads import SET_LINEARIZABLE
 
 TABLE = """CREATE TABLE accounts (id int PRIMARY KEY, balance int);
@@ -36,7 +36,7 @@ def check_third_attempt(cluster, node, level, replays):
     ],
 )
 def test_no_lost_update_during_upgrade(start_cluster, level, replays):
-    cluster = start_release(start_cluster, 5)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(TABLE)
     upgrade_nodes(cluster, [0, 1])
     for node in (0, 2):

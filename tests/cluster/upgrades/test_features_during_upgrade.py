@@ -4,10 +4,9 @@ import pytest
 from cluster import get_release_directory
 from node_operations import add_node, get_sequencer_and_followers, restart_until_synced, run_command
 from outcomes import SUCCESS, fetch_value, try_execute
-from release_upgrades import start_release, upgrade_nodes, wait_for_version
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes, wait_for_latest_version
 from sql_workloads import SET_LINEARIZABLE, read_linearizable
 
-RELEASE = 5
 SCHEMA = """
     CREATE USER clerk PASSWORD 'old';
     CREATE TABLE {0}items (id int PRIMARY KEY, label name, body text, tags text[], changes int);
@@ -56,8 +55,7 @@ NEW_STATEMENTS = [
 
 
 def start_previous_release(start_cluster):
-    cluster = start_release(start_cluster, RELEASE)
-    wait_for_version(cluster, RELEASE)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(SCHEMA.format(""))
     return cluster
 
@@ -96,7 +94,7 @@ def test_objects_of_either_release_work_in_every_phase(start_cluster):
         run_command(cluster, "verify")
         if node is not None:
             upgrade_nodes(cluster, [node])
-    wait_for_version(cluster, RELEASE + 1)
+    wait_for_latest_version(cluster)
     check_objects(cluster)
 
 
@@ -118,7 +116,7 @@ def test_new_features_wait_for_the_upgrade(start_cluster):
     assert fetch_value(connection, "SELECT count(*) FROM quorate.audit_events") == 0
 
     upgrade_nodes(cluster, [2])
-    wait_for_version(cluster, RELEASE + 1)
+    wait_for_latest_version(cluster)
     connection.execute("CREATE TABLE scans (id int)")
     assert fetch_value(connection, "SELECT count(*) FROM quorate.audit_events") == 1
     assert list_unexpected_outcomes(SUCCESS) == {}
@@ -133,7 +131,7 @@ def test_node_change_has_an_audit_event_only_after_the_upgrade(start_cluster, is
     cluster = start_previous_release(start_cluster)
     upgrade_nodes(cluster, range(2 + is_upgrade_complete))
     if not is_upgrade_complete and get_sequencer_and_followers(cluster)[0] == 2:
-        restart_until_synced(cluster, 2, binary_directory=get_release_directory(RELEASE))
+        restart_until_synced(cluster, 2, binary_directory=get_release_directory(PREVIOUS_RELEASE))
 
     add_node(cluster, "extra", 3)
 

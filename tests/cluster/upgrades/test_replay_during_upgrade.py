@@ -7,12 +7,12 @@ import pytest
 from node_operations import run_command
 from outcomes import fetch_value
 from psycopg import pq
-from release_upgrades import start_release
+from release_upgrades import PREVIOUS_RELEASE, start_release
 
 
 def start_upgrade(start_cluster, upgraded_count):
     """Returns a cluster of the old release whose first upgraded_count nodes are upgraded."""
-    cluster = start_release(start_cluster, 5)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(
         "CREATE TABLE scans (id bigint PRIMARY KEY)",
         "CREATE TABLE counter (id int PRIMARY KEY, total bigint)",

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from outcomes import SUCCESS, try_execute
-from release_upgrades import start_release, upgrade_nodes
+from release_upgrades import PREVIOUS_RELEASE, start_release, upgrade_nodes
 
 INCREMENT = "UPDATE depots SET total = total + 1 WHERE id = 1"
 
@@ -13,7 +13,7 @@ INCREMENT = "UPDATE depots SET total = total + 1 WHERE id = 1"
     ("upgraded_count", "client_node"), [(1, 0), (2, 0), (2, 2), pytest.param(3, 0, id="control")]
 )
 def test_retried_block_commits_beside_short_writers(start_cluster, upgraded_count, client_node):
-    cluster = start_release(start_cluster, 5)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup(
         "CREATE TABLE depots (id int PRIMARY KEY, total int); INSERT INTO depots VALUES (1, 0)"
     )
@@ -33,7 +33,7 @@ def test_retried_block_commits_beside_short_writers(start_cluster, upgraded_coun
 
 @pytest.mark.parametrize("upgraded_count", [1, pytest.param(3, id="control")])
 def test_block_commits_beside_schema_change_of_another_table(start_cluster, upgraded_count):
-    cluster = start_release(start_cluster, 5)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup("CREATE TABLE depots (id int PRIMARY KEY); CREATE TABLE scans (id int)")
     upgrade_nodes(cluster, range(upgraded_count))
     connection = cluster.open_connection()
@@ -45,7 +45,7 @@ def test_block_commits_beside_schema_change_of_another_table(start_cluster, upgr
 @pytest.mark.parametrize("upgraded_nodes", [[0], [0, 1]], ids=["one_node", "two_nodes"])
 def test_block_loses_only_to_schema_changes_that_it_depends_on(start_cluster, upgraded_nodes):
     """Node 2 runs the previous release, and makes each change."""
-    cluster = start_release(start_cluster, 5)
+    cluster = start_release(start_cluster, PREVIOUS_RELEASE)
     cluster.execute_setup("CREATE SCHEMA app; CREATE TABLE depots (id int)")
     upgrade_nodes(cluster, upgraded_nodes)
     connection = cluster.execute_setup("SET search_path = missing, app, public")
