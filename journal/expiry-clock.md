@@ -55,6 +55,9 @@ None of the rejected ones was built.
   first reading could be applied seconds after it was ordered, for which 2 s of initial headroom were too
   little; it is now 30 s, which correct clocks cut at the next tick. A lag of milliseconds denied that
   headroom. And after a pause of the sequencer, an outdated heartbeat counted as a limit.
+- **My first formats for the lag,** a new batch version and a further field of the storage's state, made release 0.5.0
+  quarantine the files as damaged when it was started on them by mistake. The sign of the timestamp now marks a
+  lag, which is stored where that release sees payload, so it gets as far as refusing the cluster version.
 - **Two of my checks were wrong.** A single entry may lag, if it is ordered while the nodes that answer lack the
   weight, so the simulator checks the lag at the end of a run. And the limits also gain a tenth during an
   outage that precedes the error.

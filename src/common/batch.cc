@@ -10,9 +10,9 @@ namespace {
 
 // Layout, little-endian: checksum:8 size:4 version:1 kind:1 epoch:8 first_sequence_number:8
 // entry_count:4 timestamp:8 payload. The checksum is XXH3 of everything after it.
+// A negative timestamp is the complement of the real one, and precedes expiry_lag:8. With another
+// version, release 0.5.0 would take the log for damaged before it refuses its cluster version.
 constexpr std::uint8_t format_version = 1;
-// Has expiry_lag:8 after the timestamp.
-constexpr std::uint8_t lagging_format_version = 2;
 constexpr std::size_t checksum_size = sizeof(std::uint64_t);
 
 std::uint64_t compute_checksum(std::string_view batch_bytes) {
@@ -30,12 +30,13 @@ Batch::Batch(const BatchHeader& header, std::string_view payload) : header_(head
   bytes.resize(checksum_size);
   Encoder encoder(bytes);
   encoder.write_fixed(static_cast<std::uint32_t>(size));
-  encoder.write_fixed(has_expiry_lag() ? lagging_format_version : format_version);
+  encoder.write_fixed(format_version);
   encoder.write_fixed(static_cast<std::uint8_t>(header.kind));
   encoder.write_fixed(header.epoch.value);
   encoder.write_fixed(header.first_sequence_number.value);
   encoder.write_fixed(header.entry_count);
-  encoder.write_fixed(std::int64_t{header.timestamp.time_since_epoch().count()});
+  const std::int64_t timestamp = header.timestamp.time_since_epoch().count();
+  encoder.write_fixed(has_expiry_lag() ? ~timestamp : timestamp);
   if (has_expiry_lag()) {
     encoder.write_fixed(std::int64_t{header.expiry_lag.count()});
   }
@@ -61,8 +62,8 @@ std::optional<Batch> Batch::parse_prefix(const SharedBytes& bytes) {
   }
   Batch batch;
   batch.bytes_ = bytes.share_subview(bytes.get_view().substr(0, size));
-  const auto version = decoder.read_fixed<std::uint8_t>();
-  if (checksum != compute_checksum(batch.bytes_.get_view())) {
+  if (checksum != compute_checksum(batch.bytes_.get_view()) ||
+      decoder.read_fixed<std::uint8_t>() != format_version) {
     return std::nullopt;
   }
   BatchHeader& header = batch.header_;
@@ -70,13 +71,14 @@ std::optional<Batch> Batch::parse_prefix(const SharedBytes& bytes) {
   header.epoch.value = decoder.read_fixed<std::uint64_t>();
   header.first_sequence_number.value = decoder.read_fixed<std::uint64_t>();
   header.entry_count = decoder.read_fixed<std::uint32_t>();
-  header.timestamp = WallTime(Duration(decoder.read_fixed<std::int64_t>()));
-  if (version == lagging_format_version && size >= header_size + sizeof(Duration)) {
+  const auto timestamp = decoder.read_fixed<std::int64_t>();
+  const bool has_lag = timestamp < 0;
+  header.timestamp = WallTime(Duration(has_lag ? ~timestamp : timestamp));
+  if (has_lag && size >= header_size + sizeof(Duration)) {
     header.expiry_lag = Duration(decoder.read_fixed<std::int64_t>());
   }
-  if (version != (batch.has_expiry_lag() ? lagging_format_version : format_version) ||
-      header.kind > BatchKind::view || header.entry_count == 0 ||
-      header.expiry_lag < Duration::zero()) {
+  if (header.kind > BatchKind::view || header.entry_count == 0 ||
+      (has_lag && header.expiry_lag <= Duration::zero())) {
     return std::nullopt;
   }
   return batch;

@@ -6,7 +6,6 @@
 #include <span>
 #include <string>
 #include <string_view>
-#include <type_traits>
 #include <vector>
 
 #include <absl/functional/function_ref.h>
@@ -37,19 +36,11 @@ struct StorageState {
   [[nodiscard]] WallTime get_expiry_clock() const { return timestamp - expiry_lag; }
 
   friend bool operator==(const StorageState&, const StorageState&) = default;
-  void serialize(auto& archive) {
-    // Other fields follow a state, so a value that no timestamp has announces the lag.
-    constexpr WallTime lag_marker(Duration(-1));
-    WallTime first_field = expiry_lag == Duration::zero() ? timestamp : lag_marker;
-    archive(position, first_field);
-    if (first_field == lag_marker) {
-      archive(timestamp, expiry_lag);
-    } else if constexpr (std::is_same_v<decltype(archive), Decoder&>) {
-      timestamp = first_field;
-      expiry_lag = Duration::zero();
-    }
-    archive(metadata);
-  }
+  void serialize(auto& archive) { transfer_fields(archive); }
+
+ private:
+  void transfer_fields(Encoder& encoder) const;
+  void transfer_fields(Decoder& decoder);
 };
 
 struct CheckpointFile {

@@ -319,3 +319,20 @@ def test_expiry_follows_the_timestamp_until_every_node_is_upgraded(create_cluste
     set_clock_offset(offset_path, 2 * DAY_S)
     wait_for_lag(old_node, DAY_S)
     assert measure_lead_s(old_node) < 1100
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["stopped", "killed"])
+def test_previous_release_refuses_a_lagging_directory_without_damage(create_cluster, is_killed):
+    cluster, _, _ = start_ahead(create_cluster)
+    node = cluster.nodes[0]
+    (node.kill_process if is_killed else node.stop_process)()
+    cluster.binary_directory = get_release_directory(5)
+
+    node.start_process()
+
+    assert node.wait_for_exit() != 0
+    assert "this release reads versions 1 to 5" in node.read_log()
+    assert not list(node.data_directory.glob("quarantine*"))
+    cluster.binary_directory = BINARY_DIRECTORY
+    cluster.start_nodes()
+    cluster.verify_data()

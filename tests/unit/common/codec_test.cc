@@ -93,6 +93,7 @@ TEST(Batch, GrowsOnlyForAnExpiryLag) {
     const Batch batch({.timestamp = WallTime(Duration(9)), .expiry_lag = lag}, "payload");
     EXPECT_EQ(batch.get_bytes().size(), lag == Duration(0) ? 49 : 57);
     const Batch parsed = Batch::parse_prefix(batch.get_bytes()).value();
+    EXPECT_EQ(parsed.get_header().timestamp, WallTime(Duration(9)));
     EXPECT_EQ(parsed.get_header().expiry_lag, lag);
     EXPECT_EQ(parsed.get_payload(), "payload");
   }
