@@ -213,9 +213,11 @@ class Simulation {
 
   // The model has one history, so the node must have nothing left to apply when it returns.
   LogPosition stop_node_with_flushed_log(std::size_t node_index) {
-    Storage& storage = *nodes_[node_index]->get_disk().storage;
-    wait_until("the node has applied its log", [&] {
-      return storage.get_applied_state().position == fault_injector_.read_last_position(node_index);
+    MemoryStorage& storage = *nodes_[node_index]->get_disk().storage;
+    wait_until("the node has synced and applied its log", [&] {
+      return storage.get_applied_state().position ==
+                 fault_injector_.read_last_position(node_index) &&
+             !storage.exceeds_flush_limit();
     });
     storage.flush().IgnoreError();
     nodes_[node_index]->crash(false);
