@@ -58,6 +58,7 @@ None of the rejected ones was built.
 - **My first formats for the lag,** a new batch version and a further field of the storage's state, made release 0.5.0
   quarantine the files as damaged when it was started on them by mistake. The sign of the timestamp now marks a
   lag, which is stored where that release sees payload, so it gets as far as refusing the cluster version.
+  That showed a wider fault: it quarantined every flushed storage of version 6. The `identity` file now stops it first.
 - **Two of my checks were wrong.** A single entry may lag, if it is ordered while the nodes that answer lack the
   weight, so the simulator checks the lag at the end of a run. And the limits also gain a tenth during an
   outage that precedes the error.

@@ -26,6 +26,8 @@ constexpr const char* identity_file_name = "identity";
 constexpr const char* temporary_directory_name = "temporary";
 constexpr const char* recovery_hint = ", or run `quorate recover` to keep what is readable";
 constexpr int directory_format = 4;
+// Replaces it in the data directory at cluster version 6.
+constexpr int version_6_directory_format = 6;
 constexpr Duration final_flush_timeout = std::chrono::seconds(60);
 
 const char* get_flag_file_name(DirectoryFlag flag) {
@@ -121,7 +123,7 @@ void DataDirectory::check_identity(FileSystem& files) const {
     write_identity(files);
   }
   const std::string identity = read_line(files, identity_file_name);
-  for (int format = 1; format <= directory_format; ++format) {
+  for (int format = 1; format <= version_6_directory_format; ++format) {
     if (identity == format_identity(format)) {
       return;
     }
@@ -138,6 +140,17 @@ std::string DataDirectory::format_identity(int format) const {
 
 void DataDirectory::write_identity(FileSystem& files) const {
   write_file_atomically(files, identity_file_name, format_identity(directory_format) + "\n");
+}
+
+void DataDirectory::exclude_earlier_releases(const StorageState& state) const try {
+  const std::string identity = format_identity(version_6_directory_format);
+  if (decode_applied_view(state).cluster_version >= ClusterVersion::v6 &&
+      read_line(*root_files_, identity_file_name) != identity) {
+    write_file_atomically(*root_files_, identity_file_name, identity + "\n");
+  }
+} catch (const std::exception& error) {
+  // The flush may be what frees a full disk, and the next one tries again.
+  spdlog::warn("cannot update the identity file: error={:?}", std::string_view(error.what()));
 }
 
 void DataDirectory::open_stores(const NodeResources& resources, DamagePolicy policy,
@@ -301,18 +314,20 @@ DiskStorageOptions DataDirectory::make_storage_options(const NodeResources& reso
   const LogState log_state = log_->get_state();
   const RetainedEntries retained_entries{log_state.base_position.sequence_number,
                                          log_state.last_position.sequence_number};
-  return {.directory = storage_path_,
-          .memory_budget = resources.get_storage_memory(),
-          .page_cache_size = resources.page_cache_size,
-          .background_thread_count = static_cast<int>(resources.storage_thread_count),
-          .reserved_disk_size =
-              DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
-          .key_prefix_rule = make_key_prefix_rule(),
-          .allows_format_v2 = has_reached_version_4,
-          .measure_free_memory =
-              [budget = resources.memory_budget] { return measure_free_memory(budget); },
-          .retained_entries =
-              has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries};
+  return {
+      .directory = storage_path_,
+      .memory_budget = resources.get_storage_memory(),
+      .page_cache_size = resources.page_cache_size,
+      .background_thread_count = static_cast<int>(resources.storage_thread_count),
+      .reserved_disk_size =
+          DiskReserve(require_value(root_files_->get_disk_space()).total_bytes).transfer_limit,
+      .key_prefix_rule = make_key_prefix_rule(),
+      .allows_format_v2 = has_reached_version_4,
+      .handle_stored_state = [this](const StorageState& state) { exclude_earlier_releases(state); },
+      .measure_free_memory = [budget =
+                                  resources.memory_budget] { return measure_free_memory(budget); },
+      .retained_entries =
+          has_flag(DirectoryFlag::discarded) ? RetainedEntries{} : retained_entries};
 }
 
 void DataDirectory::open_storage(DiskStorageOptions options, DamagePolicy policy) {
@@ -398,7 +413,9 @@ void DataDirectory::flush_after_log_loss() {
 }
 
 bool DataDirectory::needs_conversion() const {
-  return read_line(*root_files_, identity_file_name) != format_identity(directory_format);
+  const std::string identity = read_line(*root_files_, identity_file_name);
+  return identity != format_identity(directory_format) &&
+         identity != format_identity(version_6_directory_format);
 }
 
 bool DataDirectory::has_stores() const {

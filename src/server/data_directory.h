@@ -108,6 +108,9 @@ class DataDirectory {
  private:
   [[nodiscard]] std::string format_identity(int format) const;
   void write_identity(FileSystem& files) const;
+  // Once `state` has cluster version 6, makes earlier releases refuse the directory. They would
+  // take its storage for damaged, and move it to quarantine.
+  void exclude_earlier_releases(const StorageState& state) const;
   // Writes the identity if it is missing.
   void check_identity(FileSystem& files) const;
   void replay_logs_through(LogPosition position);

@@ -101,7 +101,7 @@ class DiskStorage final : public Storage {
   DatabaseDirectory directory_{options_, make_table_engine(options_, io_), io_};
   RetiredTables retired_{options_.directory, memory_plan_.recent_table_size, io_->flush_pacer};
   LayerStack layers_{options_, retired_, io_->flush_pacer};
-  Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size};
+  Flusher flusher_{layers_, retired_, io_->flush_pacer, memory_plan_.cache_size, options_};
   std::chrono::steady_clock::time_point last_sweep_time_ = std::chrono::steady_clock::now();
   std::jthread maintenance_thread_;
 };

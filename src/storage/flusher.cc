@@ -59,6 +59,9 @@ absl::Status Flusher::switch_database(std::shared_ptr<Database> database) {
   // Shortens the wait for a flush to the previous database.
   pacer_.set_rate(WritePacer::unlimited_rate);
   const std::scoped_lock ingestion_lock(ingestion_mutex_);
+  if (handle_stored_state_) {
+    handle_stored_state_(state);
+  }
   // Releasing these takes long, so it must not happen under another mutex.
   const std::pair previous(database_, cache_);
   if (database_ != nullptr) {
@@ -119,6 +122,9 @@ absl::Status Flusher::flush_oldest_table() {
     return absl::OkStatus();
   }
   const StorageState& state = tables.back().state;
+  if (handle_stored_state_) {
+    handle_stored_state_(state);
+  }
   const ExpiryState expiry{tables.back().expiry_history, state.get_expiry_clock()};
   cache_->begin_flush(state.position.sequence_number, expiry);
   DiscardedRanges discarded_ranges;

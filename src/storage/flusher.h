@@ -18,8 +18,13 @@ namespace quorate {
 class Flusher {
  public:
   // The references must outlive the flusher.
-  Flusher(LayerStack& layers, RetiredTables& retired, WritePacer& pacer, std::size_t cache_size)
-      : layers_(layers), retired_(retired), pacer_(pacer), cache_size_(cache_size) {}
+  Flusher(LayerStack& layers, RetiredTables& retired, WritePacer& pacer, std::size_t cache_size,
+          const DiskStorageOptions& options)
+      : layers_(layers),
+        retired_(retired),
+        pacer_(pacer),
+        cache_size_(cache_size),
+        handle_stored_state_(options.handle_stored_state) {}
   ~Flusher();
 
   // Makes `database` the whole state, and the previous one obsolete. The first call starts the
@@ -40,6 +45,7 @@ class Flusher {
   RetiredTables& retired_;
   WritePacer& pacer_;
   const std::size_t cache_size_;
+  const std::function<void(const StorageState&)> handle_stored_state_;
   std::atomic<bool> waits_for_disk_space_ = true;
 
   // Held while the database's contents change or must not. Guards the members below.

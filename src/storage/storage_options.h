@@ -60,6 +60,9 @@ struct DiskStorageOptions {
   // Whether every process that may open the files at `state` or later, or receive them in a
   // checkpoint, reads their version 2. Null: no such files are written.
   bool (*allows_format_v2)(const StorageState& state) = nullptr;
+  // Optional. Receives each state that is opened or installed, or about to be flushed. The calls do
+  // not overlap.
+  std::function<void(const StorageState& state)> handle_stored_state;
   // Optional, and called from a thread of the storage: the bytes by which the process may still
   // grow, or if negative must shrink. The caches yield up to three quarters of their share to it.
   std::function<std::int64_t()> measure_free_memory;

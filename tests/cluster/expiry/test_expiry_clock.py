@@ -331,7 +331,7 @@ def test_previous_release_refuses_a_lagging_directory_without_damage(create_clus
     node.start_process()
 
     assert node.wait_for_exit() != 0
-    assert "this release reads versions 1 to 5" in node.read_log()
+    assert ("format version 6" if is_killed else "format=6") in node.read_log()
     assert not list(node.data_directory.glob("quarantine*"))
     cluster.binary_directory = BINARY_DIRECTORY
     cluster.start_nodes()

@@ -51,7 +51,7 @@ def test_fixture_opens(create_cluster, fixture_path, source):
         (cluster.directory / "fixture/data").rename(cluster.directory / "data")
     cluster.start_nodes()
     node = cluster.nodes[0]
-    assert (node.data_directory / "identity").read_text().startswith("format=4 ")
+    assert (node.data_directory / "identity").read_text().startswith(("format=4 ", "format=6 "))
     assert node.execute_sql("SELECT * FROM located ORDER BY id") == [
         (1, "north", decimal.Decimal("2.50"), {"fragile": True}),
         (2, "north", 40, None),
