@@ -18,8 +18,10 @@ enum class Effect : std::uint8_t {
   // It has sent a notification, or changed the channels that its session listens to.
   notification,
   schema_change,
-  // It has run a user's function, procedure or trigger, which only its origin may do.
+  // It has run a user's function, procedure or trigger.
   routine_call,
+  // Its routines have done more than read and write rows, or its session has temporary objects.
+  origin_dependency,
   // It has committed work in another transaction, which only the end of its own one removes.
   separate_commit,
   // It has read a view that lacks earlier statements' writes or snapshots.

@@ -138,6 +138,9 @@ class VolatileCallHandler {
  public:
   virtual ~VolatileCallHandler() = default;
   virtual Value call_function(const FunctionCall& call) = 0;
+
+  // Whether the routines of its statement may be replayed.
+  bool permits_routines = false;
 };
 
 // Immutable; a plan stores it by value.
@@ -177,7 +180,8 @@ struct ResolvedFunction {
       if (!definition->options.records_effects && context.record_effect) {
         context.record_effect(Effect::undeclared);
       }
-      if (context.volatile_call_handler != nullptr) {
+      // A replay runs a routine again, and answers the calls within it.
+      if (context.volatile_call_handler != nullptr && definition->routine_oid == 0) {
         return context.volatile_call_handler->call_function(call);
       }
     }

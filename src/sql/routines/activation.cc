@@ -10,6 +10,7 @@
 #include "sql/context/identity_scope.h"
 #include "sql/context/value_log.h"
 #include "sql/routines/condition_names.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/types/scoped_assignment.h"
 #include "transaction/errors.h"
 #include "transaction/locks/transaction_locks.h"
@@ -112,8 +113,8 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     // Charges the stack to the memory account.
     EvaluationScope::check_limits(0);
   }
-  if (context.transaction->is_replay()) {
-    throw SqlError(SqlState::serialization_failure, "a routine runs only on its origin");
+  if (!routine_->is_replayable || !can_replay_routines(context)) {
+    require_origin(context, "this call of a routine");
   }
   // The outermost frame decides about repetitions.
   if (!context.transaction->get_statement_effects().contains(Effect::routine_call)) {
@@ -253,6 +254,7 @@ bool Activation::try_enter_handler(const SqlError& error) {
     if (scope == nullptr || std::ranges::none_of(scope->block->handlers, handles_error)) {
       continue;
     }
+    require_origin(*context_, "a handled error");
     const instructions::EnterBlock& block = *scope->block;
     const std::uint64_t catalog_version = context_->catalog->get_version();
     scope->roll_back();

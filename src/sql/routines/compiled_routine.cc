@@ -14,6 +14,7 @@
 #include "sql/functions/overload_resolution.h"
 #include "sql/parser/nodes.h"
 #include "sql/routines/program_builder.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/standard_body.h"
 #include "sql/types/text.h"
@@ -147,6 +148,7 @@ CompiledRoutine::CompiledRoutine(Routine descriptor, std::span<const Type> call_
     std::ranges::copy(locking_fragments, std::back_inserter(sleeping_fragments));
     std::ranges::sort(sleeping_fragments);
   }
+  is_replayable = !wait_behavior.is_observable() && has_replayable_settings(routine);
   for (VariableIndex index = 0; const RoutineParameter& parameter : routine.parameters) {
     if (parameter.is_input() || routine.is_procedure) {
       argument_variables.push_back(index);

@@ -58,6 +58,8 @@ class CompiledRoutine {
   bool sets_lock_timeout = false;
   // They call pg_sleep, or take or release a session's advisory lock.
   std::vector<FragmentIndex> sleeping_fragments;
+  // False if a replay would not reproduce its waits or its settings.
+  bool is_replayable = false;
   // Set for a RETURN or BEGIN ATOMIC body, except while it is created.
   std::shared_ptr<const BoundNames> bound_names;
 

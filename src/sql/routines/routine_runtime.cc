@@ -8,6 +8,7 @@
 #include "sql/planner/plan_body.h"
 #include "sql/routines/activation.h"
 #include "sql/routines/builtin_triggers.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
@@ -127,6 +128,9 @@ bool RoutineRuntime::try_run_action(absl::FunctionRef<void()> action,
     } catch (const SqlError& error) {
       if (!needs_savepoint && !is_handled(error)) {
         throw;
+      }
+      if (context.transaction->is_in_statement()) {
+        require_origin(context, "a handled error");
       }
       return false;
     }

@@ -142,9 +142,9 @@ void Session::State::record_effect(Effect effect) {
 
 RetryState Session::State::get_retry_state() const {
   const Settings& settings = environment.get_settings();
-  // As with a routine, only this session resolves the names of its temporary objects.
+  // Only this session resolves the names of its temporary objects.
   return {.transaction_effects = environment.has_temporary_schema()
-                                     ? effects | EffectSet{Effect::routine_call}
+                                     ? effects | EffectSet{Effect::origin_dependency}
                                      : effects,
           .transaction_retry_count = restart_point.get_restart_count(),
           .has_restart_point = settings.retries_implicit_transactions && restart_point.is_valid(),

@@ -6,12 +6,12 @@ namespace {
 using enum Effect;
 
 // A replay answers the call of an advisory lock function from its record.
-constexpr EffectSet replayable_effects{write, lock_grant};
+constexpr EffectSet replayable_effects{write, lock_grant, routine_call};
 // A statement with these keeps its first execution while the others are replayed.
 constexpr EffectSet retainable_effects =
     replayable_effects | EffectSet{row_lock, setting_change, notification};
 constexpr EffectSet transactional_effects =
-    retainable_effects | EffectSet{schema_change, outdated_view, routine_call};
+    retainable_effects | EffectSet{schema_change, outdated_view, origin_dependency};
 
 bool can_retry_transaction(const RetryState& state, EffectSet effects) {
   return state.has_restart_point && state.transaction_retry_count < max_transaction_retry_count &&

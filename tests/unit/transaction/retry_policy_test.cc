@@ -19,6 +19,8 @@ TEST(RetryPolicyTest, EachEffectPermitsOnlyItsRepetitions) {
   for (const Case& expected : {
            Case{Effect::write, true, true, true, true},
            Case{Effect::lock_grant, true, true, true, true},
+           Case{Effect::routine_call, true, true, true, true},
+           Case{Effect::origin_dependency, true, true, false, false},
            Case{Effect::row_lock, true, true, true, false},
            Case{Effect::setting_change, true, true, true, false},
            Case{Effect::schema_change, true, true, false, false},

@@ -63,9 +63,14 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
 
   bool is_replayable = false;
   VolatileCallRecorder recorder(values_, max_replay_size);
+  recorder.permits_routines = true;
   evaluation.volatile_call_handler = &recorder;
   const absl::Cleanup end_command = [&] {
     evaluation.volatile_call_handler = nullptr;
+    // The other statements are not replayed around routines whose effects are not listed.
+    if (!is_replayable && transaction.get_statement_effects().contains(Effect::routine_call)) {
+      transaction.record_effect(Effect::origin_dependency);
+    }
     transaction.end_traced_command(is_replayable);
   };
   entry.result = run_query();

@@ -39,7 +39,8 @@ StatementPointer plan_statement(StatementEnvironment& environment,
 
 // Appends a ReplayedResult to `results` unless the client has one. Returns false to decline.
 bool run_statement(StatementEnvironment& environment, const ReplayedStatement& statement,
-                   const std::shared_ptr<const Plan>& plan, std::string& results) {
+                   const CompiledStatement& compiled, bool permits_routines, std::string& results) {
+  const std::shared_ptr<const Plan>& plan = compiled.plan;
   absl::InlinedVector<Value, 16> parameters;
   std::string_view encoded_parameters = statement.parameters;
   while (parameters.size() < statement.parameter_types.size()) {
@@ -47,11 +48,17 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
   }
   EvaluationContext& evaluation = environment.get_evaluation();
   VolatileCallPlayer player(statement.volatile_calls);
+  player.permits_routines = permits_routines;
   evaluation.statement_time = statement.statement_time;
   evaluation.volatile_call_handler = &player;
   const absl::Cleanup remove_player = [&] { evaluation.volatile_call_handler = nullptr; };
 
-  const QueryFrame frame(*environment.get_context().transaction);
+  Transaction& transaction = *environment.get_context().transaction;
+  const QueryFrame frame(transaction);
+  if (compiled.calls_writing_routine) {
+    // As in run_as_write(), its reads before the first write are certified too.
+    transaction.record_effect(Effect::write);
+  }
   Execution execution(plan, parameters, environment.get_context());
   ResultSummary summary;
   std::string rows;
@@ -76,7 +83,9 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
   if (!statement.received_result) {
     Encoder{results}(ReplayedResult{summary.row_count, rows});
   }
-  return !player.has_remaining_calls() && statement.received_result.value_or(summary) == summary;
+  const EffectSet effects = transaction.get_statement_effects();
+  return (!effects.contains(Effect::routine_call) || can_replay_statement(effects)) &&
+         !player.has_remaining_calls() && statement.received_result.value_or(summary) == summary;
 }
 
 }  // namespace
@@ -100,10 +109,13 @@ std::optional<std::string> StatementReplayer::execute_commands(
   environment->get_evaluation().transaction_time = header.transaction_time;
 
   std::string results;
+  bool permits_routines = version >= ClusterVersion::v6;
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
     if (statement.text == immediate_constraints_text) {
       environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
+      // A trigger would fire earlier than on the origin.
+      permits_routines = false;
       continue;
     }
     if (!statement.settings.empty()) {
@@ -125,7 +137,7 @@ std::optional<std::string> StatementReplayer::execute_commands(
         statement.received_result ||
         std::ranges::none_of(compiled->plan->columns, depends_on_catalog, &ResultColumn::type);
     if (!is_formattable || compiled->plan->body->min_replay_version > version ||
-        !run_statement(*environment, statement, compiled->plan, results)) {
+        !run_statement(*environment, statement, *compiled, permits_routines, results)) {
       return std::nullopt;
     }
   }

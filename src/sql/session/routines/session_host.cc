@@ -10,10 +10,12 @@
 #include "sql/ddl/utility.h"
 #include "sql/parser/nodes.h"
 #include "sql/planner/plan_body.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/routines/routine_runtime.h"
 #include "sql/routines/write_classification.h"
 #include "sql/session/notifications/notification_commands.h"
 #include "sql/session/portals/cursor_commands.h"
+#include "sql/session/routines/replay_host.h"
 #include "sql/session/routines/sessionless_host.h"
 #include "sql/session/routines/settings_host.h"
 #include "sql/session/session_state.h"
@@ -81,6 +83,7 @@ class SessionHost final : public SettingsHost {
   void update_search_path() override { session_.environment.update_search_path(); }
 
   void send_notice(NoticeLevel level, const SqlError& notice) override {
+    require_origin(context_, "a notice");
     constexpr std::array severities = {"DEBUG", "LOG", "INFO", "NOTICE", "WARNING"};
     const Settings& settings = session_.environment.get_settings();
     const std::string_view lowest_level = *find_setting_value(settings, "client_min_messages");
@@ -117,6 +120,7 @@ class SessionHost final : public SettingsHost {
   }
 
   std::uint64_t run_command(const Command& command, const std::vector<Oid>& used_oids) override {
+    require_origin(context_, "a command");
     const Node& node = *command.parsed.node;
     const ScopedAssignment is_grouped(session_.has_multiple_statements, true);
     switch (get_statement_kind(node)) {
@@ -137,6 +141,7 @@ class SessionHost final : public SettingsHost {
 
   std::string open_cursor(std::optional<std::string_view> name, const Command& query,
                           bool is_scrollable) override {
+    require_origin(context_, "a cursor");
     const std::string cursor_name =
         name ? std::string(*name) : fmt::format("<unnamed portal {}>", ++unnamed_cursor_count_);
     if (cursor_name.empty()) {
@@ -157,6 +162,7 @@ class SessionHost final : public SettingsHost {
 
   std::shared_ptr<const Plan> fetch_rows(std::string_view name, FetchDirection direction,
                                          std::int64_t count, RowVisitor visit_row) override {
+    require_origin(context_, "a cursor");
     constexpr std::array directions = {
         PG_QUERY__FETCH_DIRECTION__FETCH_FORWARD, PG_QUERY__FETCH_DIRECTION__FETCH_BACKWARD,
         PG_QUERY__FETCH_DIRECTION__FETCH_ABSOLUTE, PG_QUERY__FETCH_DIRECTION__FETCH_RELATIVE};
@@ -169,6 +175,7 @@ class SessionHost final : public SettingsHost {
   }
 
   void close_cursor(std::string_view name) override {
+    require_origin(context_, "a cursor");
     std::ignore = resolve_nested_cursor(session_, name);
     session_.portals.close_portal(name);
   }
@@ -226,13 +233,21 @@ class SessionHost final : public SettingsHost {
   std::uint64_t unnamed_cursor_count_ = 0;
 };
 
+std::unique_ptr<RoutineHost> create_routine_host(StatementContext& context) {
+  if (auto* session = context.evaluation->find_service<SessionState>()) {
+    return std::make_unique<SessionHost>(*session);
+  }
+  // Only a replay has an environment without a session.
+  if (auto* environment = context.evaluation->find_service<StatementEnvironment>()) {
+    return create_replay_host(*environment);
+  }
+  return create_sessionless_host(context);
+}
+
 }  // namespace
 
 std::unique_ptr<RoutineRunner> create_routine_runner(StatementContext& context) {
-  auto* session = context.evaluation->find_service<SessionState>();
-  return std::make_unique<RoutineRuntime>(context, session != nullptr
-                                                       ? std::make_unique<SessionHost>(*session)
-                                                       : create_sessionless_host(context));
+  return std::make_unique<RoutineRuntime>(context, create_routine_host(context));
 }
 
 }  // namespace quorate::sql

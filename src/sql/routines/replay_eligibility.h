@@ -1,0 +1,24 @@
+#pragma once
+
+// A statement's routines are replayed only if they do nothing but read and write rows. The first
+// run and the replay test that at the same points, because they can take different branches. See
+// journal/replay-of-routines.md.
+
+#include <string_view>
+
+#include "sql/context/statement_context.h"
+
+namespace quorate::sql {
+
+struct Routine;
+
+// Call it before a routine does what a replay cannot. It excludes the first run's transaction from
+// replays, and declines a replay.
+void require_origin(const StatementContext& context, std::string_view action);
+// Throws 40001, which no handler catches.
+[[noreturn]] void decline_replay(std::string_view action);
+[[nodiscard]] bool can_replay_routines(const StatementContext& context);
+// Whether its SET clauses only name parameters that a replay applies as a session does.
+[[nodiscard]] bool has_replayable_settings(const Routine& routine);
+
+}  // namespace quorate::sql
