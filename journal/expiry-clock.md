@@ -26,7 +26,8 @@ needs that. The expiry clock is the lowest of the timestamp, the present lower m
   A cluster with correct clocks writes the same bytes as before, so nothing changes below cluster version 6.
 - **An operator's skip** is a marker that raises the limit for one advance. The median still bounds it.
 
-The sequencer evaluates the limits once per flush. No code runs per write or per row.
+The sequencer evaluates the limits once per flush. No code runs per write or per row. In one profile of `evening-sort`
+at about 4,000 writes a second, on a busy machine, the new functions had 0.1% of the sequencer's 6,974 samples.
 
 ## Options
 
