@@ -1,7 +1,7 @@
 # The unreleased work
 
 Commit `747c404c` holds features and speed work that were built on release 0.4.0 (`69fd303e`) and never released. Commit `d6f20180` returned
-the tree to that release, so that the next one only fixes bugs. Revert `d6f20180` to restore the work.
+the tree to that release, so that the next one only fixes bugs. Release 0.6.0 [restored it](#the-restoration). The sections before that one were written in between.
 
 ## Its fixes
 
@@ -71,3 +71,16 @@ that changes no row of a published partition without a replica identity.
 **Untested combinations.** Its features have met none of the later fixes. Policies, partition keys, exclusion constraints, materialized views and
 aggregates run stored expressions, so they need the [maintenance scope](maintenance-scope.md) and the checks of a changed row type. Inlined SQL
 functions must keep the binding of a standard body, and the domain of a polymorphic result.
+
+## The restoration
+
+Reverting `d6f20180` left 280 conflicts in 162 files. Where both sides had one fix, that of 0.5.0 stayed. The commits between the revert and the first one that links do not build, so skip them in a bisection.
+
+The conflicts were the smaller risk. Files that merged cleanly hid two other kinds of defect:
+
+| Kind | Example | Mechanism that now prevents it |
+|---|---|---|
+| The work redefined version 4, which had been released since | One appended field of a trigger made every login fail after an upgrade | [Recorded bytes of each release](released-formats.md), and one minimum cluster version for each function and type |
+| New code bypassed a later fix | `DROP COLUMN` passed a policy that read the column | [One visitor of all stored definitions](stored-definitions.md), and [one execution identity](execution-identity.md) |
+
+Both sides' tests passed long before independent testing stopped finding bugs. Nearly all its finds were in partitioning, row security and materialized views, where those met views, routines, ownership or row expiry.
