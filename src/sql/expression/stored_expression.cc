@@ -32,6 +32,21 @@ class RowExpressionLowering final : public ExpressionLowering {
   const Relation* table_;
 };
 
+// The domain of a column checks its value under the writer's settings, whatever computes it.
+ExpressionPtr apply_defaults_below_domain(const ExpressionPtr& value) {
+  if (value->kind != ExpressionKind::cast || !value->cast.checks_domain) {
+    return apply_default_settings(value);
+  }
+  Expression conversion = *value;
+  conversion.type = conversion.cast.target_type = value->cast.target_type.get_base_type();
+  conversion.cast.checks_domain = false;
+  return make_expression(
+      {.kind = ExpressionKind::cast,
+       .type = value->type,
+       .arguments = {apply_default_settings(make_expression(conversion))},
+       .cast = resolve_cast(conversion.type, value->cast.target_type, CastContext::assignment)});
+}
+
 }  // namespace
 
 Value StandaloneExpression::evaluate(std::span<const Value> row, EvaluationContext& context) const {
@@ -63,10 +78,12 @@ StandaloneExpression bind_table_expression(const StoredDefinition& definition,
 StandaloneExpression bind_column_expression(const StoredDefinition& definition,
                                             StatementContext& context, const Relation& table,
                                             const Column& column) {
-  return column.generation == ColumnGeneration::stored
-             ? bind_table_expression(definition, context, table, column.type)
-             : lower_standalone_expression(
-                   *load_expression(definition, table, column.type, context), &table, context);
+  StandaloneExpression expression = lower_standalone_expression(
+      *load_expression(definition, table, column.type, context), &table, context);
+  if (column.generation == ColumnGeneration::stored) {
+    expression.root = apply_defaults_below_domain(expression.root);
+  }
+  return expression;
 }
 
 }  // namespace quorate::sql
