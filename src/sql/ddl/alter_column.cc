@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/random.h"
 #include "sql/analysis/coercer.h"
 #include "sql/analysis/tree_traversal.h"
 #include "sql/analysis/type_names.h"
@@ -13,11 +14,13 @@
 #include "sql/ddl/row_type_dependents.h"
 #include "sql/ddl/sequence_statements.h"
 #include "sql/ddl/table_elements.h"
+#include "sql/expression/expression.h"
 #include "sql/schema_change/existing_rows.h"
 #include "sql/schema_change/online_change.h"
 #include "sql/table/check_condition.h"
 #include "sql/table/column_defaults.h"
 #include "sql/table/index_text_rules.h"
+#include "sql/types/scoped_assignment.h"
 #include "sql/types/storage_encoding.h"
 #include "sql/types/text.h"
 
@@ -228,6 +231,18 @@ void recheck_foreign_keys(DdlContext& ddl, const Relation& table,
   }
 }
 
+Value evaluate_new_default(DdlContext& ddl, const Relation& table,
+                           const StandaloneExpression& expression) {
+  if (!expression.root->calls_routine || (!table.partitioning && table.parent_oid == 0)) {
+    return expression.evaluate({}, *ddl.context.evaluation);
+  }
+  const std::shared_ptr<const Catalog> routine_catalog = make_routine_catalog(ddl.editor, table);
+  const ScopedAssignment catalog(ddl.context.catalog, routine_catalog.get());
+  const ScopedAssignment edit_id(ddl.context.catalog_edit_id, generate_random_id());
+  const ScopedAssignment epoch(ddl.context.resolution_epoch, 0);
+  return expression.evaluate({}, *ddl.context.evaluation);
+}
+
 // Returns the constraints of the column.
 std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
                                          const PgQuery__AlterTableCmd& command) {
@@ -291,7 +306,7 @@ void fill_new_column(DdlContext& ddl, const Relation& old_table, ColumnIndex ind
                     });
       return;
     }
-    value = expression.evaluate({}, *ddl.context.evaluation);
+    value = evaluate_new_default(ddl, table, expression);
   }
   if (!value.is_null()) {
     ddl.editor.edit_relation(table.oid, [&](Relation& edited) {

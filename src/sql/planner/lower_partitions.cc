@@ -4,6 +4,28 @@
 #include "sql/table/partitions.h"
 
 namespace quorate::sql {
+namespace {
+
+// A schema change may call a routine before it has reached every partition.
+void require_matching_partitions(const Catalog& catalog, const Relation& parent) {
+  const auto list_types = [](const Relation& table) {
+    std::map<std::string_view, Type> types;
+    for (const Column& column : table.columns) {
+      if (column.is_visible()) {
+        types.emplace(column.name, column.type);
+      }
+    }
+    return types;
+  };
+  for (const PartitionScheme::Partition& partition : parent.partitioning->partitions) {
+    if (list_types(catalog.get_relation(partition.oid)) != list_types(parent)) {
+      throw_sql_error(SqlState::object_in_use,
+                      "cannot read \"{}\" while this statement changes its columns", parent.name);
+    }
+  }
+}
+
+}  // namespace
 
 PlanNodePtr QueryLowering::lower_table_scan(LoweredRange& range, bool excludes_partitions) {
   if (!range.relation->partitioning) [[likely]] {
@@ -22,6 +44,9 @@ PlanNodePtr QueryLowering::lower_table_scan(LoweredRange& range, bool excludes_p
 
 void QueryLowering::add_partitions(TableReference& root, const Relation& parent,
                                    const LoweredRange& root_row) {
+  if (context_.catalog_edit_id != 0) [[unlikely]] {
+    require_matching_partitions(*context_.catalog, parent);
+  }
   LoweredRange row{.relation = &context_.catalog->get_relation(parent.oid),
                    .columns = ExpressionList(parent.columns.size())};
   for (const auto& [own_column, root_column] : map_columns(parent, *root.relation)) {

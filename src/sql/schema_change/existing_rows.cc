@@ -12,6 +12,7 @@
 #include "sql/table/foreign_keys.h"
 #include "sql/table/index_entry.h"
 #include "sql/table/index_text_rules.h"
+#include "sql/table/partitions.h"
 #include "sql/table/row_mirror.h"
 #include "sql/table/table_lock.h"
 #include "sql/table/table_parts.h"
@@ -394,6 +395,19 @@ bool have_common_column(std::span<const ColumnIndex> left, std::span<const Colum
   return std::ranges::find_first_of(left, right) != left.end();
 }
 
+std::shared_ptr<const Catalog> make_routine_catalog(const CatalogEditor& editor,
+                                                    const Relation& table) {
+  const std::shared_ptr<Catalog> catalog = editor.get_catalog().make_shared_copy();
+  const Catalog& old_catalog = editor.get_old_catalog();
+  const Relation* root = old_catalog.find_relation(list_ancestors(*catalog, table).back()->oid);
+  if (root != nullptr && root->partitioning) {
+    for (const Relation* member : list_partition_tree(old_catalog, *root)) {
+      catalog->put_descriptor(std::make_shared<const Relation>(*member));
+    }
+  }
+  return catalog;
+}
+
 void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relation& old_table,
                    Relation new_table, std::span<const ColumnIndex> changed_columns,
                    const RowTransform& transform) {
@@ -406,7 +420,7 @@ void rewrite_table(CatalogEditor& editor, StatementContext& context, const Relat
   for (Column& column : new_table.columns) {
     column.missing_value.reset();
   }
-  const std::shared_ptr<const Catalog> old_catalog = context.catalog->make_shared_copy();
+  const std::shared_ptr<const Catalog> old_catalog = make_routine_catalog(editor, old_table);
   editor.put_descriptor(new_table);
   if (new_table.expiry) {
     context.transaction->get_deadlines().defer_expiry();

@@ -62,6 +62,11 @@ void lock_nonempty_table(StatementContext& context, const Relation& table);
 
 using RowTransform = std::function<void(std::span<const Value> old_row, std::span<Value> new_row)>;
 
+// The catalog for the routines that compute a column of `table`. A statement changes a partition
+// tree member by member, so that of `table` is as it was before the statement.
+[[nodiscard]] std::shared_ptr<const Catalog> make_routine_catalog(const CatalogEditor& editor,
+                                                                  const Relation& table);
+
 // Stores `new_table` with new storage, and copies the rows of `old_table` to it. `transform`, if
 // any, assigns `changed_columns` in each copy. Checks no foreign key, and no CHECK of other
 // columns, which an old row may fail by now. A copy keeps its deadline, unless the table's expiry
