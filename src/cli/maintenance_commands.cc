@@ -25,8 +25,9 @@ void reload_node_configurations(const Configuration& configuration) {
 }
 
 void drain_node(const Configuration& configuration, const std::string& node_name) {
-  const Duration timeout = configuration.get_node(node_name).settings.reloadable.drain_timeout +
-                           ClusterClient::default_timeout;
+  const Duration timeout =
+      configuration.get_node(node_name).settings.reloadable.get_max_drain_duration() +
+      ClusterClient::default_timeout;
   require_ok(
       ClusterClient(configuration).call_node(node_name, DrainNodeRequest{true}, timeout).status());
   fmt::print("Node {} of cluster {} is drained\n", node_name, configuration.cluster_name);

@@ -266,6 +266,7 @@ void read_settings(TableReader& reader, NodeSettings& settings) {
   reader.read_duration("slow_query_threshold", settings.reloadable.slow_query_threshold);
   reader.read_boolean("slow_query_literals", settings.reloadable.slow_query_literals);
   reader.read_duration("verify_interval", settings.verify_interval);
+  reader.read_duration("drain_delay", settings.reloadable.drain_delay);
   reader.read_duration("drain_timeout", settings.reloadable.drain_timeout);
   reader.read_roles("audited_roles", settings.reloadable.audited_roles);
   reader.read_string(

@@ -24,9 +24,12 @@ bool is_url(std::string_view text);
 
 // What a running node can change.
 struct ReloadableSettings {
+  [[nodiscard]] Duration get_max_drain_duration() const { return drain_delay + drain_timeout; }
+
   std::uint64_t max_connections = 20'000;
   Duration slow_query_threshold = std::chrono::seconds(1);
   bool slow_query_literals = false;
+  Duration drain_delay = std::chrono::seconds(3);
   Duration drain_timeout = std::chrono::seconds(5);
   std::string log_level = "info";
   std::vector<std::string> audited_roles;

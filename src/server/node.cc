@@ -293,6 +293,11 @@ void Node::start_services() {
                  .get_tls_context = [this] { return credentials_->get_sql_context(); },
                  .is_node_stalled = [this] { return thread_watchdog_.has_stalled_thread(); },
                  .get_client_access = [this] { return reloader_->get_client_access(); }}));
+  drain_controller_ = std::make_unique<DrainController>(
+      *sql_server_, [this] { return reloader_->get_settings(); },
+      [this] {
+        return replica_->get_state() == NodeState::synced && !has_diverged_ && !is_damaged_;
+      });
   reloader_->handle_change = [this] {
     sql_server_->set_max_connection_count(reloader_->get_settings().max_connections);
     sql_server_->terminate_revoked_connections();
@@ -308,28 +313,19 @@ void Node::reload_configuration() {
 }
 
 absl::Status Node::set_drained(bool is_drained) {
-  const std::lock_guard lock(drain_mutex_);
-  if (is_stopping_) {
-    return absl::UnavailableError("the node is stopping");
-  }
-  spdlog::info(is_drained ? "draining: the operator has requested it" : "serving clients again");
-  if (is_drained) {
-    is_draining_ = true;
-    sql_server_->suspend_service(reloader_->get_settings().drain_timeout);
-  } else {
-    sql_server_->resume_service();
-    is_draining_ = false;
-  }
-  return absl::OkStatus();
+  spdlog::info(is_drained ? "draining: the operator has requested it"
+                          : "resuming: the operator has requested it");
+  const bool is_accepted = is_drained ? drain_controller_->add_trigger(DrainTrigger::command)
+                                      : drain_controller_->remove_trigger(DrainTrigger::command);
+  return is_accepted ? absl::OkStatus() : absl::UnavailableError("the node is stopping");
 }
 
 void Node::drain_and_leave() {
-  const std::lock_guard lock(drain_mutex_);
-  is_stopping_ = true;
-  is_draining_ = true;
   // A diverged or damaged node leaves first, so that it answers nothing more.
-  if (!has_diverged_ && !is_damaged_) {
-    sql_server_->drain(reloader_->get_settings().drain_timeout);
+  if (has_diverged_ || is_damaged_) {
+    drain_controller_->begin_immediate_shutdown();
+  } else {
+    drain_controller_->add_trigger(DrainTrigger::shutdown);
   }
   if (has_diverged_) {
     data_directory_.set_flag(DirectoryFlag::diverged);
@@ -403,7 +399,7 @@ NodeReport Node::collect_report() const {
           .backups = admin_service_->get_backup_statistics(),
           .certificate_expiry_time = credentials_->get_expiry_time(),
           .memory_budget = resources_.memory_budget,
-          .is_drained = is_draining_};
+          .is_drained = drain_controller_->is_draining()};
 }
 
 HttpResponse Node::report_readiness(unsigned draining_status_code) const {
@@ -413,10 +409,13 @@ HttpResponse Node::report_readiness(unsigned draining_status_code) const {
   if (const DescriptorReserve reserve; reserve.count_client_descriptors() == 0) {
     return {.status_code = 503, .body = reserve.describe_shortage() + "\n"};
   }
-  if (is_draining_) {
+  if (drain_controller_->is_draining()) {
     return {.status_code = draining_status_code, .body = "draining\n"};
   }
   const NodeState state = replica_->get_state();
+  if (state == NodeState::synced) {
+    drain_controller_->record_passed_health_check();
+  }
   return {.status_code = state == NodeState::synced ? 200U : 503U,
           .body = fmt::format("{}\n", get_state_name(state))};
 }

@@ -9,6 +9,7 @@
 #include "server/boot_clock.h"
 #include "server/configuration_reloader.h"
 #include "server/data_directory.h"
+#include "server/drain_controller.h"
 #include "server/http_server.h"
 #include "server/node_report.h"
 #include "server/peer_calls.h"
@@ -31,8 +32,8 @@ class Node {
   ~Node();
 
   void reload_configuration();
-  [[nodiscard]] Duration get_drain_timeout() const {
-    return reloader_->get_settings().drain_timeout;
+  [[nodiscard]] Duration get_max_drain_duration() const {
+    return reloader_->get_settings().get_max_drain_duration();
   }
   // Thread-safe.
   [[nodiscard]] WriteLoad measure_write_load() const;
@@ -62,10 +63,6 @@ class Node {
   const NodeResources resources_;
   std::function<void()> request_restart_;
   std::atomic<bool> is_started_ = false;
-  std::atomic<bool> is_draining_ = false;
-  // Held during a drain. Guards is_stopping_.
-  std::mutex drain_mutex_;
-  bool is_stopping_ = false;
   std::atomic<bool> has_diverged_ = false;
   std::atomic<bool> is_damaged_ = false;
   std::atomic<bool> must_discard_data_ = false;
@@ -92,6 +89,7 @@ class Node {
   std::unique_ptr<Verifier> verifier_;
   std::unique_ptr<AdminService> admin_service_;
   std::unique_ptr<SqlServer> sql_server_;
+  std::unique_ptr<DrainController> drain_controller_;
 };
 
 }  // namespace quorate

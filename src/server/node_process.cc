@@ -84,8 +84,8 @@ class HttpEndpoint {
 };
 
 // A hung disk must not keep the process alive. Exiting at any instant is safe.
-void schedule_exit(WorkerThread& watchdog, Duration drain_timeout) {
-  watchdog.post_after(drain_timeout + stop_timeout, [] {
+void schedule_exit(WorkerThread& watchdog, Duration drain_duration) {
+  watchdog.post_after(drain_duration + stop_timeout, [] {
     spdlog::critical("exiting without a clean stop: stop_timeout={}s", stop_timeout.count());
     std::_Exit(EXIT_FAILURE);
   });
@@ -93,15 +93,15 @@ void schedule_exit(WorkerThread& watchdog, Duration drain_timeout) {
 
 // Bounds a stop that is requested while the main thread constructs the node. The signal stays
 // pending, so a start that ends in time is followed by a clean stop.
-void watch_pending_signals(WorkerThread& watchdog, Duration drain_timeout,
+void watch_pending_signals(WorkerThread& watchdog, Duration drain_duration,
                            const std::atomic<bool>& is_starting) {
   sigset_t signals;
   sigpending(&signals);
   if (sigismember(&signals, SIGTERM) == 1 || sigismember(&signals, SIGINT) == 1) {
-    schedule_exit(watchdog, drain_timeout);
+    schedule_exit(watchdog, drain_duration);
   } else if (is_starting) {
-    watchdog.post_after(signal_poll_interval, [&watchdog, drain_timeout, &is_starting] {
-      watch_pending_signals(watchdog, drain_timeout, is_starting);
+    watchdog.post_after(signal_poll_interval, [&watchdog, drain_duration, &is_starting] {
+      watch_pending_signals(watchdog, drain_duration, is_starting);
     });
   }
 }
@@ -128,7 +128,7 @@ void run_node_process(const Configuration& configuration, std::string_view node_
   while (signal_number == restart_signal) {
     std::atomic<bool> is_starting = true;
     WorkerThread watchdog("watchdog");
-    watch_pending_signals(watchdog, settings.drain_timeout, is_starting);
+    watch_pending_signals(watchdog, settings.get_max_drain_duration(), is_starting);
     reload_nodes(current_configuration, node_name);
     // The lock comes first, so that a second process for this node reports it and not the port.
     Node node(
@@ -142,7 +142,7 @@ void run_node_process(const Configuration& configuration, std::string_view node_
       node.reload_configuration();
     }
     spdlog::info("draining: signal={}", signal_number);
-    schedule_exit(watchdog, node.get_drain_timeout());
+    schedule_exit(watchdog, node.get_max_drain_duration());
     node.drain_and_leave();
   }
   spdlog::info("stopped");

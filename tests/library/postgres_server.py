@@ -87,11 +87,18 @@ def run_pgbouncer(
             "default_pool_size = 1\nserver_tls_sslmode = require\n"
             + (f"auth_query = {auth_query}\n" if auth_query else "")
         )
-        command = ["/usr/sbin/pgbouncer", "pgbouncer.ini"]
-        with subprocess.Popen(command, cwd=directory, **UNPRIVILEGED_USER) as process:
-            try:
-                address = node.get_connection_string(port=port)
-                wait_until(lambda: psycopg.pq.PGconn.ping(address.encode()) == 0, "PgBouncer")
-                yield address
-            finally:
-                process.kill()
+        address = node.get_connection_string(port=port)
+        with run_pgbouncer_process(directory, address):
+            yield address
+
+
+@contextlib.contextmanager
+def run_pgbouncer_process(directory: Path, address: str) -> Iterator[None]:
+    """Runs PgBouncer with `directory`/pgbouncer.ini, and waits until it answers at `address`."""
+    command = ["/usr/sbin/pgbouncer", "pgbouncer.ini"]
+    with subprocess.Popen(command, cwd=directory, **UNPRIVILEGED_USER) as process:
+        try:
+            wait_until(lambda: psycopg.pq.PGconn.ping(address.encode()) == 0, "PgBouncer")
+            yield
+        finally:
+            process.kill()

@@ -1,16 +1,20 @@
-"""examples/haproxy.cfg does what the manual says."""
+"""examples/haproxy.cfg and examples/pgbouncer.ini do what the manual says."""
 
+import contextlib
 import re
 import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from cluster import DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, wait_until
+from cluster import ADMIN_PASSWORD, DEFAULT_TIMEOUT, REPOSITORY_DIRECTORY, wait_until
 from outcomes import CONNECTION_FAILURE, fetch_value, try_execute
+from postgres_server import create_unprivileged_directory, run_pgbouncer_process
 
 PROXY_PORT = 18700
+POOLER_PORT = 18701
 
 
 class Proxy:
@@ -91,3 +95,68 @@ def test_transaction_on_draining_node_commits(proxy):
         proxy.wait_for_log(f"{node.name} is (stopping|DOWN)")
         assert connection.execute("COMMIT").statusmessage == "COMMIT"
     node.stop_process()
+
+
+def test_checks_of_paused_node_fail_within_two_seconds():
+    text = (REPOSITORY_DIRECTORY / "examples/haproxy.cfg").read_text()
+    interval_ms, fall_count = map(int, re.search(r"check inter (\d+)ms fall (\d+)", text).groups())
+    # Each check waits for the interval, and then times out after as long.
+    assert 2 * interval_ms * fall_count <= 2000
+
+
+@contextlib.contextmanager
+def run_example_pooler(cluster):
+    """Yields the connection string and the log's path."""
+    node = cluster.nodes[0]
+    text = (REPOSITORY_DIRECTORY / "examples/pgbouncer.ini").read_text()
+    text = text.replace("proxy.example.com port=5432", f"{cluster.host} port={PROXY_PORT}")
+    text = text.replace("listen_addr = *", f"listen_addr = {cluster.host}")
+    text = text.replace("listen_port = 6432", f"listen_port = {POOLER_PORT}")
+    credentials_directory = cluster.directory / "credentials"
+    files = {
+        "pgbouncer.ini": text + "logfile = log\n",
+        "users.txt": f'"admin" "{ADMIN_PASSWORD}"\n',
+        "ca.crt": (credentials_directory / "ca.crt").read_text(),
+        "pooler.crt": (credentials_directory / f"node-{node.name}.crt").read_text(),
+        "pooler.key": (credentials_directory / f"node-{node.name}.key").read_text(),
+    }
+    with create_unprivileged_directory() as directory:
+        for name, content in files.items():
+            (directory / name).write_text(content)
+        address = node.get_connection_string(port=POOLER_PORT, sslmode="require")
+        with run_pgbouncer_process(directory, address):
+            yield address, directory / "log"
+
+
+@pytest.mark.parametrize("trigger", ["command", "sigterm"])
+def test_drain_refuses_no_login_of_pooler(proxy, trigger):
+    cluster = proxy.cluster
+    stop_event = threading.Event()
+    serving_node_names = set()
+    query = "SELECT name FROM quorate.nodes, pg_sleep(0.02) WHERE is_local"
+
+    def run_client(address):
+        while not stop_event.is_set():
+            # A query can meet the closing of its session.
+            with (
+                contextlib.suppress(psycopg.OperationalError),
+                psycopg.connect(address, autocommit=True, prepare_threshold=None) as connection,
+            ):
+                while not stop_event.is_set():
+                    serving_node_names.add(fetch_value(connection, query))
+
+    with run_example_pooler(cluster) as (address, log_path), ThreadPoolExecutor(6) as executor:
+        clients = [executor.submit(run_client, address) for _ in range(6)]
+        try:
+            for name in ("east-1", "east-2"):
+                wait_until(lambda name=name: name in serving_node_names, f"{name} serves a query")
+                if trigger == "command":
+                    cluster.run_command("node", "drain", "--node", name)
+                else:
+                    cluster.get_node(name).stop_process()
+            wait_until(lambda: "central-1" in serving_node_names, "central-1 serves a query")
+        finally:
+            stop_event.set()
+        for client in clients:
+            client.result()
+        assert not re.findall(".*login failed.*", log_path.read_text())

@@ -175,7 +175,7 @@ def test_reload_applies_settings_and_names_those_that_need_a_restart(cluster):
 @pytest.mark.sanitizer
 def test_drained_node_finishes_transactions_and_keeps_voting(cluster):
     node = cluster.nodes[1]
-    node.settings["drain_timeout"] = "60s"
+    node.settings |= {"drain_delay": "0s", "drain_timeout": "60s"}
     cluster.write_configuration()
     cluster.run_command("config", "reload")
     with ThreadPoolExecutor() as pool, node.open_connection() as connection:
