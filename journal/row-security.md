@@ -25,3 +25,9 @@ of everything that formats or counts stored values found these too.
 | `idx_tup_read` and similar counters do the same | Zero for a role to which any policy applies | Not counting such scans leaves an operator of a multi-tenant database with no counters |
 
 Timing and conflicts remain, as in PostgreSQL.
+
+## The schema of a policy's table
+
+Each execution checked `USAGE` on the schemas of all its tables, so a policy could not read a list of members in a private schema.
+A policy's tables are now exempt, as in PostgreSQL. Views are not: in release 0.5.0, revoking that privilege from the owner closes
+a view, and an upgrade must not reopen it.

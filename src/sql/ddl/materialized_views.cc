@@ -4,6 +4,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/random.h"
 #include "sql/catalog/maintenance_scope.h"
 #include "sql/catalog/temporary_schema.h"
 #include "sql/ddl/schema_objects.h"
@@ -12,6 +13,7 @@
 #include "sql/definitions/stored_definition.h"
 #include "sql/planner/query_lowering.h"
 #include "sql/schema_change/existing_rows.h"
+#include "sql/types/scoped_assignment.h"
 
 namespace quorate::sql {
 namespace {
@@ -33,7 +35,8 @@ void require_materializable_query(DdlContext& ddl, const ResolvedQuery& query) {
   }
 }
 
-std::uint64_t populate_view(DdlContext& ddl, const Relation& view) {
+// The query runs in `query_catalog`, where the view may have other rows.
+std::uint64_t populate_view(DdlContext& ddl, const Relation& view, const Catalog& query_catalog) {
   Transaction& transaction = *ddl.context.transaction;
   // Any write to a source would abort a statement that certifies its reads. So it runs again on a
   // snapshot that has every acknowledged commit, and certifies them only if that is impossible.
@@ -44,6 +47,8 @@ std::uint64_t populate_view(DdlContext& ddl, const Relation& view) {
   const absl::Cleanup certify_reads = [&] { transaction.skip_plain_read_certification(false); };
   MaintenanceScope maintenance(ddl.context, view.access.owner);
   maintenance.custom_settings.emplace();
+  const ScopedAssignment catalog(ddl.context.catalog, &query_catalog);
+  const ScopedAssignment edit_id(ddl.context.catalog_edit_id, generate_random_id());
   return fill_table(ddl, view, create_plan(*load_view_query(view, ddl.context), ddl.context), {});
 }
 
@@ -103,7 +108,8 @@ std::optional<std::uint64_t> create_materialized_view(DdlContext& ddl,
   set_table_options(ddl, view->oid, QUORATE_NODES(into, options));
   const Relation& stored = ddl.editor.edit_relation(
       view->oid, [&](Relation& edited) { edited.is_unpopulated = into.skip_data != 0; });
-  return stored.is_unpopulated ? std::nullopt : std::optional(populate_view(ddl, stored));
+  return stored.is_unpopulated ? std::nullopt
+                               : std::optional(populate_view(ddl, stored, *ddl.context.catalog));
 }
 
 void refresh_materialized_view(DdlContext& ddl, const PgQuery__RefreshMatViewStmt& statement) {
@@ -116,14 +122,17 @@ void refresh_materialized_view(DdlContext& ddl, const PgQuery__RefreshMatViewStm
     require_concurrent_refresh(old_view, statement);
   }
   ddl.get_client().require_unused_relation(old_view, "REFRESH MATERIALIZED VIEW");
+  ddl.editor.edit_relation(
+      old_view.oid, [&](Relation& edited) { edited.is_unpopulated = statement.skip_data != 0; });
+  // The query may read the view's present rows, through a function or another view.
+  const std::shared_ptr<const Catalog> query_catalog = ddl.context.catalog->make_shared_copy();
   const Relation& view = ddl.editor.edit_relation(old_view.oid, [&](Relation& edited) {
-    edited.is_unpopulated = statement.skip_data != 0;
     for (Index& index : edited.indexes) {
       index.storage_id = ddl.editor.allocate_storage_id();
     }
   });
   if (!view.is_unpopulated) {
-    populate_view(ddl, view);
+    populate_view(ddl, view, *query_catalog);
   }
 }
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "sql/catalog/privileges.h"
 #include "sql/ddl/schema_objects.h"
 #include "sql/ddl/statements.h"
 #include "sql/definitions/definition_text.h"
@@ -15,10 +16,17 @@ StoredDefinition make_policy_query(DdlContext& ddl, const Relation& table, Node*
   PgQuery__SelectStmt select = *node.select_stmt;
   select.where_clause = condition;
   node.select_stmt = &select;
-  return store_query(
-      *analyze_statement(node, ddl.context, make_definition_options(ddl.context, ddl.source_text))
-           .query,
-      ddl.context);
+  const QueryPtr query =
+      analyze_statement(node, ddl.context, make_definition_options(ddl.context, ddl.source_text))
+          .query;
+  // No execution checks this.
+  for (const ObjectReference& object : collect_references(*query)) {
+    if (const Relation* relation = ddl.catalog.find_relation(object.oid)) {
+      require_privilege(ddl.catalog, ddl.context.role_oid,
+                        ddl.catalog.get_schema(relation->schema_oid), Privilege::usage);
+    }
+  }
+  return store_query(*query, ddl.context);
 }
 
 // `statement` is CREATE POLICY or ALTER POLICY.

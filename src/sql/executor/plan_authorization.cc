@@ -13,7 +13,8 @@ namespace {
 // Rows are read under a storage identifier, which TRUNCATE or a swap of names replaces. So a
 // table's descriptor is validated whenever those rows are.
 void record_queried_tables(const PlanBody& body, Transaction& transaction) {
-  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
+  for (const auto& [relation, privilege, owner_oid, needs_schema_usage] :
+       body.required_privileges) {
     if (relation->oid >= first_user_oid && !relation->sequence) {
       transaction.record_query_read(make_descriptor_key(relation->oid));
     }
@@ -41,9 +42,13 @@ void PlanAuthorization::check_role(const PlanBody& body, StatementContext& conte
   CatalogReadRecorder recorder(context, catalog_reads_);
   // The role's name replaced "$user" in the search path that selected the plan.
   std::ignore = context.catalog->find_role(context.role_oid);
-  for (const auto& [relation, privilege, owner_oid] : body.required_privileges) {
-    require_privilege(*context.catalog, owner_oid != 0 ? owner_oid : context.role_oid, *relation,
-                      privilege);
+  for (const auto& [relation, privilege, owner_oid, needs_schema_usage] :
+       body.required_privileges) {
+    const Oid role_oid = owner_oid != 0 ? owner_oid : context.role_oid;
+    if (needs_schema_usage ||
+        !has_privilege(*context.catalog, role_oid, relation->access, privilege)) {
+      require_privilege(*context.catalog, role_oid, *relation, privilege);
+    }
     // A standard body reaches it without the search path.
     reject_other_temporary_schema(context.catalog->get_schema(relation->schema_oid).name,
                                   context.search_path);

@@ -55,7 +55,8 @@ QueryLowering::OpenView::OpenView(QueryLowering& lowering, const Relation& view)
       query_(load_view_query(view, lowering.context_)),
       ranges_(lowering.ranges_, {}),
       level_(lowering.level_, nullptr),
-      reading_role_oid_(lowering.reading_role_oid_, view.access.owner) {
+      reading_role_oid_(lowering.reading_role_oid_, view.access.owner),
+      is_in_policy_(lowering.is_in_policy_, false) {
   check_stack_space();
   if (std::ranges::count(lowering.open_views_, &view) > 0) {
     throw_view_recursion(view);
@@ -247,7 +248,7 @@ Oid QueryLowering::get_reading_role() const {
 }
 
 void QueryLowering::require_privilege(const Relation& relation, Privilege privilege, Oid role_oid) {
-  const RequiredPrivilege requirement{&relation, privilege, role_oid};
+  const RequiredPrivilege requirement{&relation, privilege, role_oid, !is_in_policy_};
   if (std::ranges::count(body_.required_privileges, requirement) == 0) {
     body_.required_privileges.push_back(requirement);
   }

@@ -124,6 +124,17 @@ def test_dump_restores_skip_expiry(node, options):
         connection.execute("ALTER TABLE events SET (ttl = '2 days')")
 
 
+@pytest.mark.known_bug("a view's tables are checked as if its owner had named them")
+@on_both_servers
+def test_view_needs_no_schema_usage_of_its_owner(connection):
+    connection.execute(
+        "CREATE SCHEMA depot; CREATE TABLE depot.parcels (); CREATE ROLE clerk;"
+        "GRANT SELECT ON depot.parcels TO clerk; CREATE VIEW shown AS TABLE depot.parcels;"
+        "ALTER VIEW shown OWNER TO clerk"
+    )
+    assert try_execute(connection, "TABLE shown").sqlstate == SUCCESS
+
+
 def test_24_enum_labels_fit_between_two_labels(connection):
     connection.execute("CREATE TYPE stage AS ENUM ('first', 'last')")
     statement = "ALTER TYPE stage ADD VALUE 'label_{}' BEFORE 'last'"

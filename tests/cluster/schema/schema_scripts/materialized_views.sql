@@ -41,3 +41,21 @@ CREATE MATERIALIZED VIEW setter AS SELECT set_config('app.caller', 'changed', fa
 SHOW app.caller
 REFRESH MATERIALIZED VIEW setter
 SHOW app.caller
+-- The query of a refresh reads the view's present rows.
+CREATE TABLE arrivals AS SELECT 1 AS id
+CREATE FUNCTION read_history() RETURNS SETOF int STABLE LANGUAGE plpgsql
+    SET search_path = materialized_views AS 'BEGIN RETURN QUERY TABLE history; END'
+CREATE VIEW known_ids AS TABLE arrivals
+CREATE MATERIALIZED VIEW history AS TABLE known_ids
+CREATE UNIQUE INDEX ON history (id)
+CREATE OR REPLACE VIEW known_ids AS TABLE arrivals UNION SELECT read_history()
+UPDATE arrivals SET id = 2
+REFRESH MATERIALIZED VIEW CONCURRENTLY history
+CREATE OR REPLACE VIEW known_ids AS TABLE history UNION SELECT max(id) + 1 FROM history
+BEGIN; REFRESH MATERIALIZED VIEW history; REFRESH MATERIALIZED VIEW history; COMMIT
+TABLE history
+SELECT read_history()
+SELECT id FROM history WHERE id = 3
+REFRESH MATERIALIZED VIEW history WITH NO DATA
+REFRESH MATERIALIZED VIEW history
+TABLE history

@@ -29,3 +29,24 @@ UPDATE shown SET depot = depot WHERE id = 2
 RESET ROLE
 DELETE FROM shown RETURNING *
 TABLE parcels
+
+-- A policy's table needs SELECT, but no USAGE of its schema. That of a function needs both.
+CREATE SCHEMA private_lists
+CREATE TABLE private_lists.members AS SELECT 1 AS depot
+CREATE FUNCTION list_depots() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE private_lists.members'
+ALTER POLICY known ON parcels USING (depot IN (TABLE private_lists.members))
+GRANT SELECT ON parcels TO view_guest
+GRANT SELECT ON private_lists.members TO view_owner
+SET ROLE view_owner
+TABLE parcels
+SELECT FROM parcels, private_lists.members
+CREATE TEMP TABLE own (depot int)
+CREATE POLICY copied ON own USING (depot IN (TABLE private_lists.members))
+SET ROLE view_guest
+TABLE parcels
+RESET ROLE
+ALTER POLICY known ON parcels USING (depot IN (SELECT * FROM list_depots()))
+SET ROLE view_owner
+TABLE parcels
+RESET ROLE
+DROP SCHEMA private_lists CASCADE
