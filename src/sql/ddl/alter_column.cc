@@ -270,6 +270,78 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
   return clauses;
 }
 
+struct RetypedColumns {
+  Oid table_oid = 0;
+  std::vector<ColumnIndex> indexes;
+  bool have_values_changed = false;
+};
+
+// Nullopt if the change runs online.
+std::optional<RetypedColumns> retype_columns(
+    DdlContext& ddl, const Relation& original_table,
+    std::span<const PgQuery__AlterTableCmd* const> commands) {
+  const Relation& table = ddl.catalog.get_relation(original_table.oid);
+  Relation new_table = table;
+  std::vector<ColumnIndex> indexes;
+  ResolvedList conversions;
+  bool needs_rewrite = false;
+  for (const PgQuery__AlterTableCmd* command : commands) {
+    const PgQuery__ColumnDef& definition = *command->def->column_def;
+    const ColumnIndex index = indexes.emplace_back(resolve_column(table, command->name));
+    const Type old_type = table.columns[index].type;
+    if (new_table.columns[index].type != old_type) {
+      throw_sql_error(SqlState::feature_not_supported, "cannot alter type of column \"{}\" twice",
+                      command->name);
+    }
+    const Type type = new_table.columns[index].type =
+        resolve_new_type(ddl, table, index, definition);
+    conversions.push_back(
+        analyze_conversion(ddl, original_table, index, type, definition.raw_default));
+    require_retypable_column(ddl, table, index, type);
+    if (is_present(definition.raw_default) ||
+        !(preserves_stored_values(old_type, type) ||
+          (is_integer_type(old_type) && is_integer_type(type)))) {
+      require_unpublished_table(ddl, table, "converting a column");
+    }
+    needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
+  }
+  for (const ColumnIndex index : indexes) {
+    if (const Column& column = new_table.columns[index]; column.is_identity()) {
+      alter_sequence_options(ddl, get_identity_sequence_oid(column, ddl.catalog), {}, column.type);
+      ddl.allows_online_change = false;
+    }
+  }
+  if (adapt_expressions(ddl, table, new_table, indexes)) {
+    needs_rewrite = true;
+    ddl.allows_online_change = false;
+  }
+  ddl.allows_online_change &=
+      std::ranges::count(table.constraints, ConstraintKind::exclusion, &Constraint::kind) == 0;
+  // A statement that may run online has one command.
+  if (needs_rewrite && ddl.allows_online_change &&
+      try_retype_online(ddl, table, new_table, indexes[0], *conversions[0])) {
+    return std::nullopt;
+  }
+  if (needs_rewrite) {
+    std::vector<StandaloneExpression> new_values;
+    for (const ResolvedPtr& conversion : conversions) {
+      new_values.push_back(lower_standalone_expression(*conversion, &original_table, ddl.context));
+    }
+    const auto convert_row = [&](std::span<const Value> old_row, std::span<Value> new_row) {
+      for (std::size_t number = 0; number < indexes.size(); ++number) {
+        new_row[indexes[number]] = new_values[number].evaluate(old_row, *ddl.context.evaluation);
+      }
+    };
+    // The transaction still reads the original storage, even if a drop has replaced it.
+    rewrite_table(ddl.editor, ddl.context, original_table, std::move(new_table), indexes,
+                  convert_row);
+  } else {
+    ddl.editor.put_descriptor(std::move(new_table));
+    revalidate_checks(ddl, table, indexes);
+  }
+  return RetypedColumns{table.oid, std::move(indexes), needs_rewrite};
+}
+
 }  // namespace
 
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index,
@@ -334,68 +406,18 @@ void add_columns(DdlContext& ddl, Oid table_oid,
   }
 }
 
-void alter_column_types(DdlContext& ddl, const Relation& original_table,
+void alter_column_types(DdlContext& ddl, std::span<const Relation* const> original_tables,
                         std::span<const PgQuery__AlterTableCmd* const> commands) {
-  const Relation& table = ddl.catalog.get_relation(original_table.oid);
-  Relation new_table = table;
-  std::vector<ColumnIndex> indexes;
-  ResolvedList conversions;
-  bool needs_rewrite = false;
-  for (const PgQuery__AlterTableCmd* command : commands) {
-    const PgQuery__ColumnDef& definition = *command->def->column_def;
-    const ColumnIndex index = indexes.emplace_back(resolve_column(table, command->name));
-    const Type old_type = table.columns[index].type;
-    if (new_table.columns[index].type != old_type) {
-      throw_sql_error(SqlState::feature_not_supported, "cannot alter type of column \"{}\" twice",
-                      command->name);
-    }
-    const Type type = new_table.columns[index].type =
-        resolve_new_type(ddl, table, index, definition);
-    conversions.push_back(
-        analyze_conversion(ddl, original_table, index, type, definition.raw_default));
-    require_retypable_column(ddl, table, index, type);
-    if (is_present(definition.raw_default) ||
-        !(preserves_stored_values(old_type, type) ||
-          (is_integer_type(old_type) && is_integer_type(type)))) {
-      require_unpublished_table(ddl, table, "converting a column");
-    }
-    needs_rewrite |= is_present(definition.raw_default) || !preserves_stored_values(old_type, type);
-  }
-  for (const ColumnIndex index : indexes) {
-    if (const Column& column = new_table.columns[index]; column.is_identity()) {
-      alter_sequence_options(ddl, get_identity_sequence_oid(column, ddl.catalog), {}, column.type);
-      ddl.allows_online_change = false;
+  std::vector<RetypedColumns> changes;
+  for (const Relation* table : original_tables) {
+    if (std::optional<RetypedColumns> change = retype_columns(ddl, *table, commands)) {
+      changes.push_back(*std::move(change));
     }
   }
-  if (adapt_expressions(ddl, table, new_table, indexes)) {
-    needs_rewrite = true;
-    ddl.allows_online_change = false;
+  // A foreign key of a partitioned table reads all its partitions.
+  for (const auto& [table_oid, indexes, have_values_changed] : changes) {
+    recheck_foreign_keys(ddl, ddl.catalog.get_relation(table_oid), indexes, have_values_changed);
   }
-  ddl.allows_online_change &=
-      std::ranges::count(table.constraints, ConstraintKind::exclusion, &Constraint::kind) == 0;
-  // A statement that may run online has one command.
-  if (needs_rewrite && ddl.allows_online_change &&
-      try_retype_online(ddl, table, new_table, indexes[0], *conversions[0])) {
-    return;
-  }
-  if (needs_rewrite) {
-    std::vector<StandaloneExpression> new_values;
-    for (const ResolvedPtr& conversion : conversions) {
-      new_values.push_back(lower_standalone_expression(*conversion, &original_table, ddl.context));
-    }
-    const auto convert_row = [&](std::span<const Value> old_row, std::span<Value> new_row) {
-      for (std::size_t number = 0; number < indexes.size(); ++number) {
-        new_row[indexes[number]] = new_values[number].evaluate(old_row, *ddl.context.evaluation);
-      }
-    };
-    // The transaction still reads the original storage, even if a drop has replaced it.
-    rewrite_table(ddl.editor, ddl.context, original_table, std::move(new_table), indexes,
-                  convert_row);
-  } else {
-    ddl.editor.put_descriptor(std::move(new_table));
-    revalidate_checks(ddl, table, indexes);
-  }
-  recheck_foreign_keys(ddl, table, indexes, needs_rewrite);
 }
 
 void alter_column_default(DdlContext& ddl, const Relation& table,

@@ -9,9 +9,9 @@ namespace quorate::sql {
 // Runs all ADD COLUMN `commands` of one statement, whose constraints may name any of the columns.
 void add_columns(DdlContext& ddl, Oid table_oid,
                  std::span<const PgQuery__AlterTableCmd* const> commands);
-// Runs all TYPE `commands` of one statement, in one rewrite. Each converts the rows of
-// `original_table`, the descriptor from before the statement.
-void alter_column_types(DdlContext& ddl, const Relation& original_table,
+// Runs all TYPE `commands` of one statement, in one rewrite of a table and of each of its
+// partitions. `original_tables` has their descriptors from before the statement.
+void alter_column_types(DdlContext& ddl, std::span<const Relation* const> original_tables,
                         std::span<const PgQuery__AlterTableCmd* const> commands);
 // Throws unless the objects that use the column permit it to have `type`.
 void require_retypable_column(DdlContext& ddl, const Relation& table, ColumnIndex index, Type type);

@@ -104,8 +104,10 @@ void alter_tree_column_types(DdlContext& ddl, const Relation& root,
     for (const Command* command : commands) {
       reject_partition_key_column(ddl, *member, resolve_column(*member, command->name));
     }
-    alter_column_types(ddl, *member, commands);
   }
+  // The statement's drops come first, in the partitions too.
+  propagate_drops(ddl, root.oid);
+  alter_column_types(ddl, tree, commands);
 }
 
 // The changes that PostgreSQL refuses for a partitioned table. propagate_to_partitions() finds the
@@ -282,6 +284,10 @@ std::multimap<int, const Command*> order_commands(const PgQuery__AlterTableStmt&
 
 void drop_named_column(DdlContext& ddl, const Relation& table, const Command& command) {
   if (const std::optional<ColumnIndex> column = table.find_column(command.name)) {
+    if (table.parent_oid != 0) {
+      throw_sql_error(SqlState::invalid_table_definition, "cannot drop inherited column \"{}\"",
+                      command.name);
+    }
     ObjectDropper(ddl, command.behavior).drop_column(table.oid, *column);
   } else {
     ddl.report_unless_skipped(

@@ -102,6 +102,37 @@ class PartitionUpdater {
     }
   }
 
+  void drop_orphans() {
+    ObjectDropper dropper(ddl_, ddl_.drop_behavior);
+    const Relation& table = get_table();
+    const auto is_orphan_trigger = [&](const Trigger& trigger) {
+      return is_orphan(trigger, parent_.triggers);
+    };
+    if (std::ranges::any_of(table.triggers, is_orphan_trigger)) {
+      ddl_.editor.edit_relation(
+          oid_, [&](Relation& edited) { std::erase_if(edited.triggers, is_orphan_trigger); });
+    }
+    for (const Constraint& constraint : table.constraints) {
+      if (is_orphan(constraint, parent_.constraints)) {
+        dropper.drop_constraint(oid_, constraint.oid);
+      }
+    }
+    for (const Index& index : table.indexes) {
+      if (is_orphan(index, parent_.indexes)) {
+        dropper.drop_index(oid_, index.oid);
+      }
+    }
+    for (std::size_t index = 0; index < old_parent_.columns.size(); ++index) {
+      if (has_column(old_parent_, index) && !has_column(parent_, index)) {
+        // DROP TYPE has already removed it.
+        if (const auto column = get_table().find_column(old_parent_.columns[index].name)) {
+          dropper.drop_column(oid_, *column);
+        }
+      }
+    }
+    dropper.drop_relations({});
+  }
+
   void add_inherited_index(const Index& original) {
     const Relation& table = get_table();
     if (find_by_oid(table.indexes, original.oid, &Index::parent_oid) != nullptr) {
@@ -208,37 +239,6 @@ class PartitionUpdater {
     if (propagation_.creates_trigger) {
       require_privilege(ddl_.catalog, ddl_.context.role_oid, get_table(), Privilege::trigger);
     }
-  }
-
-  void drop_orphans() {
-    ObjectDropper dropper(ddl_, ddl_.drop_behavior);
-    const Relation& table = get_table();
-    const auto is_orphan_trigger = [&](const Trigger& trigger) {
-      return is_orphan(trigger, parent_.triggers);
-    };
-    if (std::ranges::any_of(table.triggers, is_orphan_trigger)) {
-      ddl_.editor.edit_relation(
-          oid_, [&](Relation& edited) { std::erase_if(edited.triggers, is_orphan_trigger); });
-    }
-    for (const Constraint& constraint : table.constraints) {
-      if (is_orphan(constraint, parent_.constraints)) {
-        dropper.drop_constraint(oid_, constraint.oid);
-      }
-    }
-    for (const Index& index : table.indexes) {
-      if (is_orphan(index, parent_.indexes)) {
-        dropper.drop_index(oid_, index.oid);
-      }
-    }
-    for (std::size_t index = 0; index < old_parent_.columns.size(); ++index) {
-      if (has_column(old_parent_, index) && !has_column(parent_, index)) {
-        // DROP TYPE has already removed it.
-        if (const auto column = get_table().find_column(old_parent_.columns[index].name)) {
-          dropper.drop_column(oid_, *column);
-        }
-      }
-    }
-    dropper.drop_relations({});
   }
 
   void update_columns() {
@@ -517,6 +517,17 @@ void attach_partition_index(DdlContext& ddl, const PgQuery__RangeVar& parent_nam
   ddl.editor.put_descriptor(std::move(edited));
 }
 
+void propagate_drops(DdlContext& ddl, Oid root_oid) {
+  const std::vector<const Relation*> tree =
+      list_partition_tree(ddl.catalog, ddl.catalog.get_relation(root_oid));
+  for (const Relation* member : std::span(tree).subspan(1)) {
+    ddl.check_limits();
+    PartitionUpdater(ddl, ddl.editor.get_old_catalog().get_relation(member->parent_oid),
+                     ddl.catalog.get_relation(member->parent_oid), member->oid)
+        .drop_orphans();
+  }
+}
+
 void propagate_trigger_modes(DdlContext& ddl, const Relation& root, std::string_view trigger_name,
                              bool includes_foreign_keys) {
   // By the OID of each selected trigger of `root`, and of its copies.
@@ -581,7 +592,14 @@ void propagate_to_partitions(DdlContext& ddl, const Node& statement) {
       .creates_trigger = creates_trigger && statement.create_trig_stmt->row != 0,
       .replaces_triggers = creates_trigger && statement.create_trig_stmt->replace != 0};
   std::set<Oid> checked_oids;
-  for (const Oid oid : std::set(ddl.editor.get_changed_oids())) {
+  // From the leaves upwards, so that no table passes on what it has just received.
+  std::multimap<std::size_t, Oid, std::greater<>> oids_by_depth;
+  for (const Oid oid : ddl.editor.get_changed_oids()) {
+    if (const Relation* table = ddl.catalog.find_relation(oid)) {
+      oids_by_depth.emplace(list_ancestors(ddl.catalog, *table).size(), oid);
+    }
+  }
+  for (const auto& [depth, oid] : oids_by_depth) {
     const Relation* old_table = old_catalog.find_relation(oid);
     const Relation* table = ddl.catalog.find_relation(oid);
     const auto encode_elements = [](const Relation& version) {

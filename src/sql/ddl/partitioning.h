@@ -31,6 +31,8 @@ void inherit_all_elements(DdlContext& ddl, const Relation& parent, Oid partition
 void inherit_columns(DdlContext& ddl, const Relation& parent, Relation& partition);
 void attach_partition_index(DdlContext& ddl, const PgQuery__RangeVar& parent_name,
                             const PgQuery__RangeVar& name);
+// Removes from the partitions what the statement has so far removed from that table.
+void propagate_drops(DdlContext& ddl, Oid root_oid);
 // Gives the partitions' copies the mode of that trigger of `root`, or of each if the name is empty.
 void propagate_trigger_modes(DdlContext& ddl, const Relation& root, std::string_view trigger_name,
                              bool includes_foreign_keys);

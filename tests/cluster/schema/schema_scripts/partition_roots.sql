@@ -31,3 +31,26 @@ SELECT conrelid::regclass, conname FROM pg_constraint
     WHERE conrelid IN ('scans'::regclass, 'scans_1'::regclass)
 SELECT attrelid::regclass, attname, attnotnull, atthasdef FROM pg_attribute
     WHERE attrelid IN ('scans'::regclass, 'scans_1'::regclass) AND attnum > 0 AND NOT attisdropped
+
+-- Several actions in one statement, over two levels.
+CREATE TABLE events (
+    id int, code text CONSTRAINT filled CHECK (code <> ''), size int,
+    doubled int GENERATED ALWAYS AS (size * 2) STORED, note text, PRIMARY KEY (id, size))
+    PARTITION BY RANGE (id)
+CREATE TABLE middle PARTITION OF events DEFAULT PARTITION BY LIST (id)
+CREATE TABLE leaf PARTITION OF middle DEFAULT
+INSERT INTO events (id, code, size, note) VALUES (1, '7', 5, '3')
+ALTER TABLE leaf DROP code, ADD code text
+ALTER TABLE leaf DROP id, ADD id int DEFAULT 7
+ALTER TABLE events DROP CONSTRAINT filled, ALTER code TYPE int USING code::int
+ALTER TABLE events DROP doubled, ALTER size TYPE bigint, ADD added int DEFAULT 2, ADD CHECK (added > 0)
+ALTER TABLE events DROP note, ALTER code TYPE text USING note, ADD note text DEFAULT 'new'
+ALTER TABLE events ALTER code SET DEFAULT 'x', ADD last int, ADD UNIQUE (id, last)
+TABLE leaf
+SELECT conrelid::regclass, contype FROM pg_constraint
+    WHERE conrelid IN ('events'::regclass, 'middle'::regclass, 'leaf'::regclass)
+CREATE TABLE remarks (id int, size int, FOREIGN KEY (id, size) REFERENCES events)
+INSERT INTO remarks VALUES (1, 5)
+ALTER TABLE events ALTER size TYPE int USING size + 1
+ALTER TABLE events ALTER size TYPE int
+TABLE events
