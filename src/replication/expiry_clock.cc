@@ -53,6 +53,9 @@ WallTime ExpiryClock::compute_limit(const GroupMember& group) {
 
 void ExpiryLagMonitor::record_lag(const StorageState& applied, WallTime cluster_time,
                                   MonotonicTime current_time) {
+  if (std::exchange(clock_, applied.get_expiry_clock()) != applied.get_expiry_clock()) {
+    advance_time_ = current_time;
+  }
   // The time since the last entry is no lag, because the next entry makes up for it.
   const Duration previous_lag =
       std::exchange(lag_, std::min(cluster_time, applied.timestamp) - applied.get_expiry_clock());

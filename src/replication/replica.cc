@@ -444,6 +444,11 @@ WallTime Replica::estimate_latest_time() const {
       implementation_->environment_.clock.get_monotonic_time());
 }
 
+WallTime Replica::estimate_lifetime_start() const {
+  return implementation_->status_publisher_.estimate_lifetime_start(
+      implementation_->environment_.clock.get_monotonic_time());
+}
+
 ReplicaStatus Replica::get_status() const {
   return implementation_->status_publisher_.get_status();
 }

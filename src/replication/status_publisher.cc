@@ -25,6 +25,9 @@ void StatusPublisher::publish_status(NodeState state) {
   if (has_time) {
     latest_time_offset_ =
         latest_time.time_since_epoch() - parts_.thread.current_time.time_since_epoch();
+    lifetime_start_offset_ =
+        std::max(latest_time_offset_.load(),
+                 expiry_lag_.get_stopped_clock_offset().value_or(Duration::min()));
   }
   ReplicaStatus status{
       .state = state,

@@ -47,6 +47,9 @@ class StatusPublisher {
   [[nodiscard]] WallTime estimate_latest_time(MonotonicTime current_time) const {
     return WallTime(current_time.time_since_epoch() + latest_time_offset_.load());
   }
+  [[nodiscard]] WallTime estimate_lifetime_start(MonotonicTime current_time) const {
+    return WallTime(current_time.time_since_epoch() + lifetime_start_offset_.load());
+  }
 
  private:
   [[nodiscard]] ClusterLoad collect_cluster_load();
@@ -62,6 +65,7 @@ class StatusPublisher {
   ExpiryLagMonitor expiry_lag_;
   // ClusterTime::latest minus the monotonic time.
   std::atomic<Duration> latest_time_offset_{Duration::zero()};
+  std::atomic<Duration> lifetime_start_offset_{Duration::zero()};
   mutable std::mutex mutex_;
   ReplicaStatus status_;
 };

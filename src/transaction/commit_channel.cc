@@ -21,6 +21,9 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] WallTime estimate_latest_time() const override {
     return replica_.estimate_latest_time();
   }
+  [[nodiscard]] WallTime estimate_lifetime_start() const override {
+    return replica_.estimate_lifetime_start();
+  }
   void submit_write_set(WriteSet write_set, OutcomeCallback callback) override {
     replica_.submit_write_set(std::move(write_set), std::move(callback));
   }

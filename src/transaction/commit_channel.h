@@ -21,6 +21,7 @@ class CommitChannel {
     return latest_cluster_version;
   }
   [[nodiscard]] virtual WallTime estimate_latest_time() const { return {}; }
+  [[nodiscard]] virtual WallTime estimate_lifetime_start() const { return {}; }
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;
   virtual void submit_marker(std::string payload, OutcomeCallback callback) = 0;

@@ -63,6 +63,11 @@ WallTime RowDeadlines::apply_ttl_changes(std::string_view key, WallTime deadline
   return deadline;
 }
 
+WallTime RowDeadlines::estimate_lifetime_start() const {
+  return std::max(transaction_.snapshot->get_expiry_clock(),
+                  transaction_.services.channel->estimate_lifetime_start());
+}
+
 void RowDeadlines::certify_deadline(WallTime deadline) {
   earliest_start_time_ = std::min(earliest_start_time_, transaction_.snapshot->get_expiry_clock());
   certify_expiry(*transaction_.snapshot, deadline, &transaction_.reads, /*is_own_write=*/true);

@@ -28,6 +28,8 @@ class RowDeadlines {
   // From now on, the rows that this transaction writes expire only after its commit. Call it before
   // writing deadlines that a later change_ttl() may yet replace.
   void defer_expiry();
+  // The earliest time from which the lifetime of a row that is written now may count.
+  [[nodiscard]] WallTime estimate_lifetime_start() const;
   // The commit conflicts unless it precedes `deadline`, or no written row has that deadline.
   void certify_deadline(WallTime deadline);
   // Other transactions have committed rows under `prefix` for this one, whose commit reveals them.

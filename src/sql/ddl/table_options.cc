@@ -184,6 +184,9 @@ void alter_table_options(DdlContext& ddl, const Relation& table,
     return;
   }
   if (expiry && table.expiry && expiry->column == table.expiry->column) {
+    if (expiry->duration < table.expiry->duration) {
+      reject_premature_ttl_reduction(ddl.context);
+    }
     ddl.editor.change_ttl(table, {.old_ttl = table.expiry->duration,
                                   .new_ttl = expiry->duration,
                                   .requires_live_writes = !expiry->column});

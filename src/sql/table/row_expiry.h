@@ -7,6 +7,8 @@
 
 namespace quorate::sql {
 
+// Throws SqlError while the expiry clock is ahead of the nodes' clocks.
+void reject_premature_ttl_reduction(const StatementContext& context);
 // The deadline of a row whose lifetime starts at `local_time`, a reading of this node's clock.
 [[nodiscard]] WallTime compute_deadline_from(WallTime local_time, const RowExpiry& expiry,
                                              const StatementContext& context);

@@ -214,6 +214,55 @@ def test_full_restart_gains_five_minutes_and_refuses_a_row_that_would_expire_ear
     assert node.execute_sql("SELECT count(*) FROM t") == [(1,)]
 
 
+def test_no_statement_deletes_a_live_row_while_the_expiry_clock_is_ahead(create_cluster):
+    cluster, _, _ = start_ahead(create_cluster)
+    node = cluster.nodes[0]
+    node.execute_sql("CREATE TABLE plain (at timestamptz)")
+    for name, ttl in (("long", "1 day"), ("short", "1 minute")):
+        node.execute_sql(f"CREATE TABLE {name} (at timestamptz) WITH (ttl='{ttl}', ttl_column=at)")
+    cluster.run_command("expiry", "resume", "--time", datetime.now(UTC) + timedelta(hours=1))
+    # Only the clock of this node stays ahead.
+    for other_node in cluster.nodes[1:]:
+        other_node.stop_process()
+        other_node.environment = {}
+        cluster.start_nodes()
+    wait_until(lambda: "expiry clock is ahead" in node.read_log(), "the node logs the lead")
+    current_time = datetime.now(UTC)
+    for name in ("plain", "long"):
+        node.execute_sql(f"INSERT INTO {name} VALUES (%s)", [current_time])
+
+    with node.open_connection() as connection:
+        for statement in (
+            f"INSERT INTO short VALUES ('{current_time}')",
+            "ALTER TABLE long SET (ttl = '30 minutes')",
+            "ALTER TABLE plain SET (ttl = '30 minutes', ttl_column = 'at')",
+        ):
+            assert try_execute(connection, statement).sqlstate == "55000", statement
+
+    assert node.execute_sql("TABLE plain UNION ALL TABLE long") == [(current_time,)] * 2
+
+
+def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(create_cluster):
+    """Afterwards the expiry clock makes up for the time that it has stood still."""
+    cluster = create_cluster(node_count=3)
+    offset_path = connect_time_server(cluster, cluster.nodes)
+    node = cluster.initialize_cluster().nodes[0]
+    node.execute_sql("CREATE TABLE leases (id int) WITH (ttl = '1 hour')")
+    set_clock_offset(offset_path, -3600)
+    time.sleep(5)
+    insert_time = datetime.now(UTC)
+    node.execute_sql("INSERT INTO leases VALUES (1)")
+    set_clock_offset(offset_path, 2 * DAY_S)
+    wait_for_lag(node, DAY_S)
+    # Makes the deadline exact to 0.1 s.
+    node.execute_sql("ALTER TABLE leases SET (ttl = '5 s')")
+
+    cluster.run_command("expiry", "resume", "--time", insert_time + timedelta(seconds=2))
+
+    assert node.execute_sql("TABLE leases") == [(1,)]
+    wait_until(lambda: node.execute_sql("TABLE leases") == [], "the row expires")
+
+
 def test_rows_expire_on_time_after_a_short_outage(create_cluster):
     cluster = create_cluster(node_count=3)
     offset_path = connect_time_server(cluster, cluster.nodes)
