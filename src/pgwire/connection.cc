@@ -185,13 +185,41 @@ bool Connection::process_handshake() {
   return true;
 }
 
+// Sets `sample` if the message begins a request that is timed.
+std::optional<Message> Connection::read_command(std::optional<RequestSample>& sample) {
+  if (!dispatcher_->is_between_requests()) {
+    return reader_.read_message(Framing::command);
+  }
+  RequestSampler& sampler = loop_.get_request_sampler();
+  stream_.set_timestamping(sampler.is_sample_due());
+  const std::optional<Message> message = reader_.read_message(Framing::command);
+  stream_.set_timestamping(false);
+  if (!message || message->type == 'X') {
+    return message;
+  }
+  if (const auto arrival_time = stream_.get_arrival_time();
+      arrival_time && sampler.is_sample_due()) {
+    sample.emplace(sampler, *arrival_time);
+  } else {
+    sampler.skip_request();
+  }
+  return message;
+}
+
 // Returns false if the connection ends.
 bool Connection::process_commands() {
   deadline_.reset();
-  while (const std::optional<Message> message = reader_.read_message(Framing::command)) {
+  std::optional<RequestSample> sample;
+  while (const std::optional<Message> message = read_command(sample)) {
     EpollLoop::wait_for_stage(TurnStage::execution);
+    if (sample) {
+      sample->record_execution_start();
+    }
     if (fatal_error_ || !dispatcher_->handle_message(*message) || fatal_error_) {
       return false;
+    }
+    if (dispatcher_->is_between_requests()) {
+      sample.reset();
     }
     if (is_drained()) {
       break;

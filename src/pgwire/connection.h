@@ -6,6 +6,7 @@
 
 #include "pgwire/command_dispatcher.h"
 #include "pgwire/handshake.h"
+#include "pgwire/request_sampler.h"
 #include "pgwire/socket_stream.h"
 #include "runtime/epoll_loop.h"
 
@@ -39,6 +40,7 @@ class Connection final : public DescriptorHandler {
   void start_fiber();
   void process_input();
   bool process_handshake();
+  std::optional<Message> read_command(std::optional<RequestSample>& sample);
   bool process_commands();
   bool prepare_for_idle();
   [[nodiscard]] bool is_drained() const;

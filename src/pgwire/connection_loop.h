@@ -79,6 +79,7 @@ class ConnectionLoop {
   [[nodiscard]] ServerContext& get_context() { return context_; }
   [[nodiscard]] EpollLoop& get_executor() { return loop_; }
   [[nodiscard]] LoginQueue& get_login_queue() { return login_queue_; }
+  [[nodiscard]] RequestSampler& get_request_sampler() { return request_sampler_; }
 
  private:
   ServerContext& context_;
@@ -86,6 +87,7 @@ class ConnectionLoop {
   absl::flat_hash_set<std::uint64_t> drained_connection_ids_;
   std::uint64_t next_connection_id_ = 0;
   bool is_draining_ = false;
+  RequestSampler request_sampler_;
   EpollLoop loop_;
   LoginQueue login_queue_;
 };

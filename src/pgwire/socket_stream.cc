@@ -1,7 +1,9 @@
 #include "pgwire/socket_stream.h"
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstring>
 #include <tuple>
 #include <utility>
 
@@ -29,6 +31,8 @@ constexpr Duration input_poll_interval = std::chrono::milliseconds(10);
 constexpr Duration input_idle_timeout = std::chrono::milliseconds(100);
 // For is_peer_unresponsive().
 constexpr Duration max_round_trip_time = std::chrono::seconds(1);
+// Bounds the effect of a step of the wall clock on get_arrival_time().
+constexpr Duration max_input_age = std::chrono::seconds(60);
 // Per call of discard_input(), so that a client that keeps sending does not block the thread.
 constexpr std::size_t max_discarded_size = std::size_t{1} << 20U;
 
@@ -130,9 +134,33 @@ ssize_t SocketStream::receive_bytes(std::span<char> buffer) {
     errno = EAGAIN;
     return -1;
   }
-  const ssize_t byte_count = recv(descriptor_, buffer.data(), buffer.size(), 0);
+  arrival_time_.reset();
+  const ssize_t byte_count = is_timestamping_ ? receive_timestamped_bytes(buffer)
+                                              : recv(descriptor_, buffer.data(), buffer.size(), 0);
   // New data raises a new edge. The end of the stream may already have raised its only one.
   is_readable_ = has_peer_closed_ || byte_count == static_cast<ssize_t>(buffer.size());
+  return byte_count;
+}
+
+ssize_t SocketStream::receive_timestamped_bytes(std::span<char> buffer) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timeval))> control_buffer{};
+  iovec vector{buffer.data(), buffer.size()};
+  msghdr header{};
+  header.msg_iov = &vector;
+  header.msg_iovlen = 1;
+  header.msg_control = control_buffer.data();
+  header.msg_controllen = control_buffer.size();
+  const ssize_t byte_count = recvmsg(descriptor_, &header, 0);
+  const cmsghdr* control = byte_count > 0 ? CMSG_FIRSTHDR(&header) : nullptr;
+  if (control != nullptr && control->cmsg_level == SOL_SOCKET &&
+      control->cmsg_type == SCM_TIMESTAMP) {
+    timeval time{};
+    std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+    const Duration age = SystemClock().get_wall_time() -
+                         WallTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_usec));
+    arrival_time_ =
+        SystemClock().get_monotonic_time() - std::clamp(age, Duration::zero(), max_input_age);
+  }
   return byte_count;
 }
 

@@ -47,6 +47,10 @@ class SocketStream final : public ByteStream {
 
   // Records epoll's `events` and resumes a waiting fiber.
   void handle_events(std::uint32_t events);
+  // Whether later reads ask for the kernel's receive time, which needs SO_TIMESTAMP.
+  void set_timestamping(bool is_enabled) { is_timestamping_ = is_enabled; }
+  // When the last byte that was read arrived, if that read had timestamping.
+  [[nodiscard]] std::optional<MonotonicTime> get_arrival_time() const { return arrival_time_; }
   // Makes the current wait and all later ones throw.
   void abort_waits();
   [[nodiscard]] bool is_readable() const { return is_readable_; }
@@ -71,6 +75,7 @@ class SocketStream final : public ByteStream {
   // Returns the bytes discarded, or nullopt at the end of the input.
   [[nodiscard]] std::optional<std::size_t> discard_input() const;
   ssize_t receive_bytes(std::span<char> buffer);
+  ssize_t receive_timestamped_bytes(std::span<char> buffer);
   [[nodiscard]] ssize_t send_bytes(std::string_view bytes) const;
   std::size_t write_available(std::string_view bytes);
   void wait_for_event();
@@ -83,6 +88,8 @@ class SocketStream final : public ByteStream {
   bool are_waits_aborted_ = false;
   // A write was abandoned, possibly in the middle of a message.
   bool is_output_broken_ = false;
+  bool is_timestamping_ = false;
+  std::optional<MonotonicTime> arrival_time_;
   Fiber* waiting_fiber_ = nullptr;
   ssl_st* tls_ = nullptr;
   const TlsContextSource& get_tls_context_;

@@ -56,6 +56,7 @@ absl::StatusOr<std::vector<FileDescriptor>> open_listeners(const SqlServerOption
     const int descriptor = listener.get();
     // Accepted sockets inherit these options. Keep-alive finds a vanished client in 25 s.
     if (!set_socket_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1) ||
+        !set_socket_option(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1) ||
         !set_socket_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1) ||
         !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 10) ||
         !set_socket_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 3) ||
@@ -305,10 +306,15 @@ std::vector<Executor*> SqlServer::list_session_executors() const {
 
 SqlServerStatistics SqlServer::get_statistics() const {
   const pgwire::ServerContext& context = state_->context;
+  pgwire::RequestWaits request_waits;
+  for (const auto& loop : state_->loops) {
+    request_waits.add_waits(loop->get_request_sampler().get_waits());
+  }
   return {.open_connection_count = context.open_connection_count,
           .accepted_connection_count = context.accepted_connection_count,
           .refused_connection_count = context.refused_connection_count,
-          .authentication_failure_count = context.authentication_failure_count};
+          .authentication_failure_count = context.authentication_failure_count,
+          .request_waits = request_waits};
 }
 
 }  // namespace quorate

@@ -12,6 +12,7 @@
 #include "common/executor.h"
 #include "common/time.h"
 #include "pgwire/client_access.h"
+#include "pgwire/request_sampler.h"
 
 struct ssl_ctx_st;  // OpenSSL's SSL_CTX
 
@@ -47,6 +48,7 @@ struct SqlServerStatistics {
   std::uint64_t accepted_connection_count = 0;
   std::uint64_t refused_connection_count = 0;
   std::uint64_t authentication_failure_count = 0;
+  pgwire::RequestWaits request_waits;
 };
 
 // Serves the PostgreSQL protocol on its own event-loop threads. Thread-safe.

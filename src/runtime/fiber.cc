@@ -24,6 +24,7 @@
 #include "common/prefetch.h"
 #include "runtime/epoll_loop.h"
 #include "runtime/fiber_run_time.h"
+#include "runtime/submission_time.h"
 #include "runtime/thread_allocations.h"
 #include "runtime/wait_event.h"
 
@@ -129,6 +130,7 @@ class Fiber {
     time_slice_ = {};
     allocated_size_ = 0;
     wait_event_destination = nullptr;
+    submission_time_destination = nullptr;
   }
 
   void add_working_set(const void* address, std::size_t size) {
@@ -206,6 +208,7 @@ class Fiber {
   [[nodiscard]] const char* get_stack_bottom() const { return stack_bottom_; }
 
   std::atomic<WaitEvent>* wait_event_destination = nullptr;
+  std::optional<MonotonicTime>* submission_time_destination = nullptr;
 
  private:
   [[noreturn]] static void run_bodies(context::transfer_t transfer) noexcept {
@@ -366,6 +369,19 @@ std::atomic<WaitEvent>* get_wait_event_destination() {
 void set_wait_event_destination(std::atomic<WaitEvent>* destination) {
   if (current_fiber != nullptr) {
     current_fiber->wait_event_destination = destination;
+  }
+}
+
+void set_submission_time_destination(std::optional<MonotonicTime>* destination) {
+  if (current_fiber != nullptr) {
+    current_fiber->submission_time_destination = destination;
+  }
+}
+
+void record_submission_time() {
+  if (current_fiber != nullptr && current_fiber->submission_time_destination != nullptr) {
+    *std::exchange(current_fiber->submission_time_destination, nullptr) =
+        SystemClock().get_monotonic_time();
   }
 }
 

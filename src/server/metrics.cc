@@ -161,6 +161,15 @@ void add_link_metrics(const LinkStatistics& link, MetricSet& metrics) {
 }
 
 void add_client_metrics(const NodeReport& report, MetricSet& metrics) {
+  const pgwire::RequestWaits& waits = report.sql_server.request_waits;
+  metrics.add_histogram("quorate_request_queue_seconds",
+                        "Time from a request's arrival in its socket until its execution starts",
+                        StageHistogram::bucket_microseconds, 1e6, waits.queue.counts,
+                        waits.queue.sum);
+  metrics.add_histogram(
+      "quorate_request_wait_seconds",
+      "Time from a request's arrival in its socket until its commit's submission or its reply",
+      StageHistogram::bucket_microseconds, 1e6, waits.total.counts, waits.total.sum);
   metrics.add_histogram(
       "quorate_commit_wait_seconds", "Time from submitting a commit to its outcome",
       commit_wait_bucket_milliseconds, 1e3, report.transactions.commit_wait_counts,

@@ -6,6 +6,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/random.h"
+#include "runtime/submission_time.h"
 #include "transaction/commit/commit_protocol.h"
 #include "transaction/commit/fragment_pipeline.h"
 #include "transaction/commit/revalidator.h"
@@ -179,6 +180,7 @@ class CommitDriver {
           std::move(deliver)(std::move(outcome));
         };
       }
+      record_submission_time();
       submit(std::move(callback));
     }));
   }
