@@ -35,4 +35,5 @@ Independent testing (a model) found three kinds of error in that choice.
 - No privilege was checked on a partition. The parent's owner could add a `CHECK` whose function ran as the partition's owner. Changes of columns and checks now need that ownership, as in PostgreSQL. So does an index with an expression, which PostgreSQL accepts.
 - The final check covered only changed descriptors, so an attached subtree brought a `ttl` below a foreign key. It now covers that subtree.
 - A statement with several actions was propagated once, at its end. So a partition was retyped before it lost a constraint, a middle table passed on a new column twice, and `DROP a, ADD a` in a partition looked like no change. Drops now precede a change of types, tables are visited from the leaves upwards, and a partition refuses `DROP COLUMN` at once.
+- A new column's rows got the default of the final descriptor, not that of `ADD COLUMN`. The statement now records the latter.
 - A change of types validated the root's foreign keys before its partitions had their new values. It now does so last.

@@ -260,6 +260,8 @@ std::vector<ConstraintClause> add_column(DdlContext& ddl, const Relation& table,
   });
   std::vector<ConstraintClause> clauses = define_columns(ddl, table.oid, NodeList(&command.def, 1));
   ddl.allows_online_change &= clauses.empty();
+  ddl.initial_defaults[definition.colname] =
+      ddl.catalog.get_relation(table.oid).columns[index].default_expression;
   fill_new_column(ddl, table, index);
   for (ConstraintClause& clause : clauses) {
     const bool is_always_null =

@@ -50,6 +50,9 @@ class DdlContext {
   bool allows_online_change;
   // That of the statement's last drop, which partitions repeat.
   PgQuery__DropBehavior drop_behavior = PG_QUERY__DROP_BEHAVIOR__DROP_RESTRICT;
+  // By name, the default with which the statement has added a column. It fills the existing rows of
+  // partitions, whatever a later action sets.
+  std::map<std::string, StoredDefinition> initial_defaults;
 
   [[nodiscard]] UtilityClient& get_client() { return client_; }
   // Call it for each object or action of a statement: every edit retains a descriptor.

@@ -254,11 +254,19 @@ class PartitionUpdater {
         const Relation& old_table = get_table();
         Column copy = column;
         map_definition(copy.default_expression);
+        const StoredDefinition final_default = copy.default_expression;
+        // Only a generation reads columns, and no later action changes that.
+        if (copy.generation == ColumnGeneration::none) {
+          copy.default_expression = ddl_.initial_defaults.at(column.name);
+        }
         copy.missing_value.reset();
         ColumnIndex position = 0;
         ddl_.editor.edit_relation(
             oid_, [&](Relation& edited) { position = append_column(edited, copy); });
         fill_new_column(ddl_, old_table, position);
+        ddl_.editor.edit_relation(oid_, [&](Relation& edited) {
+          edited.columns[position].default_expression = final_default;
+        });
       }
     }
   }

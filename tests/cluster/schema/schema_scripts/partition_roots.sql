@@ -46,6 +46,9 @@ ALTER TABLE events DROP CONSTRAINT filled, ALTER code TYPE int USING code::int
 ALTER TABLE events DROP doubled, ALTER size TYPE bigint, ADD added int DEFAULT 2, ADD CHECK (added > 0)
 ALTER TABLE events DROP note, ALTER code TYPE text USING note, ADD note text DEFAULT 'new'
 ALTER TABLE events ALTER code SET DEFAULT 'x', ADD last int, ADD UNIQUE (id, last)
+ALTER TABLE events ADD is_new bool DEFAULT false, ALTER is_new SET DEFAULT true,
+    ADD day date, ALTER day SET DEFAULT '2027-01-01', ADD number serial, ALTER number SET DEFAULT 0
+INSERT INTO leaf (id, size) VALUES (2, 1)
 TABLE leaf
 SELECT conrelid::regclass, contype FROM pg_constraint
     WHERE conrelid IN ('events'::regclass, 'middle'::regclass, 'leaf'::regclass)
