@@ -26,7 +26,8 @@ the first run's writes and rows, so neither run may have any other effect.
 - The list is explicit in three places. `can_replay_statement` lists the effects of a statement, and both runs are tested against it. `ReplayHost` declines every service of a session, and a replay has none to look up. Only `search_path` and `TimeZone` are permitted in `SET` clauses.
 - A volatile routine was about to be recorded like `random()`, so that the replay would have returned its first result and skipped its writes. Routines bypass the record, and the built-in calls within them use it.
 - A routine outside a recorded query has no such record, so deferred triggers, `CALL` and `DO` stay on the origin.
-- A replay makes all constraints immediate if the origin made one so, which would fire a trigger early. It then runs no routine.
+- A replay lacks the timing of `SET CONSTRAINTS`, so it fires no deferrable trigger. The first version declined routines only after `IMMEDIATE`. Independent testing then made a replay fire a `DEFERRED` trigger early, which let an invalid block commit.
+- A recorded volatile result belongs to a role. Without that, a replay's other branch got the `nextval` that a definer had drawn, without the privilege. Referential actions had the same flaw.
 - A replay is never read-only, so a routine of a read-only statement stays on the origin.
 
 ## Measurements
@@ -45,7 +46,7 @@ trigger was not measured.
 
 ## Removed rules
 
-`test_replayed_routines.py` has 43 cases.
+`test_replayed_routines.py` had 43 cases.
 
 | Rule removed | Cases that fail |
 |---|---|

@@ -8,9 +8,9 @@
 namespace quorate::sql {
 namespace {
 
-std::string encode_call_digest(const FunctionCall& call) {
+std::string encode_call_digest(const FunctionCall& call, Oid role_oid) {
   const std::string& name = call.function.definition->name;
-  return encode(extend_digest(XXH3_64bits(name.data(), name.size()), call.arguments));
+  return encode(extend_digest(XXH3_64bits(name.data(), name.size()) ^ role_oid, call.arguments));
 }
 
 }  // namespace
@@ -18,14 +18,14 @@ std::string encode_call_digest(const FunctionCall& call) {
 Value VolatileCallRecorder::call_function(const FunctionCall& call) {
   Value result = call.function.definition->scalar_function(call);
   if (calls_.size() <= max_size_) {
-    calls_.append(encode_call_digest(call));
+    calls_.append(encode_call_digest(call, get_role_()));
     append_stored_value(calls_, result);
   }
   return result;
 }
 
 Value VolatileCallPlayer::call_function(const FunctionCall& call) {
-  const std::string digest = encode_call_digest(call);
+  const std::string digest = encode_call_digest(call, get_role_());
   if (!remaining_calls_.starts_with(digest)) {
     throw_sql_error(SqlState::serialization_failure, "the first execution did not call {}() here",
                     call.function.definition->name);

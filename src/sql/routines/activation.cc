@@ -113,7 +113,9 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
     // Charges the stack to the memory account.
     EvaluationScope::check_limits(0);
   }
-  if (!routine_->is_replayable || !can_replay_routines(context)) {
+  // A replay lacks the timing that SET CONSTRAINTS has chosen.
+  const bool is_deferrable = trigger_ != nullptr && trigger_->trigger.is_deferrable;
+  if (is_deferrable || !routine_->is_replayable || !can_replay_routines(context)) {
     require_origin(context, "this call of a routine");
   }
   // The outermost frame decides about repetitions.

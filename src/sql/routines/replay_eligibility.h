@@ -18,6 +18,10 @@ void require_origin(const StatementContext& context, std::string_view action);
 // Throws 40001, which no handler catches.
 [[noreturn]] void decline_replay(std::string_view action);
 [[nodiscard]] bool can_replay_routines(const StatementContext& context);
+// See ReplacingRoleReader.
+[[nodiscard]] inline Oid get_replacing_role(const ExecutionIdentity& identity) {
+  return identity.has_replaced_role() ? identity.role_oid : 0;
+}
 // Whether its SET clauses only name parameters that a replay applies as a session does.
 [[nodiscard]] bool has_replayable_settings(const Routine& routine);
 

@@ -166,6 +166,34 @@ def test_received_result_of_function_must_stay_the_same(open_connection, result,
     assert commit_after_other_update(client, other, "SELECT add_one()") == sqlstate
 
 
+def test_replay_fires_no_deferred_trigger_early(open_connection):
+    client, other = open_connection(), open_connection()
+    client.execute(
+        """CREATE FUNCTION require_no_note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+             ASSERT (SELECT note IS NULL FROM counters);
+             RETURN NULL;
+           END $$;
+           CREATE CONSTRAINT TRIGGER large AFTER UPDATE OF total ON counters DEFERRABLE
+             FOR EACH ROW WHEN (NEW.total > 10) EXECUTE FUNCTION require_no_note()"""
+    )
+    statement = """SET CONSTRAINTS ALL DEFERRED; UPDATE counters SET total = total + 1;
+        UPDATE counters SET note = 'invalid'"""
+    assert commit_after_other_update(client, other, statement) == "40001"
+
+
+def test_volatile_result_of_definer_stays_with_its_role(open_connection):
+    client, other = open_connection(), open_connection()
+    try_execute(client, "CREATE ROLE clerk")
+    client.execute(
+        """CREATE FUNCTION advance_sequence() RETURNS text SECURITY DEFINER LANGUAGE plpgsql
+             AS $$ BEGIN PERFORM nextval('history_id_seq'); RETURN ''; END $$;
+           GRANT ALL ON counters TO clerk; SET ROLE clerk"""
+    )
+    statement = """UPDATE counters SET total = total + 1,
+        note = CASE total WHEN 0 THEN advance_sequence() ELSE nextval('history_id_seq')::text END"""
+    assert commit_after_other_update(client, other, statement) == "40001"
+
+
 def test_read_only_statement_gains_no_write(open_connection):
     client, other = open_connection(), open_connection()
     client.execute(

@@ -9,6 +9,7 @@
 #include "runtime/fiber.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
 #include "transaction/transaction.h"
@@ -62,7 +63,8 @@ void ReplayLog::record_query(const Portal& portal, std::uint32_t max_row_count,
   entry.calls_offset = values_.size();
 
   bool is_replayable = false;
-  VolatileCallRecorder recorder(values_, max_replay_size);
+  const auto get_role = [this] { return get_replacing_role(environment_.get_context()); };
+  VolatileCallRecorder recorder(values_, max_replay_size, get_role);
   recorder.permits_routines = true;
   evaluation.volatile_call_handler = &recorder;
   const absl::Cleanup end_command = [&] {

@@ -9,6 +9,7 @@
 #include "sql/executor/execution.h"
 #include "sql/functions/volatile_results.h"
 #include "sql/planner/plan_body.h"
+#include "sql/routines/replay_eligibility.h"
 #include "sql/session/replay/replayed_statement.h"
 #include "sql/types/storage_encoding.h"
 #include "transaction/limits.h"
@@ -47,7 +48,8 @@ bool run_statement(StatementEnvironment& environment, const ReplayedStatement& s
     parameters.push_back(read_stored_value(encoded_parameters));
   }
   EvaluationContext& evaluation = environment.get_evaluation();
-  VolatileCallPlayer player(statement.volatile_calls);
+  const auto get_role = [&] { return get_replacing_role(environment.get_context()); };
+  VolatileCallPlayer player(statement.volatile_calls, get_role);
   player.permits_routines = permits_routines;
   evaluation.statement_time = statement.statement_time;
   evaluation.volatile_call_handler = &player;
@@ -109,13 +111,11 @@ std::optional<std::string> StatementReplayer::execute_commands(
   environment->get_evaluation().transaction_time = header.transaction_time;
 
   std::string results;
-  bool permits_routines = version >= ClusterVersion::v6;
+  const bool permits_routines = version >= ClusterVersion::v6;
   for (ReplayedStatement statement; !decoder.is_at_end();) {
     decoder(statement);
     if (statement.text == immediate_constraints_text) {
       environment->get_schema().savepoint_state.constraint_timing = {.defers_all = false};
-      // A trigger would fire earlier than on the origin.
-      permits_routines = false;
       continue;
     }
     if (!statement.settings.empty()) {
