@@ -37,19 +37,16 @@ def mount_storage_volume(cluster, node, image_path):
 
 
 def fill_last_disk_and_import(cluster, free_mib):
-    """The import of 170 MiB takes nearly all of the other nodes' room, so 53100 is retried."""
+    """Imports 170 MiB. On 1 GiB, the other nodes would be within 1 MiB of refusing that."""
+    for node in (0, 1):
+        path = get_data_directory(cluster, node)
+        subprocess.run(["mount", "-o", "remount,size=1536m", path], check=True)
     with open(get_data_directory(cluster, 2) / "other-program", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, (1024 - free_mib) * MEBIBYTE)
     connection = cluster.open_connection()
     body = make_random_bytes_sql(10_000)
     statement = f"INSERT INTO imports SELECT i, {body} FROM generate_series(1, 17850) i"
-
-    def try_import():
-        sqlstate = try_execute(connection, statement).sqlstate
-        assert sqlstate in {SUCCESS, "53100"}
-        return sqlstate == SUCCESS
-
-    assert poll_until(try_import, 120)
+    assert try_execute(connection, statement).sqlstate == SUCCESS
 
 
 @pytest.mark.parametrize("free_mib", [425, pytest.param(700, id="control_700")])
