@@ -21,7 +21,7 @@ EXCLUSIVE_LOCK_PATH = REPOSITORY_DIRECTORY / "build/exclusive.lock"
 _DEFAULT_SECONDS = 1
 _MIN_RECORDED_SECONDS = 5
 _MAX_MODULE_GROUP_SECONDS = 30
-_WORKERS_PER_CPU_INTENSIVE_TEST = 6
+_WORKERS_PER_INTENSIVE_TEST = 6
 
 
 @dataclass
@@ -39,16 +39,16 @@ def build_groups(items: list[pytest.Item], worker_count: int) -> list[Group]:
     """Returns the groups in the order of their start: longest first, and exclusive tests last."""
     durations = json.loads(DURATIONS_PATH.read_text())
     exclusive_group = Group()
-    cpu_group_count = max(worker_count // _WORKERS_PER_CPU_INTENSIVE_TEST, 1)
-    cpu_groups = [Group() for _ in range(cpu_group_count)]
-    groups = list(cpu_groups)
+    intensive_group_count = max(worker_count // _WORKERS_PER_INTENSIVE_TEST, 1)
+    intensive_groups = [Group() for _ in range(intensive_group_count)]
+    groups = list(intensive_groups)
     open_group_by_module = {}
     for item in items:
         seconds = durations.get(item.nodeid, _DEFAULT_SECONDS)
         if item.get_closest_marker("exclusive"):
             group = exclusive_group
-        elif item.get_closest_marker("cpu_intensive"):
-            group = min(cpu_groups, key=lambda group: group.seconds)
+        elif item.get_closest_marker("resource_intensive"):
+            group = min(intensive_groups, key=lambda group: group.seconds)
         elif uses_module_fixture(item):
             group = open_group_by_module.get(item.path)
             if group is None or group.seconds + seconds > _MAX_MODULE_GROUP_SECONDS:

@@ -9,6 +9,8 @@ from cluster import Cluster, wait_until
 from fault_cluster import SCALE
 from volume import Volume
 
+pytestmark = pytest.mark.resource_intensive
+
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="loop devices need root")
 def test_power_loss_discards_unsynced_writes_and_keeps_synced_ones(tmp_path):

@@ -8,6 +8,8 @@ import time
 
 from cluster import wait_until
 
+pytestmark = pytest.mark.resource_intensive
+
 
 def wait_for_sequencer(cluster, *sites):
     wait_until(lambda: cluster.find_sequencer().site in sites, f"the sequencer is in {sites}")

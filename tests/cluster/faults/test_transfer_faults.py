@@ -4,6 +4,8 @@ import pytest
 from cluster import wait_until
 from fault_cluster import SCALE
 
+pytestmark = pytest.mark.resource_intensive
+
 SLOW_TRANSFER = {"transfer_rate_limit": "16MiB"}
 SHORT_LOG = SLOW_TRANSFER | {"log_retention_size": "64MiB"}
 

@@ -187,6 +187,7 @@ def test_dev_cluster_keeps_its_data_across_down_and_up(tmp_path, is_emulated):
         reservation.close()
 
 
+@pytest.mark.resource_intensive
 def test_demo_passes_and_stops_its_processes(tmp_path):
     host, reservation = reserve_loopback_address()
     demo = REPOSITORY_DIRECTORY / "tools/demo"

@@ -18,6 +18,8 @@ from sql_workloads import (
     QUERY_CANCELED,
 )
 
+pytestmark = pytest.mark.resource_intensive
+
 
 @pytest.mark.parametrize(
     "statement",

@@ -21,6 +21,8 @@ from node_operations import (
 from outcomes import SUCCESS, poll_until, try_execute
 from sql_workloads import MEBIBYTE, SETTINGS, make_random_bytes_sql
 
+pytestmark = pytest.mark.resource_intensive
+
 
 def mount_storage_volume(cluster, node, image_path):
     """Moves the directory `storage` of node to its own ext4 file system. Returns its path."""

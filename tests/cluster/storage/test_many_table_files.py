@@ -10,6 +10,8 @@ from cluster import wait_until
 from dev_cluster import require_root
 from filler_rows import add_linked_nodes, create_filler_table, get_database_directory
 
+pytestmark = pytest.mark.resource_intensive
+
 FILE_COUNT = 8000
 ROWS_PER_FILE = 10
 VALUE_SIZE = 5_000_000

@@ -9,6 +9,8 @@ import pytest
 from cluster import wait_until
 from preload_libraries import CLOCK_LIBRARY_SOURCE, compile_library
 
+pytestmark = pytest.mark.resource_intensive
+
 ROW_COUNT = 600_000
 CREATE_TABLE = """
 CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE, body text);
