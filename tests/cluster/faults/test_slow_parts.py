@@ -6,6 +6,7 @@ processes, where a busy machine makes times meaningless.
 
 import time
 
+import pytest
 from cluster import wait_until
 
 pytestmark = pytest.mark.resource_intensive
