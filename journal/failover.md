@@ -42,6 +42,49 @@ processors of steal; at `10bfd65` it had been 45 to 391 ms. The storage engine a
 nothing in replication did, so those are the likely causes. The three seconds after the failover, in which the lost node's clients move, are
 still at 50 to 130 ms, and once 230.
 
+## The timeout of a new process
+
+**The change in this section is not in the product yet.** The cluster tests start new processes on busy machines, and so rely on the long initial timeout.
+It needs repeated runs of the whole suite and independent testing first. The figures are from a prototype.
+
+Two seconds after a rolling restart of five nodes on loopback, a commit waited 402 to 414 ms for a killed sequencer's successor, and the survivors' timeouts were
+375 to 415 ms (four runs). There are two causes:
+
+- A new process starts at 500 ms, and needs 24 s to decay to 65.
+- A peer's restart that takes under 1 s counts as a pause, as does the wait for its first packet. So the nodes that have not restarted go to 500 ms too.
+
+The second is simply wrong. The first protects a process that has not yet seen its host's rare pauses.
+To compare rules, eight processes recorded the intervals of a 20 ms sleep for 5 minutes, on 32 cores at a load average of 100 to 250. Each rule was replayed
+from about 470 overlapping starts per priority. At normal priority, no rule raised an alarm, and each new one was at 65 ms after 3 s. At nice 19, with pauses of up to 847 ms:
+
+| Rule | False alarms in the first 25 s | Median timeout after 3 s, ms |
+|---|---|---|
+| Start at 500 ms, as today | 75 | 385 |
+| Start at 65 ms | 163 | 65 |
+| The start has a half-life of 1 s | 149 | 65 |
+| Drop the start after 1 s | 155 | 65 |
+| The same, unless an interval has exceeded 26 ms | 92 | 385 |
+| After 1 s, limit it to 65 ms plus 10 times that excess | 94 | 89 |
+| **20 times** | 93 | 112 |
+| 50 times | 93 | 183 |
+| For comparison, a process that has run for 30 s | 144 | 76 |
+
+One interval of 48 ms restores the earlier behavior whole. The chosen rule still has more alarms than the old one, presumably where a host was punctual until a burst of load,
+which no rule can tell from an idle host. It has fewer than an older process on the same host, and an election needs an alarm at a quorum.
+
+The design, in `SilenceDetector`:
+
+- `record_packet` learns whether the packet has a new session identifier. Such a packet records no interval, and resets the session's start time and its longest interval.
+- The peak starts at zero. The timeout is the maximum of 65 ms, the decayed peak and an initial timeout.
+- The initial timeout is 500 ms, decayed since the session's start. After 1 s it is at most 65 ms + 20 * (longest interval - 26 ms). The node's own cycles count as intervals.
+
+With it, the same four restarts gave 74 to 78 ms.
+
+The long initial timeout also hides a fourth [slow sync](#slow-syncs) from the simulator's `slow-failover`; by reading, older processes have that sync today. With the prototype, and
+`detection_duration` lowered from 290 to 60 ms, 10 of 100 seeds failed. After a prompt election, the opening entry still lists the lost sequencer. Its removal follows as an entry
+of its own, and the first batch waits behind that sync. The fix is that the `order_view_change` which `Sequencer` calls before it has an orderer keeps unreachable members, so that the first flush removes them.
+With both changes, 300 seeds of that scenario passed, as did 10,000 general seeds and the searches for the planted bugs.
+
 ## The slow seconds after a link cut
 
 On separate machines, one cut of the link between east and central had four seconds with a p99 of 0.7 to 1.9 s. The route through west has four
