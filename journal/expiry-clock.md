@@ -76,6 +76,8 @@ A model found two more ways to lose rows.
   statement time, which follows the expiry clock. It now uses only the cluster's time. A shorter `ttl` reads no row, so it is refused
   during any lead of over 1 s.
 
+It also showed that one writer's fast clock lengthens its rows' lives, as in earlier releases. That is documented, and no fix was tried.
+
 ## Costs
 
 - After an outage of a day, expiry needs ten days to catch up, unless an operator skips ahead. The same
