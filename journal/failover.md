@@ -45,7 +45,7 @@ still at 50 to 130 ms, and once 230.
 ## The timeout of a new process
 
 **The change in this section is not in the product yet.** The cluster tests start new processes on busy machines, and so rely on the long initial timeout.
-It needs repeated runs of the whole suite and independent testing first. The figures are from a prototype.
+It needs repeated runs of the whole suite and independent testing first. The figures are from the prototype in commit 301e6166.
 
 Two seconds after a rolling restart of five nodes on loopback, a commit waited 402 to 414 ms for a killed sequencer's successor, and the survivors' timeouts were
 375 to 415 ms (four runs). There are two causes:
