@@ -15,6 +15,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Where one total order stops scaling](scaling-limits.md)
 - [Separate machines and large data](separate-machines.md)
 - [Standard workloads beside PostgreSQL](standard-workloads.md)
+- [Measurements between 0.4.0 and 0.6.0](measurements-before-0.6.0.md)
 - [Measurements between 0.2.0 and 0.4.0](measurements-before-0.4.0.md)
 - [Measurements of earlier releases](measurements-of-earlier-releases.md)
 - [Measurements up to 951e4d8](measurements-with-rocksdb.md)

@@ -1,6 +1,6 @@
 # The three failures at the peak rate
 
-The question was whether the fixes of release 0.5.0 to catch-up, eviction and the restart rule hold at 60,000 writes a second. The programs were those of 0d934220. [The manual](../docs/performance.md#failures-at-the-peak) has the results.
+The question was whether the fixes of release 0.5.0 to catch-up, eviction and the restart rule hold at 60,000 writes a second. The programs were those of 0d934220. [Another file](measurements-before-0.6.0.md#failures-at-the-peak-on-050) has the results.
 
 ## The host was busy
 

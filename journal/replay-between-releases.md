@@ -50,6 +50,25 @@ Three other runs were starved. At load averages of 65 to 103, even the run befor
 other nodes when declining, and 28 with the list. At 98 to 131, the cluster with the list completed as few as 14,000 writes a second, and 134,000 failed.
 In those two runs with the list, counters were no slower than other writes.
 
+### On an idle machine
+
+`measure.py upgrade --server-directory RELEASE_5 --rate 25000 --duration 20 --parcels 1000000` upgraded release builds from dab5bbf3 to e11ebea1, three times, on
+an otherwise idle machine of 32 cores (AMD EPYC). The new program had a profile from before the fixes of 0.5.0. Each phase is a run of 20 s, in whose fourth second the node restarts.
+Every phase carried the rate and passed its data check, and `verify` passed after each upgrade. Slashes separate the three runs, and times are in milliseconds.
+
+| Upgraded node | Write p99 | Counters' p99 | Write p99.9 | Longest commit gap | Failed on that node | On the others | Sequencer's release afterwards |
+|---|---|---|---|---|---|---|---|
+| None | 25.2 / 25.2 / 25.2 | 25.7 / 25.9 / 25.7 | 32 / 32 / 32 | 1 / 1 / 3 | | 0 | 0.5.0 |
+| east-1 | 25.9 / 25.9 / 25.7 | 27.3 / 26.6 / 26.4 | 64 / 49 / 49 | 2 / 6 / 3 | 10 / 9 / 8 | 0 | 0.5.0 |
+| east-2 | 25.2 / 25.3 / 25.2 | 26.4 / 26.2 / 26.0 | 50 / 49 / 48 | 10 / 3 / 3 | 9 / 8 / 5 | 0 | 0.5.0 |
+| central-1 | 35.3 / 35.3 / 35.6 | 36.1 / 36.4 / 36.1 | 55 / 63 / 56 | 5 / 16 / 10 | 10 / 11 / 9 | 0 | 0.5.0 |
+| central-2, the sequencer | 35.3 / 35.1 / 35.6 | 35.3 / 35.3 / 35.8 | 63 / 68 / 62 | 5 / 18 / 19 | 6 / 4 / 6 | 0 | 0.6.0 |
+| west-1 | 25.1 / 25.0 / 25.2 | 25.2 / 25.5 / 25.3 | 58 / 76 / 48 | 25 / 33 / 4 | 6 / 8 / 16 | 0 | 0.6.0 |
+
+Counters stay within 1.5 ms of all writes, both with three new nodes under an old sequencer and with one old node under a new sequencer. The 10 ms that a restart in central adds fit west's need for an acknowledgement from east meanwhile,
+30 ms away instead of 20. In each phase's last 10 s, the worst second's p99 was 24 to 27 ms, except for 55 and 50 ms in two of the 18 phases.
+The steal time was 0.01 to 0.03 processors, and 0.15 and 0.31 in the last two phases of the third run.
+
 ## What remains
 
 - A hot statement outside the list is as slow as before on nodes of the other release.

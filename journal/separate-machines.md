@@ -133,7 +133,7 @@ The tail is in the two stages that wait for other machines, not in a node's own.
 2. Do the three nodes that east's loss leaves carry the peak at a p99 of 100 ms? Only release 0.2.0 was measured.
 3. On one machine, 48 million missed entries took 106 s against a target of 90, because the donor's budget fell to 108 MB/s. Is that the disk that the joiner shares with the others there? And what does it take at full size?
 
-**Answers**, from one cluster on `bb4e8de1`. [Performance](../docs/performance.md#data-ten-times-the-memory) has the table.
+**Answers**, from one cluster on `bb4e8de1`. [Another file](measurements-before-0.6.0.md#data-ten-times-the-memory) has the table.
 
 1. No, and this run was worse than the previous one: 121 ms against 84. The median second had 83 ms. Two episodes made the rest: east-2 stalled for 6 s, and west for 30 s, during which its log blamed a paused protocol thread, then slow storage. I did not trace either. Four servers lost 0.2 to 0.6 cores to their hosts, and the tunnel and the machine's own agent used another 1.3 cores of each. East-2 kept 14 GiB of log for question 3, which left it under 4 GB of disk. These machines cannot show 50 ms, or show why not.
 2. They carry the rate, at 190 to 680 ms for each second's p99. In the first 45 s, the clients of one node waited up to 4.8 s behind a queue from the warm-up. That node used 4.1 cores and lost 1.4 to its host; its neighbor used 3.7, lost none, and had a p99 of 154 to 180 ms. A node has four SQL threads by default, and more were not tried.

@@ -84,7 +84,7 @@ At 60,000, flushes no longer show in the windows: 0.08 ms per core, against 0.5 
 **At 120,000 the pinned log probably did harm.** The syncs' p99 was 7.7 ms, against 3.5 before and 3.4 in a run with more steal. I had not tried that factor at this rate, and assumed that it would carry over. The log is
 therefore pinned only up to 90,000 commits a second. That limit is an interpolation between two rates.
 
-[The release's measurements](../docs/performance.md) followed, on 76815701 and with the data check. That build holds other work and a new compiler profile too. Three runs of five minutes at 60,000 gave the west
+[The release's measurements](measurements-before-0.6.0.md#cached-data) followed, on 76815701 and with the data check. That build holds other work and a new compiler profile too. Three runs of five minutes at 60,000 gave the west
 25.9, 26.2 and 26.5 ms, so **that target is met**. Three of 40 s at 120,000 gave it 50.2, 43.5 and 37.6, with 0.19, 0.07 and 0.02 processors of steal, so **that one is missed**. One run saturated at 176,000
 a second, against 199,000 in an earlier one; whether the storage's own processors cost any of that was not measured.
 
