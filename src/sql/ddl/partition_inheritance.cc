@@ -277,7 +277,7 @@ class PartitionUpdater {
     }
     if (old_column.is_not_null && !column.is_not_null) {
       drop_not_null(ddl_, get_table(), {.name = const_cast<char*>(column.name.c_str())});
-    } else if (column.is_not_null && !old_column.is_not_null) {
+    } else if (column.is_not_null) {
       set_not_null(ddl_, get_table(), {.name = const_cast<char*>(column.name.c_str())});
     }
   }
@@ -533,6 +533,14 @@ void propagate_drops(DdlContext& ddl, Oid root_oid) {
     PartitionUpdater(ddl, ddl.editor.get_old_catalog().get_relation(member->parent_oid),
                      ddl.catalog.get_relation(member->parent_oid), member->oid)
         .drop_orphans();
+    const Relation& old_root = ddl.editor.get_old_catalog().get_relation(root_oid);
+    for (std::size_t index = 0; index < old_root.columns.size(); ++index) {
+      if (const Column& column = tree[0]->columns[index];
+          column.is_visible() && !column.is_not_null && old_root.columns[index].is_not_null) {
+        drop_not_null(ddl, ddl.catalog.get_relation(member->oid),
+                      {.name = const_cast<char*>(column.name.c_str())});
+      }
+    }
   }
 }
 

@@ -64,8 +64,8 @@ def test_script_matches_postgres(path: Path, shared_cluster: Cluster, postgres: 
             match = re.search(r"-- expect (\w+)$", statement)
             expected = match[1] if match else run_statement(oracle, statement)
             actual = run_statement(connection, statement)
-            if expected == SUCCESS and isinstance(actual, tuple) and len(actual) == 3:
-                actual = SUCCESS
+            if match and isinstance(actual, tuple):
+                actual = SUCCESS if len(actual) == 3 else actual[0]
             if actual != expected:
                 differences.append(f"{statement}\n  expected {expected}\n  actual   {actual}")
         assert not differences, "\n".join(differences)

@@ -135,6 +135,19 @@ def test_view_needs_no_schema_usage_of_its_owner(connection):
     assert try_execute(connection, "TABLE shown").sqlstate == SUCCESS
 
 
+@pytest.mark.known_bug("a standard body's tables are checked as if its caller had named them")
+@on_both_servers
+def test_standard_body_needs_no_schema_usage_of_its_caller(connection):
+    connection.execute(
+        "CREATE SCHEMA depot; CREATE TABLE depot.parcels (); CREATE ROLE clerk;"
+        "GRANT SELECT ON depot.parcels TO clerk;"
+        "CREATE FUNCTION count_parcels() RETURNS bigint "
+        "RETURN (SELECT count(*) FROM depot.parcels);"
+        "SET ROLE clerk"
+    )
+    assert try_execute(connection, "SELECT count_parcels()").sqlstate == SUCCESS
+
+
 def test_24_enum_labels_fit_between_two_labels(connection):
     connection.execute("CREATE TYPE stage AS ENUM ('first', 'last')")
     statement = "ALTER TYPE stage ADD VALUE 'label_{}' BEFORE 'last'"

@@ -52,6 +52,11 @@ INSERT INTO leaf (id, size) VALUES (2, 1)
 TABLE leaf
 SELECT conrelid::regclass, contype FROM pg_constraint
     WHERE conrelid IN ('events'::regclass, 'middle'::regclass, 'leaf'::regclass)
+ALTER TABLE events ALTER added SET NOT NULL
+ALTER TABLE events ALTER added DROP NOT NULL, ALTER added TYPE bigint, ALTER added SET NOT NULL
+-- PostgreSQL leaves that partition nullable, below a parent that is not.
+UPDATE leaf SET added = NULL -- expect 23502
+ALTER TABLE events ALTER added DROP NOT NULL, ALTER added TYPE int USING nullif(added, 2)
 CREATE TABLE remarks (id int, size int, FOREIGN KEY (id, size) REFERENCES events)
 INSERT INTO remarks VALUES (1, 5)
 ALTER TABLE events ALTER size TYPE int USING size + 1
