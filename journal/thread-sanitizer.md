@@ -16,3 +16,5 @@ Cause: RocksDB opens its files on several threads, and the first one initializes
 To see whether other reports could escape, the storage tests and the restore test ran with no RocksDB suppression. Of 517 reports, 496 had a frame in `librocksdb.so`. The other 21 release a `shared_ptr` to a RocksDB object from our code, and match `race:rocksdb::`, so both suppressions stay.
 
 Those suppressions went with the RocksDB engines, and [the last ones](bugs/thread-sanitizer-suppressions.md) later.
+
+The same kind returned once in the fixture that writes a database of 0.1.0: RocksDB's statistics timer initialized a static that its flush thread then locked. The fixture now disables that timer. The product opens such databases read-only, and the report had none of its threads.

@@ -22,6 +22,8 @@ class MigrationTest : public StoreFixture {
     options.max_file_size = 16 << 10U;
     fs::create_directories(directory);
     rocksdb::Options rocksdb_options;
+    // RocksDB is not instrumented, so TSan misses the guard of a static that this timer shares.
+    rocksdb_options.stats_dump_period_sec = 0;
     rocksdb_options.create_if_missing = true;
     rocksdb_options.compression = rocksdb::kNoCompression;
     rocksdb::DB* opened = nullptr;
