@@ -57,5 +57,5 @@ trigger was not measured.
 ## Open
 
 - No model or simulator covers these rules.
-- A slow routine uses up its 25 ms in each replay, in time slices, before it is declined. The origin does not remember that.
+- One thread runs all replays. On loopback, independent testing measured a 5 ms trigger on 24 hot rows at 65 to 133 commits per second, instead of 380 without replays. A call of over 1,000 instructions now stays on its origin. A limit in time would also cover one slow query, which remains a known issue, but would give a block 40001 whenever its node is busy.
 - A replay has no memory account. It declines a value above 4 MiB.

@@ -125,6 +125,7 @@ Activation::TransactionEnd Activation::run_body(bool allows_transaction_end) {
   caller_ = runtime_->activation;
   if (caller_ == nullptr) {
     runtime_->host->begin_outermost_call();
+    runtime_->instruction_count = 0;
   }
   is_in_stored_expression_ = context.evaluation->is_in_table_definition() ||
                              (caller_ != nullptr && caller_->is_in_stored_expression_);
@@ -209,6 +210,9 @@ void Activation::run_instructions() {
   const Instruction* instructions = routine_->program.instructions.data();
   while (is_running_) {
     address_ = next_address_++;
+    if (runtime_->instruction_count++ == max_replayed_instruction_count) [[unlikely]] {
+      require_origin(*context_, "a long call");
+    }
     context_->check_interrupts();
     std::visit([this](const auto& operation) { execute(operation); },
                instructions[address_].operation);

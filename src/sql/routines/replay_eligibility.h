@@ -12,6 +12,10 @@ namespace quorate::sql {
 
 struct Routine;
 
+// Of one call and its callees: about 0.5 ms of simple ones. One thread runs all replays, so longer
+// calls are faster on their origins.
+inline constexpr std::uint64_t max_replayed_instruction_count = 1000;
+
 // Call it before a routine does what a replay cannot. It excludes the first run's transaction from
 // replays, and declines a replay.
 void require_origin(const StatementContext& context, std::string_view action);

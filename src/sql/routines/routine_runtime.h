@@ -44,6 +44,8 @@ class RoutineRuntime final : public RoutineRunner {
   // The innermost one that is running, or null.
   const Activation* activation = nullptr;
   std::vector<const Plan*> running_plans;
+  // Since the outermost call began.
+  std::uint64_t instruction_count = 0;
 
  private:
   // Set while try_run_action() has no savepoint. A refused write makes its target true.

@@ -35,6 +35,7 @@ ORIGIN_ACTIONS = {
     "handled_error": "INSERT INTO others VALUES (1)",
     "deferred_trigger": "INSERT INTO deferred VALUES (1)",
     "setval": "PERFORM setval('history_id_seq', 50)",
+    "long_call": "FOR step IN 1..2000 LOOP NEW.note = 'x'; END LOOP",
     "sleep": "PERFORM pg_sleep(0)",
 }
 # The first run can do these, but a replay in which they are new is declined.
