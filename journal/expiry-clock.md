@@ -71,9 +71,9 @@ A model found two more ways to lose rows.
 - **Rows that were written while the clocks were behind** counted from the stopped expiry clock, which later made up for that time.
   With a `ttl` of 30 s they lived 27 s, 2.3 s after a skip, and 0.5 s after a restart. Their life now counts from that clock plus the
   time for which it has stood still. After a lead that is the wrong guess, and lengthens lives by the lead. No node can tell the two
-  cases apart, nor a step back that the clocks outlast from a correction.
+  cases apart, nor a step back that the clocks outlast, or that falls into a lag, from a correction.
 - **Three statements escaped 55000 while the expiry clock was ahead.** The check trusted the writer's clock, and an online change's
-  statement time, which follows the expiry clock. It now uses only the cluster's time. A shorter `ttl` reads no row, so it is refused
+  statement time, which follows the expiry clock. It now uses only the lower median; my first fix took the upper one, which between two clocks is the fast one. A shorter `ttl` reads no row, so it is refused
   during any lead of over 1 s.
 
 It also showed that one writer's fast clock lengthens its rows' lives, as in earlier releases. That is documented, and no fix was tried.

@@ -439,8 +439,8 @@ ClusterVersion Replica::get_cluster_version() const {
   return implementation_->applier_.get_cluster_version();
 }
 
-WallTime Replica::estimate_latest_time() const {
-  return implementation_->status_publisher_.estimate_latest_time(
+WallTime Replica::estimate_earliest_time() const {
+  return implementation_->status_publisher_.estimate_earliest_time(
       implementation_->environment_.clock.get_monotonic_time());
 }
 

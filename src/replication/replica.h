@@ -96,10 +96,11 @@ class Replica {
   // One atomic load. The stable version: at least that of every snapshot taken before the call, and
   // at most that of every entry submitted after it.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
-  // The current time by the nodes' clocks, which one slow clock cannot lower.
-  [[nodiscard]] WallTime estimate_latest_time() const;
-  // The same. But while those clocks are behind the expiry clock, at least that clock plus the time
-  // for which it has stood still, because it may later make up for that time.
+  // The current time by the nodes' clocks, which one fast clock cannot raise.
+  [[nodiscard]] WallTime estimate_earliest_time() const;
+  // The same, but one slow clock cannot lower it. While the clocks are behind the expiry clock, at
+  // least that clock plus the time for which it has stood still, because it may later make up for
+  // that time.
   [[nodiscard]] WallTime estimate_lifetime_start() const;
   // At most a few ticks old.
   [[nodiscard]] ReplicaStatus get_status() const;

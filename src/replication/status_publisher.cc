@@ -22,11 +22,13 @@ void StatusPublisher::publish_status(NodeState state) {
     expiry_lag_.record_lag(applier_.get_state(), earliest_time, parts_.thread.current_time);
   }
   const bool has_time = latest_time != WallTime();
+  const Duration monotonic_time = parts_.thread.current_time.time_since_epoch();
+  if (earliest_time != WallTime()) {
+    earliest_time_offset_ = earliest_time.time_since_epoch() - monotonic_time;
+  }
   if (has_time) {
-    latest_time_offset_ =
-        latest_time.time_since_epoch() - parts_.thread.current_time.time_since_epoch();
     lifetime_start_offset_ =
-        std::max(latest_time_offset_.load(),
+        std::max(latest_time.time_since_epoch() - monotonic_time,
                  expiry_lag_.get_stopped_clock_offset().value_or(Duration::min()));
   }
   ReplicaStatus status{

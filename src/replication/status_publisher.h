@@ -44,8 +44,8 @@ class StatusPublisher {
   // Thread-safe.
   [[nodiscard]] ReplicaStatus get_status() const;
   // Thread-safe. See Replica.
-  [[nodiscard]] WallTime estimate_latest_time(MonotonicTime current_time) const {
-    return WallTime(current_time.time_since_epoch() + latest_time_offset_.load());
+  [[nodiscard]] WallTime estimate_earliest_time(MonotonicTime current_time) const {
+    return WallTime(current_time.time_since_epoch() + earliest_time_offset_.load());
   }
   [[nodiscard]] WallTime estimate_lifetime_start(MonotonicTime current_time) const {
     return WallTime(current_time.time_since_epoch() + lifetime_start_offset_.load());
@@ -63,8 +63,8 @@ class StatusPublisher {
   std::uint64_t period_start_commit_count_ = 0;
   bool has_small_commits_ = false;
   ExpiryLagMonitor expiry_lag_;
-  // ClusterTime::latest minus the monotonic time.
-  std::atomic<Duration> latest_time_offset_{Duration::zero()};
+  // ClusterTime::earliest minus the monotonic time.
+  std::atomic<Duration> earliest_time_offset_{Duration::zero()};
   std::atomic<Duration> lifetime_start_offset_{Duration::zero()};
   mutable std::mutex mutex_;
   ReplicaStatus status_;

@@ -127,7 +127,7 @@ absl::StatusOr<bool> resume_expiry(const AdminService::Dependencies& node,
     if (transaction.get_cluster_version() < ClusterVersion::v6) {
       return absl::FailedPreconditionError("--time needs every node to run release 0.6 or later");
     }
-    if (const WallTime current_time = transaction.estimate_latest_time();
+    if (const WallTime current_time = transaction.estimate_earliest_time();
         *target_time > current_time + max_clock_disagreement) {
       return absl::InvalidArgumentError(fmt::format(
           "--time is in the future: the nodes' clocks show {}", format_utc_time(current_time)));

@@ -18,8 +18,8 @@ class ReplicaChannel final : public CommitChannel {
   [[nodiscard]] ClusterVersion get_cluster_version() const override {
     return replica_.get_cluster_version();
   }
-  [[nodiscard]] WallTime estimate_latest_time() const override {
-    return replica_.estimate_latest_time();
+  [[nodiscard]] WallTime estimate_earliest_time() const override {
+    return replica_.estimate_earliest_time();
   }
   [[nodiscard]] WallTime estimate_lifetime_start() const override {
     return replica_.estimate_lifetime_start();

@@ -20,7 +20,7 @@ class CommitChannel {
   [[nodiscard]] virtual ClusterVersion get_cluster_version() const {
     return latest_cluster_version;
   }
-  [[nodiscard]] virtual WallTime estimate_latest_time() const { return {}; }
+  [[nodiscard]] virtual WallTime estimate_earliest_time() const { return {}; }
   [[nodiscard]] virtual WallTime estimate_lifetime_start() const { return {}; }
   virtual void submit_write_set(WriteSet write_set, OutcomeCallback callback) = 0;
   virtual void submit_forwarded_request(std::string request, OutcomeCallback callback) = 0;

@@ -472,8 +472,8 @@ ClusterVersion Transaction::get_cluster_version() const {
   return state_->services.channel->get_cluster_version();
 }
 
-WallTime Transaction::estimate_latest_time() const {
-  return state_->services.channel->estimate_latest_time();
+WallTime Transaction::estimate_earliest_time() const {
+  return state_->services.channel->estimate_earliest_time();
 }
 
 WallTime Transaction::get_expiry_clock() const {

@@ -304,8 +304,8 @@ class Transaction {
   [[nodiscard]] std::shared_ptr<const Snapshot> share_snapshot() const;
   // At least the version at the snapshot, and at most the version at the commit.
   [[nodiscard]] ClusterVersion get_cluster_version() const;
-  // The current time by the nodes' clocks, which one slow clock cannot lower.
-  [[nodiscard]] WallTime estimate_latest_time() const;
+  // The current time by the nodes' clocks, which one fast clock cannot raise.
+  [[nodiscard]] WallTime estimate_earliest_time() const;
   // At the snapshot. See StorageState.
   [[nodiscard]] WallTime get_expiry_clock() const;
   [[nodiscard]] bool has_writes() const;

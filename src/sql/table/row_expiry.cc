@@ -19,7 +19,7 @@ void reject_premature_expiry(WallTime deadline, std::string_view consequence, st
     return;
   }
   // This node's own clock may be fast. A database without a cluster has no time.
-  const WallTime current_time = context.transaction->estimate_latest_time();
+  const WallTime current_time = context.transaction->estimate_earliest_time();
   if (current_time != WallTime() && deadline > current_time + max_clock_disagreement) {
     throw SqlError(SqlState::object_not_in_prerequisite_state,
                    fmt::format("{}: the expiry clock is {:.0f} s ahead of the nodes' clocks",

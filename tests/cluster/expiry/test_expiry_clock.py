@@ -214,8 +214,11 @@ def test_full_restart_gains_five_minutes_and_refuses_a_row_that_would_expire_ear
     assert node.execute_sql("SELECT count(*) FROM t") == [(1,)]
 
 
-def test_no_statement_deletes_a_live_row_while_the_expiry_clock_is_ahead(create_cluster):
-    cluster, _, _ = start_ahead(create_cluster)
+@pytest.mark.parametrize("node_count", [2, 3])
+def test_no_statement_deletes_a_live_row_while_the_expiry_clock_is_ahead(
+    create_cluster, node_count
+):
+    cluster, _, _ = start_ahead(create_cluster, node_count)
     node = cluster.nodes[0]
     node.execute_sql("CREATE TABLE plain (at timestamptz)")
     for name, ttl in (("long", "1 day"), ("short", "1 minute")):
