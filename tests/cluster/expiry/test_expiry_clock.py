@@ -245,14 +245,20 @@ def test_no_statement_deletes_a_live_row_while_the_expiry_clock_is_ahead(
     assert node.execute_sql("TABLE plain UNION ALL TABLE long") == [(current_time,)] * 2
 
 
-def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(create_cluster):
+@pytest.mark.known_bug("a restarted writer does not know how long the expiry clock has stood still")
+@pytest.mark.parametrize("restarts_writer", [True, False], ids=["restarted_writer", "control"])
+def test_row_that_is_written_while_clocks_are_behind_keeps_its_ttl(create_cluster, restarts_writer):
     """Afterwards the expiry clock makes up for the time that it has stood still."""
     cluster = create_cluster(node_count=3)
     offset_path = connect_time_server(cluster, cluster.nodes)
     node = cluster.initialize_cluster().nodes[0]
     node.execute_sql("CREATE TABLE leases (id int) WITH (ttl = '1 hour')")
     set_clock_offset(offset_path, -3600)
-    time.sleep(5)
+    time.sleep(10 if restarts_writer else 5)
+    if restarts_writer:
+        node.stop_process()
+        cluster.start_nodes()
+        cluster.wait_until_synced()
     insert_time = datetime.now(UTC)
     node.execute_sql("INSERT INTO leases VALUES (1)")
     set_clock_offset(offset_path, 2 * DAY_S)
