@@ -44,6 +44,24 @@ and loop, on a busy machine. Microseconds of the SQL loop per write, in three in
 
 There was no gain, so the flag is gone and the linker stays.
 
+## The profile of 0.6.0
+
+The question was whether the [restored work](unreleased-work.md), with the fixes of 0.5.0 and a profile recorded on 3e976d63, is as fast as it was alone. The two commits alternated, each with
+its own profile and client, on an otherwise idle machine of 32 cores (AMD EPYC). The command was `measure.py peak --parcels 3000000 --duration 40`, and every data check passed.
+
+| At 60,000 writes a second | 747c404c | e1ef5d5e |
+|---|---|---|
+| Write p99, ms | 27.9 / 24.6 / 24.4 | 24.8 / 24.6 / 24.4 |
+| Write p99.9, ms | 33.3 / 30.8 / 30.3 | 30.7 / 30.3 / 30.3 |
+| Five servers' CPU per write, µs | 154 / 153 / 148 | 159 / 153 / 151 |
+| Of that, in the first 32 s: SQL loops | 80.5 / 81.0 / 81.1 | 86.7 / 83.8 / 81.7 |
+| Protocol threads | 32.3 / 31.6 / 31.7 | 32.7 / 32.0 / 31.4 |
+| Apply threads | 9.8 / 10.7 / 10.5 | 11.3 / 10.7 / 10.2 |
+| Steal time, processors | 0.02 / 0.02 / 0.01 | 0.09 / 0.02 / 0.01 |
+
+The medians of the p99 and of the CPU time are equal. The SQL loops took 0.6 to 6.2 µs longer in each pair, or 3% by the medians; the largest difference came with the most steal time. I did not trace it.
+The new profile's own gain was not measured.
+
 ## Decisions
 
 | Question | Choice |
