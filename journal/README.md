@@ -15,10 +15,10 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Where one total order stops scaling](scaling-limits.md)
 - [Separate machines and large data](separate-machines.md)
 - [Standard workloads beside PostgreSQL](standard-workloads.md)
-- [Measurements between 0.4.0 and 0.6.0](measurements-before-0.6.0.md)
 - [Measurements between 0.2.0 and 0.4.0](measurements-before-0.4.0.md)
 - [Measurements of earlier releases](measurements-of-earlier-releases.md)
 - [Measurements up to 951e4d8](measurements-with-rocksdb.md)
+- [Measurements between 0.4.0 and 0.6.0](measurements-before-0.6.0.md)
 
 ## Ordering, quorum and failover
 
@@ -164,6 +164,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Starvation of transactions opened with BEGIN](starvation.md)
 - [ThreadSanitizer and uninstrumented libraries](thread-sanitizer.md)
 - [What the code assumes about the kernel, RocksDB, OpenSSL and the PostgreSQL protocol](library-assumptions.md)
+- [The duration of CI](ci-duration.md)
 
 ## Bugs
 

@@ -56,3 +56,9 @@ def test_named_source_files_exist():
     text = "".join(path.read_text() for path in DOCS_DIRECTORY.rglob("*.md"))
     names = set(re.findall(r"(?<![\w/])(?:src|tests|tools|packaging|examples)/[\w./-]*\w", text))
     assert [name for name in names if not (REPOSITORY_DIRECTORY / name).exists()] == []
+
+
+def test_journal_index_lists_every_entry():
+    directory = REPOSITORY_DIRECTORY / "journal"
+    listed_names = set(re.findall(r"\]\(([\w.-]+\.md)\)", (directory / "README.md").read_text()))
+    assert listed_names == {path.name for path in directory.glob("*.md")} - {"README.md"}
