@@ -131,6 +131,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Client sockets: epoll against io_uring](client-sockets.md)
 - [Logins under overload](reconnect-storms.md)
 - [When a stalled node exits](stalled-threads.md)
+- [The wait before the submission](request-wait.md)
 
 ## Operations
 
@@ -139,6 +140,7 @@ One file for each key decision: the problem, every option with its numbers, and 
 - [Backup repositories](backup-repository.md)
 - [The change feed and subscriptions](change-feed.md)
 - [Bounding the jobs that start by themselves](job-attempts.md)
+- [The delay before a drain](drain-delay.md)
 
 ## Releases and upgrades
 

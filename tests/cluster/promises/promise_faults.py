@@ -56,7 +56,6 @@ class Faults:
         self.generator = generator
         # These nodes keep their programs until upgrade_node() selects them.
         self._binary_directories = dict.fromkeys(cluster.nodes, cluster.binary_directory)
-        self._has_previous_release = cluster.binary_directory != BINARY_DIRECTORY
 
     def _start_nodes(self, nodes: Sequence[Node]) -> None:
         for node in nodes:
@@ -157,10 +156,7 @@ class Faults:
         nodes = self._choose_order()
         self._start_nodes(nodes[:3])
         if self._volumes:
-            # The previous release has no such command, and its nodes count as confirmed.
-            old_nodes = self._list_old_nodes() if self._has_previous_release else []
-            self.cluster.binary_directory = BINARY_DIRECTORY
-            self.cluster.confirm_nodes(node for node in nodes[:3] if node not in old_nodes)
+            self.cluster.confirm_nodes(nodes[:3])
         self.cluster.wait_until_synced()
         self._sleep_randomly(2)
         self._start_nodes(nodes[3:])
@@ -260,9 +256,6 @@ class Faults:
 
         That node and the two that missed the commits must not form a quorum. A fourth completes it.
         """
-        if self._list_old_nodes() and self._has_previous_release:
-            # That release has no restart rule.
-            return
         target_node, *others = self._choose_nodes(5)
         copy_directory = self.cluster.directory / "data" / "copy"
         with self._pause_nodes([target_node]):

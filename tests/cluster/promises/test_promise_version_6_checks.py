@@ -1,4 +1,4 @@
-"""The checks of cluster version 4 must accept a correct record, and reject a wrong one."""
+"""The checks of cluster version 6 must accept a correct record, and reject a wrong one."""
 
 import pytest
 from promise_copies import check_standby
