@@ -33,6 +33,7 @@ They were not timed one at a time.
 |---|---|
 | The cluster tests at a load average of 100 to 250, without recorded durations or groups of heavy tests | 16 minutes; 5 of 4,605 failed |
 | All of `.ci/run` at about 100, with the sanitizer builds and clang-tidy mostly not cached | 17.7 minutes; all passed |
+| All of it on an idle machine, with warm caches | 15.2 minutes; all passed |
 
 Four of the five failures were fault tests whose nodes left the view. The one log that I read showed protocol threads that paused for over 200 ms. Those tests
 now run in the groups of heavy tests. The fifth was a wrong test: its import was within 1 MiB of the healthy nodes' limit, and was retried until it happened to fit, on 0.5.0 too.

@@ -38,3 +38,17 @@ A transaction fails after 10 s, and then counts as an infinite wait. Each cell h
 
 Every failure was a timeout, and only the serializable reroutes got 40001. Reads wait for seconds although they take no lock, which fits
 waiting writers that fill the clients' pools. The additions were not measured one at a time here.
+
+## With replays of triggers
+
+Commit `3676f23e` alternated with `47a77e71` at 25,000/s, on such a machine and with that command. It also has a new profile. The peak was not run again.
+
+| | `47a77e71` | `3676f23e` |
+|---|---|---|
+| Writes a second | 20,251; 20,644; 20,619 | 24,983; 24,927; 24,985 |
+| Failed writes | 7,967; 7,379; 7,058 | None |
+| Write p50, ms | 459; 889; 1,163 | 15.6; 15.6; 15.8 |
+| Write p99, ms | Infinite | 97; 98; 96 |
+| Servers' CPU per write, us | 353; 336; 339 | 283; 291; 301 |
+
+So the triggers caused the collapse. Scans still have a p99 of 90 ms, while counters, which no backlog writes, have 31. That fits scans that wait for a backlog's locks, but was not traced.
